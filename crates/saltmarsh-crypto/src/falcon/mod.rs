@@ -1,0 +1,103 @@
+//! Round-3 Falcon-512 with padded signatures, from the `fn-dsa` library.
+
+use fn_dsa::{
+    DOMAIN_NONE, FN_DSA_LOGN_512, HASH_ID_ORIGINAL_FALCON, KeyPairGenerator, KeyPairGenerator512,
+    SigningKey, SigningKey512, VerifyingKey, VerifyingKey512,
+};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{OsRng, SeedableRng};
+use zeroize::Zeroizing;
+
+use crate::{Signature, SignatureScheme, Signer, Verifier};
+
+const SIGNATURE_SIZE: usize = fn_dsa::signature_size(FN_DSA_LOGN_512);
+const PUBLIC_KEY_SIZE: usize = fn_dsa::vrfy_key_size(FN_DSA_LOGN_512);
+const SECRET_KEY_SIZE: usize = fn_dsa::sign_key_size(FN_DSA_LOGN_512);
+
+/// Round-3 Falcon-512: 897-byte public keys, 1,281-byte secret keys and 666-byte signatures.
+///
+/// The scheme hashes neither a context nor the public key, so messages need a domain tag.
+#[derive(Clone, Copy, Debug)]
+pub struct Falcon512;
+
+impl SignatureScheme for Falcon512 {
+    fn id(&self) -> u8 {
+        1
+    }
+
+    fn name(&self) -> &'static str {
+        "falcon-512"
+    }
+
+    fn signature_size(&self) -> usize {
+        SIGNATURE_SIZE
+    }
+
+    fn public_key_size(&self) -> usize {
+        PUBLIC_KEY_SIZE
+    }
+
+    fn derive_secret_key(&self, seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
+        let mut secret_key = Zeroizing::new(vec![0; SECRET_KEY_SIZE]);
+        KeyPairGenerator512::default().keygen(
+            FN_DSA_LOGN_512,
+            &mut ChaCha20Rng::from_seed(*seed),
+            &mut secret_key,
+            &mut [0; PUBLIC_KEY_SIZE],
+        );
+        secret_key
+    }
+
+    fn decode_secret_key(&self, bytes: &[u8]) -> Option<Box<dyn Signer>> {
+        SigningKey512::decode(bytes)?;
+        Some(Box::new(FalconSigner(Zeroizing::new(bytes.to_vec()))))
+    }
+
+    fn decode_public_key(&self, bytes: &[u8]) -> Option<Box<dyn Verifier>> {
+        let library_key = VerifyingKey512::decode(bytes)?;
+        Some(Box::new(FalconVerifier { library_key }))
+    }
+}
+
+/// A validated, encoded secret key.
+///
+/// The library's expanded key takes 59 KB and signs through `&mut self`. Expanding it for each
+/// signature adds about 10% to the signing time and needs no lock.
+struct FalconSigner(Zeroizing<Vec<u8>>);
+
+impl FalconSigner {
+    fn expand_key(&self) -> SigningKey512 {
+        SigningKey512::decode(&self.0).expect("decode_secret_key validated the encoding")
+    }
+}
+
+impl Signer for FalconSigner {
+    fn encode_public_key(&self) -> Vec<u8> {
+        let mut public_key = vec![0; PUBLIC_KEY_SIZE];
+        self.expand_key().to_verifying_key(&mut public_key);
+        public_key
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        let mut signature = vec![0; SIGNATURE_SIZE];
+        self.expand_key().sign(
+            &mut OsRng,
+            &DOMAIN_NONE,
+            &HASH_ID_ORIGINAL_FALCON,
+            message,
+            &mut signature,
+        );
+        signature.into()
+    }
+}
+
+struct FalconVerifier {
+    library_key: VerifyingKey512,
+}
+
+impl Verifier for FalconVerifier {
+    fn verify(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.library_key
+            .verify(signature, &DOMAIN_NONE, &HASH_ID_ORIGINAL_FALCON, message)
+    }
+}
