@@ -1,5 +1,7 @@
 //! Round-3 Falcon-512 with padded signatures, from the `fn-dsa` library.
 
+mod secret_key;
+
 use fn_dsa::{
     DOMAIN_NONE, FN_DSA_LOGN_512, HASH_ID_ORIGINAL_FALCON, KeyPairGenerator, KeyPairGenerator512,
     SigningKey, SigningKey512, VerifyingKey, VerifyingKey512,
@@ -10,6 +12,8 @@ use zeroize::Zeroizing;
 
 use crate::{Signature, SignatureScheme, Signer, Verifier};
 
+const DEGREE: usize = 1 << FN_DSA_LOGN_512;
+const MODULUS: u16 = 12_289;
 const SIGNATURE_SIZE: usize = fn_dsa::signature_size(FN_DSA_LOGN_512);
 const PUBLIC_KEY_SIZE: usize = fn_dsa::vrfy_key_size(FN_DSA_LOGN_512);
 const SECRET_KEY_SIZE: usize = fn_dsa::sign_key_size(FN_DSA_LOGN_512);
@@ -50,6 +54,7 @@ impl SignatureScheme for Falcon512 {
 
     fn decode_secret_key(&self, bytes: &[u8]) -> Option<Box<dyn Signer>> {
         SigningKey512::decode(bytes)?;
+        secret_key::check_ntru_equation(bytes)?;
         Some(Box::new(FalconSigner(Zeroizing::new(bytes.to_vec()))))
     }
 
