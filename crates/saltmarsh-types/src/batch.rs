@@ -1,0 +1,213 @@
+//! Transfers, and the signed batches that carry them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_crypto::{Digest, SecretKey, Signature, hash_parts};
+
+use crate::codec::{MAX_SIGNATURE_BYTES, write_bytes, write_list, write_varint};
+use crate::{
+    AccountId, BatchKey, Decode, DecodeError, Encode, NetworkId, Operation, Reader, Reference,
+};
+
+/// Largest number of transfers in a batch, and of receipts in a block.
+pub const MAX_TRANSFERS: usize = 4000;
+
+const BODY_TAG: &[u8; 8] = b"SM1:BODY";
+const SIGNING_TAG: &[u8; 8] = b"SM1:BTCH";
+const TRANSFERS_KIND: u8 = 0;
+const OPERATION_KIND: u8 = 1;
+
+/// An instruction to move `amount` minor units from `payer` to `payee`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Transfer {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub amount: u64,
+    pub reference: Option<Reference>,
+}
+
+impl Encode for Transfer {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.payer.0.into());
+        write_varint(output, self.payee.0.into());
+        write_varint(output, self.amount);
+        self.reference.encode(output);
+    }
+}
+
+impl Decode for Transfer {
+    #[inline]
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            payer: AccountId(reader.read_count("payer", u32::MAX as usize)? as u32),
+            payee: AccountId(reader.read_count("payee", u32::MAX as usize)? as u32),
+            amount: reader.read_varint()?,
+            reference: reader.read()?,
+        })
+    }
+}
+
+/// What a batch asks the ledger to execute.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum BatchContent {
+    /// 1 to [`MAX_TRANSFERS`] transfers, each with its own outcome.
+    Transfers(Vec<Transfer>),
+    /// One administrative operation.
+    Operation(Box<Operation>),
+}
+
+impl Encode for BatchContent {
+    fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Transfers(transfers) => {
+                output.push(TRANSFERS_KIND);
+                write_list(output, transfers);
+            }
+            Self::Operation(operation) => {
+                output.push(OPERATION_KIND);
+                operation.encode(output);
+            }
+        }
+    }
+}
+
+impl Decode for BatchContent {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.read()? {
+            TRANSFERS_KIND => {
+                let transfers = reader.read_list("transfer_count", MAX_TRANSFERS)?;
+                if transfers.is_empty() {
+                    return Err(DecodeError::invalid(
+                        "transfer_count",
+                        "0 is below the minimum 1",
+                    ));
+                }
+                Ok(Self::Transfers(transfers))
+            }
+            OPERATION_KIND => Ok(Self::Operation(Box::new(reader.read()?))),
+            kind => Err(DecodeError::unsupported("batch kind", kind)),
+        }
+    }
+}
+
+/// A well-formed batch with its encoding and digest. The signature is not necessarily valid.
+///
+/// Clones share one allocation.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Batch(Arc<BatchFields>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct BatchFields {
+    key: BatchKey,
+    content: BatchContent,
+    digest: Digest,
+    signature: Signature,
+    encoding: Bytes,
+}
+
+impl Batch {
+    /// Signs `content` with the key of `key.participant`.
+    ///
+    /// # Errors
+    /// Fails if `content` violates a limit of the format.
+    pub fn sign(
+        network_id: &NetworkId,
+        key: BatchKey,
+        content: &BatchContent,
+        secret_key: &SecretKey,
+    ) -> Result<Self, DecodeError> {
+        Self::assemble(key, content, |digest| {
+            secret_key.sign(&build_signing_message(network_id, digest))
+        })
+    }
+
+    /// Builds a batch whose signature `get_signature` returns for the batch digest.
+    ///
+    /// # Errors
+    /// Fails if `content` or the signature violates a limit of the format.
+    pub fn assemble(
+        key: BatchKey,
+        content: &BatchContent,
+        get_signature: impl FnOnce(&Digest) -> Signature,
+    ) -> Result<Self, DecodeError> {
+        let mut encoding = key.to_bytes();
+        content.encode(&mut encoding);
+        let signature = get_signature(&hash_body(&encoding));
+        write_bytes(&mut encoding, &signature);
+        Self::from_bytes(encoding)
+    }
+
+    pub fn key(&self) -> BatchKey {
+        self.0.key
+    }
+
+    pub fn content(&self) -> &BatchContent {
+        &self.0.content
+    }
+
+    /// The transfers; empty for an operation.
+    pub fn transfers(&self) -> &[Transfer] {
+        match self.content() {
+            BatchContent::Transfers(transfers) => transfers,
+            BatchContent::Operation(_) => &[],
+        }
+    }
+
+    /// The number of receipts that executing this batch produces.
+    pub fn receipt_count(&self) -> usize {
+        self.transfers().len().max(1)
+    }
+
+    /// The hash of the key and the content. It excludes the signature, which is randomized.
+    pub fn digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    pub fn signature(&self) -> &Signature {
+        &self.0.signature
+    }
+
+    /// The canonical encoding, signature included.
+    pub fn encoding(&self) -> &Bytes {
+        &self.0.encoding
+    }
+
+    /// Returns the message that the participant signs.
+    pub fn get_signing_message(&self, network_id: &NetworkId) -> Vec<u8> {
+        build_signing_message(network_id, &self.0.digest)
+    }
+}
+
+fn hash_body(body: &[u8]) -> Digest {
+    hash_parts(&[BODY_TAG, body])
+}
+
+fn build_signing_message(network_id: &NetworkId, digest: &Digest) -> Vec<u8> {
+    [SIGNING_TAG.as_slice(), &network_id.0.0, &digest.0].concat()
+}
+
+impl Encode for Batch {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(self.encoding());
+    }
+}
+
+impl Decode for Batch {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let start_offset = reader.offset();
+        let key = reader.read()?;
+        let content = reader.read()?;
+        let digest = hash_body(&reader.slice_from(start_offset));
+        let signature = reader.read_bytes("signature length", MAX_SIGNATURE_BYTES)?;
+        let encoding = reader.slice_from(start_offset);
+        Ok(Self(Arc::new(BatchFields {
+            key,
+            content,
+            digest,
+            signature,
+            encoding,
+        })))
+    }
+}

@@ -1,0 +1,196 @@
+//! Payloads and executed blocks.
+
+use bytes::Bytes;
+use saltmarsh_crypto::{Digest, hash_bytes, merkle};
+
+use crate::codec::write_varint;
+use crate::{
+    Batch, Decode, DecodeError, Encode, Header, MAX_TRANSFERS, Outcome, Reader, hash_receipts,
+};
+
+/// Largest payload, in bytes: it holds 4,000 batches of one transfer under any signature scheme,
+/// or the largest validator set change.
+pub const MAX_PAYLOAD_BYTES: usize = 12 << 20;
+
+/// Returns the payload for `batches`: the concatenation of their encodings.
+pub fn encode_payload(batches: &[Batch]) -> Bytes {
+    let encodings: Vec<&[u8]> = batches
+        .iter()
+        .map(|batch| batch.encoding().as_ref())
+        .collect();
+    encodings.concat().into()
+}
+
+/// Decodes the batches of `payload`, which have at most [`MAX_TRANSFERS`] receipts in total.
+pub fn decode_payload(payload: &Bytes) -> Result<Vec<Batch>, DecodeError> {
+    check_limit("payload_size", payload.len(), MAX_PAYLOAD_BYTES)?;
+    let mut reader = Reader::new(payload.clone());
+    let mut batches = Vec::new();
+    let mut receipt_count = 0;
+    while reader.remaining() > 0 {
+        let batch: Batch = reader.read()?;
+        receipt_count = check_limit(
+            "receipt_count",
+            receipt_count + batch.receipt_count(),
+            MAX_TRANSFERS,
+        )?;
+        batches.push(batch);
+    }
+    Ok(batches)
+}
+
+fn check_limit(field: &'static str, value: usize, limit: usize) -> Result<usize, DecodeError> {
+    if value > limit {
+        return Err(DecodeError::LimitExceeded {
+            field,
+            value: value as u64,
+            limit: limit as u64,
+        });
+    }
+    Ok(value)
+}
+
+/// A header and its payload of `header.payload_size` bytes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Block {
+    pub header: Header,
+    pub payload: Bytes,
+}
+
+impl Encode for Block {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.header.encode(output);
+        output.extend_from_slice(&self.payload);
+    }
+}
+
+impl Decode for Block {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let header: Header = reader.read()?;
+        let payload_size = check_limit(
+            "payload_size",
+            header.payload_size as usize,
+            MAX_PAYLOAD_BYTES,
+        )?;
+        Ok(Self {
+            header,
+            payload: reader.read_raw(payload_size)?,
+        })
+    }
+}
+
+/// A block with its decoded batches and one outcome per receipt.
+///
+/// The encoding is the block followed by the outcomes as maximal (length, outcome) runs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ExecutedBlock {
+    pub header: Header,
+    /// The digest of `header`.
+    pub digest: Digest,
+    pub payload: Bytes,
+    pub batches: Vec<Batch>,
+    pub outcomes: Vec<Outcome>,
+}
+
+/// One batch of an [`ExecutedBlock`].
+#[derive(Debug, Clone, Copy)]
+pub struct ExecutedBatch<'a> {
+    pub batch: &'a Batch,
+    /// The index of the batch's first receipt in the block.
+    pub first_receipt_index: usize,
+    pub outcomes: &'a [Outcome],
+}
+
+impl ExecutedBlock {
+    pub fn list_batches(&self) -> impl Iterator<Item = ExecutedBatch<'_>> {
+        self.batches.iter().scan(0, |next_index, batch| {
+            let first_receipt_index = *next_index;
+            *next_index += batch.receipt_count();
+            let outcomes = &self.outcomes[first_receipt_index..*next_index];
+            Some(ExecutedBatch {
+                batch,
+                first_receipt_index,
+                outcomes,
+            })
+        })
+    }
+
+    /// Checks that the header commits to the payload and the outcomes. Decoding does not.
+    pub fn verify_contents(&self) -> Result<(), DecodeError> {
+        if hash_bytes(&self.payload) != self.header.payload_digest {
+            return Err(DecodeError::invalid(
+                "payload",
+                "its hash differs from payload_digest",
+            ));
+        }
+        if merkle::compute_root(&hash_receipts(&self.batches, &self.outcomes))
+            != self.header.receipts_root
+        {
+            return Err(DecodeError::invalid(
+                "outcomes",
+                "their root differs from receipts_root",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Appends `outcomes` as maximal runs of (varint length, outcome).
+pub fn write_outcomes(output: &mut Vec<u8>, outcomes: &[Outcome]) {
+    for run in outcomes.chunk_by(PartialEq::eq) {
+        write_varint(output, run.len() as u64);
+        run[0].encode(output);
+    }
+}
+
+/// Reads `receipt_count` outcomes written by [`write_outcomes`].
+pub fn read_outcomes(
+    reader: &mut Reader,
+    receipt_count: usize,
+) -> Result<Vec<Outcome>, DecodeError> {
+    let mut outcomes =
+        Vec::with_capacity(check_limit("receipt_count", receipt_count, MAX_TRANSFERS)?);
+    while outcomes.len() < receipt_count {
+        let run_length = reader.read_count("outcome run length", receipt_count - outcomes.len())?;
+        let outcome = reader.read()?;
+        if run_length == 0 || outcomes.last() == Some(&outcome) {
+            return Err(DecodeError::invalid(
+                "outcome run",
+                "it is empty or not maximal",
+            ));
+        }
+        outcomes.resize(outcomes.len() + run_length, outcome);
+    }
+    Ok(outcomes)
+}
+
+impl Encode for ExecutedBlock {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.header.encode(output);
+        output.extend_from_slice(&self.payload);
+        write_outcomes(output, &self.outcomes);
+    }
+}
+
+impl Decode for ExecutedBlock {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let Block { header, payload } = reader.read()?;
+        let batches = decode_payload(&payload)?;
+        let receipt_count = batches.iter().map(Batch::receipt_count).sum();
+        if header.receipt_count as usize != receipt_count {
+            let reason = format!(
+                "the header has {}, the payload {receipt_count}",
+                header.receipt_count
+            );
+            return Err(DecodeError::invalid("receipt_count", reason));
+        }
+        let outcomes = read_outcomes(reader, receipt_count)?;
+        Ok(Self {
+            digest: header.compute_digest(),
+            header,
+            payload,
+            batches,
+            outcomes,
+        })
+    }
+}

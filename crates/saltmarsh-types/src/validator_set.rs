@@ -1,0 +1,250 @@
+//! The validator set of one epoch.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_crypto::{Digest, PublicKey, Scheme, hash_parts};
+
+use crate::codec::{MAX_STRING_BYTES, write_bytes, write_list};
+use crate::{
+    Decode, DecodeError, Encode, Epoch, FormatVersion, Height, NetworkId, Reader, ValidatorId,
+    ValidatorIndex,
+};
+
+/// Largest number of validators in a set.
+pub const MAX_VALIDATORS: usize = 1000;
+/// Size of an ML-DSA-44 transport public key, in bytes.
+pub const TRANSPORT_KEY_BYTES: usize = 1312;
+
+const VALIDATOR_SET_TAG: &[u8; 8] = b"SM1:VSET";
+
+/// Returns f, the number of faulty validators that `validator_count` validators tolerate.
+pub fn get_max_faulty(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
+/// Returns q = n - f, the number of signatures in a certificate.
+pub fn get_quorum(validator_count: usize) -> usize {
+    validator_count - get_max_faulty(validator_count)
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Validator {
+    pub id: ValidatorId,
+    pub name: String,
+    /// The offline key that is the validator's identity.
+    pub administration_key: PublicKey,
+    pub voting_key: PublicKey,
+    pub transport_key: Bytes,
+    /// `host:port` of the peer transport.
+    pub peer_address: String,
+    /// Base URL of the HTTP API.
+    pub api_url: String,
+    /// The block that added or last changed this entry; 0 at genesis. A key change names it, which
+    /// prevents a replay.
+    pub changed_height: Height,
+}
+
+impl Encode for Validator {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.id.encode(output);
+        self.name.encode(output);
+        self.administration_key.encode(output);
+        self.voting_key.encode(output);
+        write_bytes(output, &self.transport_key);
+        self.peer_address.encode(output);
+        self.api_url.encode(output);
+        self.changed_height.encode(output);
+    }
+}
+
+impl Decode for Validator {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            id: reader.read()?,
+            name: reader.read()?,
+            administration_key: reader.read()?,
+            voting_key: reader.read()?,
+            transport_key: reader.read_bytes("transport key length", TRANSPORT_KEY_BYTES)?,
+            peer_address: reader.read()?,
+            api_url: reader.read()?,
+            changed_height: reader.read()?,
+        })
+    }
+}
+
+/// The unchecked contents of a [`ValidatorSet`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ValidatorSetFields {
+    pub network_id: NetworkId,
+    pub epoch: Epoch,
+    /// The scheme of every voting key.
+    pub scheme: Scheme,
+    /// The number of membership changes since genesis. Approvals name it, which prevents a replay.
+    pub membership_revision: u32,
+    /// The ID of the next validator to be added.
+    pub next_validator_id: ValidatorId,
+    /// In ascending order of ID.
+    pub members: Vec<Validator>,
+}
+
+impl Encode for ValidatorSetFields {
+    fn encode(&self, output: &mut Vec<u8>) {
+        FormatVersion.encode(output);
+        self.network_id.encode(output);
+        self.epoch.encode(output);
+        self.scheme.encode(output);
+        self.membership_revision.encode(output);
+        self.next_validator_id.encode(output);
+        write_list(output, &self.members);
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ValidatorSetError {
+    #[error("validator_count {0} is outside the range 1 to {MAX_VALIDATORS}")]
+    InvalidCount(usize),
+    #[error("validator ID {0} is out of order or not below next_validator_id")]
+    InvalidId(ValidatorId),
+    #[error("the voting key of validator {0} is not of the set's scheme")]
+    WrongScheme(ValidatorId),
+    #[error("the {field} of validator {id} is already in use")]
+    DuplicateKey {
+        id: ValidatorId,
+        field: &'static str,
+    },
+    #[error("the {field} of validator {id} exceeds {limit} bytes")]
+    FieldTooLong {
+        id: ValidatorId,
+        field: &'static str,
+        limit: usize,
+    },
+}
+
+/// A checked validator set with its digest. Clones share one allocation.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ValidatorSet {
+    digest: Digest,
+    fields: Arc<ValidatorSetFields>,
+}
+
+impl ValidatorSet {
+    pub fn new(fields: ValidatorSetFields) -> Result<Self, ValidatorSetError> {
+        if !(1..=MAX_VALIDATORS).contains(&fields.members.len()) {
+            return Err(ValidatorSetError::InvalidCount(fields.members.len()));
+        }
+        let mut used_keys = BTreeSet::new();
+        let mut previous_id = None;
+        for member in &fields.members {
+            let id = member.id;
+            if previous_id.replace(id) >= Some(id) || id >= fields.next_validator_id {
+                return Err(ValidatorSetError::InvalidId(id));
+            }
+            if member.voting_key.scheme() != fields.scheme {
+                return Err(ValidatorSetError::WrongScheme(id));
+            }
+            for (field, key) in [
+                ("administration_key", member.administration_key.as_bytes()),
+                ("voting_key", member.voting_key.as_bytes()),
+                ("transport_key", &member.transport_key),
+            ] {
+                if !used_keys.insert(key) {
+                    return Err(ValidatorSetError::DuplicateKey { id, field });
+                }
+            }
+            for (field, length, limit) in [
+                ("name", member.name.len(), MAX_STRING_BYTES),
+                ("peer_address", member.peer_address.len(), MAX_STRING_BYTES),
+                ("api_url", member.api_url.len(), MAX_STRING_BYTES),
+                (
+                    "transport_key",
+                    member.transport_key.len(),
+                    TRANSPORT_KEY_BYTES,
+                ),
+            ] {
+                if length > limit {
+                    return Err(ValidatorSetError::FieldTooLong { id, field, limit });
+                }
+            }
+        }
+        let digest = hash_parts(&[VALIDATOR_SET_TAG, &fields.to_bytes()]);
+        Ok(Self {
+            digest,
+            fields: Arc::new(fields),
+        })
+    }
+
+    pub fn fields(&self) -> &ValidatorSetFields {
+        &self.fields
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn network_id(&self) -> &NetworkId {
+        &self.fields.network_id
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.fields.epoch
+    }
+
+    pub fn scheme(&self) -> Scheme {
+        self.fields.scheme
+    }
+
+    pub fn members(&self) -> &[Validator] {
+        &self.fields.members
+    }
+
+    pub fn validator_count(&self) -> usize {
+        self.members().len()
+    }
+
+    pub fn max_faulty(&self) -> usize {
+        get_max_faulty(self.validator_count())
+    }
+
+    pub fn quorum(&self) -> usize {
+        get_quorum(self.validator_count())
+    }
+
+    pub fn list_indexes(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.validator_count() as u16).map(ValidatorIndex)
+    }
+
+    pub fn get_member(&self, index: ValidatorIndex) -> Option<&Validator> {
+        self.members().get(index.as_usize())
+    }
+
+    pub fn find_index(&self, id: ValidatorId) -> Option<ValidatorIndex> {
+        let index = self
+            .members()
+            .binary_search_by_key(&id, |member| member.id)
+            .ok()?;
+        Some(ValidatorIndex(index as u16))
+    }
+}
+
+impl Encode for ValidatorSet {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.fields.encode(output);
+    }
+}
+
+impl Decode for ValidatorSet {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        reader.read::<FormatVersion>()?;
+        Self::new(ValidatorSetFields {
+            network_id: reader.read()?,
+            epoch: reader.read()?,
+            scheme: reader.read()?,
+            membership_revision: reader.read()?,
+            next_validator_id: reader.read()?,
+            members: reader.read_list("validator_count", MAX_VALIDATORS)?,
+        })
+        .map_err(|error| DecodeError::invalid("validator set", error))
+    }
+}
