@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltmarsh_crypto::{Digest, SecretKey, Signature, hash_parts};
 
-use crate::codec::{MAX_SIGNATURE_BYTES, write_bytes, write_list, write_varint};
+use crate::codec::{write_bytes, write_list, write_varint};
 use crate::{
     AccountId, BatchKey, Decode, DecodeError, Encode, NetworkId, Operation, Reader, Reference,
 };
@@ -200,7 +200,7 @@ impl Decode for Batch {
         let key = reader.read()?;
         let content = reader.read()?;
         let digest = hash_body(&reader.slice_from(start_offset));
-        let signature = reader.read_bytes("signature length", MAX_SIGNATURE_BYTES)?;
+        let signature = reader.read_signature()?;
         let encoding = reader.slice_from(start_offset);
         Ok(Self(Arc::new(BatchFields {
             key,

@@ -181,6 +181,11 @@ impl Reader {
         self.read_raw(length)
     }
 
+    /// Reads a signature written by [`write_bytes`].
+    pub fn read_signature(&mut self) -> Result<Bytes, DecodeError> {
+        self.read_bytes("signature length", MAX_SIGNATURE_BYTES)
+    }
+
     /// Reads a list written by [`write_list`], of at most `limit` items.
     pub fn read_list<T: Decode>(
         &mut self,

@@ -74,19 +74,23 @@ impl Parameters {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Participant {
     pub name: String,
+    #[serde(with = "crate::json::public_key")]
     pub public_key: PublicKey,
 }
 
 impl_struct_codec!(Participant { name, public_key });
 
 /// Consecutive accounts with one owner and one opening balance each.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AccountRange {
     pub owner: ParticipantId,
     pub account_count: u32,
+    #[serde(with = "crate::json::amount")]
     pub initial_balance: u64,
 }
 

@@ -1,6 +1,7 @@
 //! The block header. A block's identity is its header's digest, which excludes certificates.
 
 use saltmarsh_crypto::{Digest, hash_parts, merkle};
+use serde::{Deserialize, Serialize};
 
 use crate::{Decode, DecodeError, Encode, Epoch, Height, Reader, View, impl_struct_codec};
 
@@ -10,7 +11,8 @@ pub const HEADER_BYTES: usize = 313;
 const HEADER_TAG: &[u8; 8] = b"SM1:HEAD";
 
 /// The leading byte of a versioned format. Decoding rejects every version but the current one.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
 pub struct FormatVersion;
 
 impl FormatVersion {
@@ -25,7 +27,21 @@ impl Encode for FormatVersion {
 
 impl Decode for FormatVersion {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        match reader.read()? {
+        reader.read::<u8>()?.try_into()
+    }
+}
+
+impl From<FormatVersion> for u8 {
+    fn from(_: FormatVersion) -> Self {
+        FormatVersion::NUMBER
+    }
+}
+
+impl TryFrom<u8> for FormatVersion {
+    type Error = DecodeError;
+
+    fn try_from(number: u8) -> Result<Self, DecodeError> {
+        match number {
             Self::NUMBER => Ok(Self),
             number => Err(DecodeError::unsupported("format version", number)),
         }

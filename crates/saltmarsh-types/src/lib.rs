@@ -4,16 +4,24 @@
 //! reproduces the input. This crate uses no network, file system or clock.
 
 pub mod codec;
+pub mod json;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 mod batch;
 mod block;
 mod certificate;
+mod descriptor;
 mod evidence;
 mod genesis;
+mod governance;
 mod header;
 mod ids;
+mod json_files;
 mod operation;
 mod receipt;
+mod state;
+mod validator_change;
 mod validator_set;
 mod vote;
 
@@ -21,12 +29,16 @@ pub use batch::*;
 pub use block::*;
 pub use certificate::*;
 pub use codec::{Decode, DecodeError, Encode, Reader};
+pub use descriptor::*;
 pub use evidence::*;
 pub use genesis::*;
+pub use governance::*;
 pub use header::*;
 pub use ids::*;
 pub use operation::*;
 pub use receipt::*;
 pub use saltmarsh_crypto::Digest;
+pub use state::*;
+pub use validator_change::*;
 pub use validator_set::*;
 pub use vote::*;

@@ -7,7 +7,7 @@ use saltmarsh_crypto::PublicKey;
 use crate::codec::write_bytes;
 use crate::{AccountId, Decode, DecodeError, Encode, ParticipantId, Reader};
 
-/// Largest encoded validator set change: new keys for 1,000 validators, with the approvals.
+/// Largest encoded validator set change: new ML-DSA-44 keys for 850 validators, with the approvals.
 pub const MAX_VALIDATOR_CHANGE_BYTES: usize = 12_000_000;
 
 /// A change to the participants, accounts or validators. New keys apply from the next block.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use saltmarsh_crypto::{Digest, PublicKey, Scheme, hash_parts};
+use serde::{Deserialize, Serialize};
 
 use crate::codec::{MAX_STRING_BYTES, write_bytes, write_list};
 use crate::{
-    Decode, DecodeError, Encode, Epoch, FormatVersion, Height, NetworkId, Reader, ValidatorId,
-    ValidatorIndex,
+    Decode, DecodeError, DescriptorFields, Encode, Epoch, FormatVersion, Height, NetworkId, Reader,
+    ValidatorId, ValidatorIndex,
 };
 
 /// Largest number of validators in a set.
@@ -29,13 +30,17 @@ pub fn get_quorum(validator_count: usize) -> usize {
     validator_count - get_max_faulty(validator_count)
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Validator {
     pub id: ValidatorId,
     pub name: String,
     /// The offline key that is the validator's identity.
+    #[serde(with = "crate::json::public_key")]
     pub administration_key: PublicKey,
+    #[serde(with = "crate::json::public_key")]
     pub voting_key: PublicKey,
+    #[serde(with = "crate::json::hex_bytes")]
     pub transport_key: Bytes,
     /// `host:port` of the peer transport.
     pub peer_address: String,
@@ -61,16 +66,9 @@ impl Encode for Validator {
 
 impl Decode for Validator {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            id: reader.read()?,
-            name: reader.read()?,
-            administration_key: reader.read()?,
-            voting_key: reader.read()?,
-            transport_key: reader.read_bytes("transport key length", TRANSPORT_KEY_BYTES)?,
-            peer_address: reader.read()?,
-            api_url: reader.read()?,
-            changed_height: reader.read()?,
-        })
+        let id = reader.read()?;
+        let fields: DescriptorFields = reader.read()?;
+        Ok(fields.into_validator(id, reader.read()?))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use saltmarsh_crypto::{Digest, SecretKey, Signature};
 
-use crate::codec::{MAX_SIGNATURE_BYTES, write_bytes};
+use crate::codec::write_bytes;
 use crate::{
     Decode, DecodeError, Encode, Epoch, NetworkId, Reader, ValidatorIndex, ValidatorSet, View,
 };
@@ -179,7 +179,7 @@ impl Decode for SignedVote {
         Ok(Self {
             vote: reader.read()?,
             signer: reader.read()?,
-            signature: reader.read_bytes("signature length", MAX_SIGNATURE_BYTES)?,
+            signature: reader.read_signature()?,
         })
     }
 }

@@ -1,0 +1,8 @@
+//! Test fixtures with publicly known secret keys, enabled by the `testing` feature.
+//!
+//! Keys, genesis and digests are deterministic. Signatures are as random as their scheme.
+//! Every function panics on an invalid argument.
+
+mod network;
+
+pub use network::*;

@@ -1,0 +1,239 @@
+//! The formats of validator set changes and their approvals.
+
+use saltmarsh_crypto::{Digest, Scheme, SecretKey, Signature, hash_parts};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{write_bytes, write_list};
+use crate::descriptor::build_tagged_message;
+use crate::{
+    Batch, BatchContent, BatchId, BatchKey, Decode, DecodeError, Encode, FormatVersion,
+    MAX_VALIDATORS, NetworkId, Operation, ParticipantId, Reader, ValidatorDescriptor, ValidatorId,
+    ValidatorSet, impl_struct_codec, json,
+};
+
+const PROPOSAL_TAG: &[u8; 8] = b"SM1:MEMB";
+pub(crate) const APPROVAL_TAG: &[u8; 8] = b"SM1:APPR";
+pub(crate) const UPDATE_TAG: &[u8; 8] = b"SM1:UPDT";
+
+/// A new entry for an existing validator, which keeps its ID.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replacement {
+    pub validator: ValidatorId,
+    pub descriptor: ValidatorDescriptor,
+}
+
+impl_struct_codec!(Replacement {
+    validator,
+    descriptor
+});
+
+/// A membership change without its approvals. Its descriptors have the membership context.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MembershipProposal {
+    pub version: FormatVersion,
+    pub network_id: NetworkId,
+    /// The `membership_revision` of the sets to which the proposal applies.
+    pub membership_revision: u32,
+    /// The new voting scheme. A different scheme requires replacing every remaining member.
+    #[serde(default, with = "json::optional_scheme")]
+    pub scheme: Option<Scheme>,
+    pub remove: Vec<ValidatorId>,
+    pub replace: Vec<Replacement>,
+    /// New members, which receive consecutive IDs in this order.
+    pub add: Vec<ValidatorDescriptor>,
+}
+
+impl MembershipProposal {
+    /// Returns a proposal for `current` with empty lists.
+    pub fn new(current: &ValidatorSet) -> Self {
+        Self {
+            version: FormatVersion,
+            network_id: *current.network_id(),
+            membership_revision: current.fields().membership_revision,
+            scheme: None,
+            remove: Vec::new(),
+            replace: Vec::new(),
+            add: Vec::new(),
+        }
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        hash_parts(&[PROPOSAL_TAG, &self.to_bytes()])
+    }
+
+    pub fn list_descriptors(&self) -> impl Iterator<Item = &ValidatorDescriptor> {
+        self.replace
+            .iter()
+            .map(|replacement| &replacement.descriptor)
+            .chain(&self.add)
+    }
+}
+
+impl Encode for MembershipProposal {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.version.encode(output);
+        self.network_id.encode(output);
+        self.membership_revision.encode(output);
+        self.scheme.encode(output);
+        write_list(output, &self.remove);
+        write_list(output, &self.replace);
+        write_list(output, &self.add);
+    }
+}
+
+impl Decode for MembershipProposal {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            version: reader.read()?,
+            network_id: reader.read()?,
+            membership_revision: reader.read()?,
+            scheme: reader.read()?,
+            remove: reader.read_list("removal count", MAX_VALIDATORS)?,
+            replace: reader.read_list("replacement count", MAX_VALIDATORS)?,
+            add: reader.read_list("addition count", MAX_VALIDATORS)?,
+        })
+    }
+}
+
+/// One administration key's signature over a [`MembershipProposal`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    pub proposal_digest: Digest,
+    pub validator: ValidatorId,
+    #[serde(with = "json::hex_bytes")]
+    pub signature: Signature,
+}
+
+impl Approval {
+    pub fn sign(
+        proposal: &MembershipProposal,
+        validator: ValidatorId,
+        administration_key: &SecretKey,
+    ) -> Self {
+        let proposal_digest = proposal.compute_digest();
+        let signature =
+            administration_key.sign(&build_tagged_message(APPROVAL_TAG, &proposal_digest));
+        Self {
+            proposal_digest,
+            validator,
+            signature,
+        }
+    }
+}
+
+impl Encode for Approval {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.proposal_digest.encode(output);
+        self.validator.encode(output);
+        write_bytes(output, &self.signature);
+    }
+}
+
+impl Decode for Approval {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            proposal_digest: reader.read()?,
+            validator: reader.read()?,
+            signature: reader.read_signature()?,
+        })
+    }
+}
+
+/// The content of [`Operation::ChangeValidators`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ValidatorChange {
+    /// One validator's new keys or addresses. The descriptor's context names the validator.
+    Update {
+        descriptor: ValidatorDescriptor,
+        /// The signature of the validator's current administration key.
+        #[serde(with = "json::hex_bytes")]
+        authorization: Signature,
+    },
+    Membership {
+        proposal: MembershipProposal,
+        /// At least a quorum, in ascending order of validator ID.
+        approvals: Vec<Approval>,
+    },
+}
+
+impl ValidatorChange {
+    /// Authorizes `descriptor`, which may name another administration key.
+    pub fn sign_update(
+        descriptor: ValidatorDescriptor,
+        current_administration_key: &SecretKey,
+    ) -> Self {
+        let message = build_tagged_message(UPDATE_TAG, &descriptor.compute_digest());
+        Self::Update {
+            descriptor,
+            authorization: current_administration_key.sign(&message),
+        }
+    }
+
+    /// Collects `approvals`, in any order. A repeated validator counts once.
+    pub fn assemble_membership(proposal: MembershipProposal, mut approvals: Vec<Approval>) -> Self {
+        approvals.sort_by_key(|approval| approval.validator);
+        approvals.dedup_by_key(|approval| approval.validator);
+        Self::Membership {
+            proposal,
+            approvals,
+        }
+    }
+
+    /// Returns the [`ParticipantId::GOVERNANCE`] batch that submits this change.
+    ///
+    /// # Errors
+    /// Fails if the encoding exceeds [`crate::MAX_VALIDATOR_CHANGE_BYTES`].
+    pub fn build_batch(&self, id: BatchId) -> Result<Batch, DecodeError> {
+        let key = BatchKey {
+            id,
+            participant: ParticipantId::GOVERNANCE,
+        };
+        let operation = Operation::ChangeValidators(self.to_bytes().into());
+        Batch::assemble(key, &BatchContent::Operation(Box::new(operation)), |_| {
+            Signature::new()
+        })
+    }
+}
+
+impl Encode for ValidatorChange {
+    fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Update {
+                descriptor,
+                authorization,
+            } => {
+                output.push(0);
+                descriptor.encode(output);
+                write_bytes(output, authorization);
+            }
+            Self::Membership {
+                proposal,
+                approvals,
+            } => {
+                output.push(1);
+                proposal.encode(output);
+                write_list(output, approvals);
+            }
+        }
+    }
+}
+
+impl Decode for ValidatorChange {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read::<u8>()? {
+            0 => Self::Update {
+                descriptor: reader.read()?,
+                authorization: reader.read_signature()?,
+            },
+            1 => Self::Membership {
+                proposal: reader.read()?,
+                approvals: reader.read_list("approval_count", MAX_VALIDATORS)?,
+            },
+            kind => return Err(DecodeError::unsupported("validator change kind", kind)),
+        })
+    }
+}
