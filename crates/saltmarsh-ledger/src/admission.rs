@@ -1,0 +1,164 @@
+//! The rules that decide whether a batch may be part of a block. Submission, block building,
+//! validation and replay all use these functions.
+
+use foldhash::HashSet;
+use saltmarsh_crypto::{PublicKey, VerifyItem, verify_batch};
+use saltmarsh_types::{
+    Batch, BatchContent, BatchKey, Operation, Parameters, ParticipantId, ValidatorSet,
+    apply_validator_change,
+};
+
+use crate::BatchError;
+use crate::state::BlockState;
+
+/// A batch whose signature, or whose validator set change, was valid in some ledger state.
+#[derive(Debug, Clone)]
+pub struct VerifiedBatch {
+    batch: Batch,
+    /// The key that verified the signature; `None` for a governance batch.
+    public_key: Option<PublicKey>,
+}
+
+impl VerifiedBatch {
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    /// Whether the signature was verified with the key that the signer has in `state`.
+    pub(crate) fn has_current_key(&self, state: &BlockState) -> bool {
+        self.public_key.as_ref() == state.registry.get_public_key(self.batch.key().participant)
+    }
+}
+
+pub(crate) fn is_governance(batch: &Batch) -> bool {
+    batch.key().participant == ParticipantId::GOVERNANCE
+}
+
+/// Verifies, with the keys in `state`, the signatures of those `batches` that pass `check_batch`.
+/// `check_batch` is responsible for governance batches, which have no signature.
+pub(crate) fn verify_signatures(
+    state: &BlockState,
+    batches: &[Batch],
+    mut check_batch: impl FnMut(&Batch) -> Result<(), BatchError>,
+) -> Vec<Result<VerifiedBatch, BatchError>> {
+    let network_id = state.validator_set.network_id();
+    let prepare_input = |batch: &Batch| {
+        check_batch(batch)?;
+        if is_governance(batch) {
+            return Ok(None);
+        }
+        let signer = batch.key().participant;
+        let public_key = state
+            .registry
+            .get_public_key(signer)
+            .ok_or(BatchError::UnknownParticipant(signer))?;
+        Ok(Some((public_key, batch.get_signing_message(network_id))))
+    };
+    let inputs: Vec<Result<_, BatchError>> = batches.iter().map(prepare_input).collect();
+    let items: Vec<_> = inputs
+        .iter()
+        .zip(batches)
+        .filter_map(|(input, batch)| {
+            let (public_key, message) = input.as_ref().ok()?.as_ref()?;
+            Some(VerifyItem {
+                public_key,
+                message,
+                signature: batch.signature(),
+            })
+        })
+        .collect();
+    let mut verdicts = verify_batch(&items).into_iter();
+    inputs
+        .into_iter()
+        .zip(batches)
+        .map(|(input, batch)| {
+            let public_key = input?.map(|(public_key, _)| public_key.clone());
+            if public_key.is_some() && verdicts.next() != Some(true) {
+                return Err(BatchError::InvalidSignature(batch.key().participant));
+            }
+            Ok(VerifiedBatch {
+                batch: batch.clone(),
+                public_key,
+            })
+        })
+        .collect()
+}
+
+/// Checks the batches of one child of `parent` in order, except for their signatures.
+pub(crate) struct PayloadChecker<'a> {
+    parent: &'a BlockState,
+    parameters: &'a Parameters,
+    timestamp_ms: u64,
+    admitted_keys: HashSet<BatchKey>,
+    changed_validator_set: Option<ValidatorSet>,
+}
+
+impl<'a> PayloadChecker<'a> {
+    pub fn new(parent: &'a BlockState, parameters: &'a Parameters, timestamp_ms: u64) -> Self {
+        Self {
+            parent,
+            parameters,
+            timestamp_ms,
+            admitted_keys: HashSet::default(),
+            changed_validator_set: None,
+        }
+    }
+
+    /// Records `batch` as part of the block. An error changes nothing.
+    pub fn admit_batch(&mut self, batch: &Batch) -> Result<(), BatchError> {
+        let (key, timestamp_ms) = (batch.key(), self.timestamp_ms);
+        if let Some(height) = self.parent.find_batch_height(&key) {
+            return Err(BatchError::AlreadyExecuted(height));
+        }
+        if self.admitted_keys.contains(&key) {
+            return Err(BatchError::AlreadyExecuted(
+                self.parent.header.height.next(),
+            ));
+        }
+        let (valid_from_ms, valid_until_ms) =
+            self.parameters.get_validity_range(&key.id).into_inner();
+        if timestamp_ms < valid_from_ms {
+            return Err(BatchError::NotYetValid {
+                valid_from_ms,
+                timestamp_ms,
+            });
+        }
+        if timestamp_ms > valid_until_ms {
+            return Err(BatchError::Expired {
+                valid_until_ms,
+                timestamp_ms,
+            });
+        }
+        if is_governance(batch) {
+            self.changed_validator_set = Some(self.apply_governance(batch)?);
+        }
+        self.admitted_keys.insert(key);
+        Ok(())
+    }
+
+    fn apply_governance(&self, batch: &Batch) -> Result<ValidatorSet, BatchError> {
+        if self.changed_validator_set.is_some() {
+            return Err(BatchError::SecondValidatorChange);
+        }
+        if let BatchContent::Operation(operation) = batch.content()
+            && let Operation::ChangeValidators(change) = operation.as_ref()
+            && batch.signature().is_empty()
+        {
+            let height = self.parent.header.height.next();
+            return apply_validator_change(
+                &self.parent.validator_set,
+                change,
+                height,
+                self.parameters,
+            )
+            .map_err(|error| BatchError::InvalidValidatorChange(error.to_string()));
+        }
+        Err(BatchError::MalformedGovernance)
+    }
+
+    /// Returns the validator set of the block's child.
+    pub fn into_next_validator_set(self) -> ValidatorSet {
+        self.changed_validator_set
+            .unwrap_or_else(|| self.parent.validator_set.clone())
+    }
+}

@@ -1,0 +1,133 @@
+//! Builds blocks. Validation derives its expected header with the same functions, so a built
+//! block is always valid.
+
+use saltmarsh_crypto::{hash_bytes, merkle};
+use saltmarsh_types::{
+    Batch, Block, Digest, Header, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, Outcome, Parameters,
+    ValidatorSet, View, encode_payload, hash_receipts,
+};
+
+use crate::admission::{PayloadChecker, verify_signatures};
+use crate::state::BlockState;
+use crate::{InvalidBlock, Ledger, VerifiedBatch};
+
+/// Returns the header of a child of `parent` without the fields that depend on the payload, or
+/// `None` if its state root is unfinished.
+pub(crate) fn start_header(
+    parent: &BlockState,
+    parameters: &Parameters,
+    view: View,
+    timestamp_ms: u64,
+) -> Result<Option<Header>, InvalidBlock> {
+    let (parent_view, parent_timestamp_ms) = (parent.header.view, parent.header.timestamp_ms);
+    if view <= parent_view {
+        return Err(InvalidBlock::ViewNotIncreasing { view, parent_view });
+    }
+    if timestamp_ms < parent_timestamp_ms {
+        return Err(InvalidBlock::TimestampDecreasing {
+            timestamp_ms,
+            parent_timestamp_ms,
+        });
+    }
+    let checkpoint = parent.get_child_checkpoint(parameters);
+    Ok(checkpoint.map(|(checkpoint_height, state_root)| Header {
+        epoch: parent.validator_set.epoch(),
+        height: parent.header.height.next(),
+        view,
+        parent: parent.digest,
+        timestamp_ms,
+        history_root: parent.build_child_history().root(),
+        total_transfer_count: parent.header.total_transfer_count,
+        validator_set: parent.validator_set.digest(),
+        checkpoint_height,
+        state_root,
+        ..Header::default()
+    }))
+}
+
+/// Sets the fields that [`start_header`] omits, except `shard_root`.
+pub(crate) fn complete_header(
+    header: &mut Header,
+    payload: &[u8],
+    batches: &[Batch],
+    outcomes: &[Outcome],
+    next_validator_set: &ValidatorSet,
+) {
+    let transfer_count: usize = batches.iter().map(|batch| batch.transfers().len()).sum();
+    header.payload_size = payload.len() as u32;
+    header.payload_digest = hash_bytes(payload);
+    header.receipt_count = outcomes.len() as u32;
+    header.receipts_root = merkle::compute_root(&hash_receipts(batches, outcomes));
+    header.total_transfer_count += transfer_count as u64;
+    header.next_validator_set = next_validator_set.digest();
+}
+
+/// Every method stores nothing, leaves `shard_root` zero and raises `timestamp_ms` to the
+/// parent's. It returns `None` if the block's state root is unfinished, `parent` is unknown, or
+/// `view` is not above the parent's.
+impl Ledger {
+    /// Builds a child of `parent` without batches.
+    pub fn build_empty_block(
+        &self,
+        parent: &Digest,
+        view: View,
+        timestamp_ms: u64,
+    ) -> Option<Block> {
+        self.assemble_block(parent, view, timestamp_ms, |_, _| Vec::new())
+    }
+
+    /// Builds a child of `parent` from `batches` in order, omitting those that are invalid in it
+    /// or exceed its capacity.
+    pub fn build_block_from_batches(
+        &self,
+        parent: &Digest,
+        view: View,
+        timestamp_ms: u64,
+        batches: &[Batch],
+    ) -> Option<Block> {
+        self.assemble_block(parent, view, timestamp_ms, |parent, _| {
+            verify_signatures(parent, batches, |_| Ok(()))
+                .into_iter()
+                .flatten()
+                .collect()
+        })
+    }
+
+    fn assemble_block(
+        &self,
+        parent: &Digest,
+        view: View,
+        timestamp_ms: u64,
+        list_candidates: impl FnOnce(&BlockState, u64) -> Vec<VerifiedBatch>,
+    ) -> Option<Block> {
+        let (parent, parameters) = (self.get_state(parent)?, self.genesis().parameters());
+        let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
+        let mut header = start_header(parent, parameters, view, timestamp_ms).ok()??;
+        let mut checker = PayloadChecker::new(parent, parameters, timestamp_ms);
+        let (mut free_receipts, mut free_bytes) = (MAX_TRANSFERS, MAX_PAYLOAD_BYTES);
+        let mut batches = Vec::new();
+        for candidate in list_candidates(parent, timestamp_ms) {
+            let batch = candidate.batch();
+            if batch.receipt_count() <= free_receipts
+                && batch.encoding().len() <= free_bytes
+                && candidate.has_current_key(parent)
+                && checker.admit_batch(batch).is_ok()
+            {
+                free_receipts -= batch.receipt_count();
+                free_bytes -= batch.encoding().len();
+                batches.push(batch.clone());
+            }
+        }
+        let payload = encode_payload(&batches);
+        let outcomes = self.execute_payload(parent, &batches).outcomes;
+        let next_validator_set = checker.into_next_validator_set();
+        complete_header(
+            &mut header,
+            &payload,
+            &batches,
+            &outcomes,
+            &next_validator_set,
+        );
+        Some(Block { header, payload })
+    }
+}

@@ -1,0 +1,90 @@
+//! The reasons for which batches, blocks and snapshots are rejected.
+
+use saltmarsh_types::{
+    AccountId, BatchKey, DecodeError, Digest, Height, NetworkId, ParticipantId, View,
+};
+
+/// The reason why a batch cannot be part of a block.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    #[error("participant {0} is not registered")]
+    UnknownParticipant(ParticipantId),
+    #[error("the signature does not verify with the current key of participant {0}")]
+    InvalidSignature(ParticipantId),
+    /// The batch cannot execute any more. It may have executed earlier.
+    #[error("the batch ID is valid until {valid_until_ms} ms, before timestamp_ms {timestamp_ms}")]
+    Expired {
+        valid_until_ms: u64,
+        timestamp_ms: u64,
+    },
+    #[error("the batch ID is valid from {valid_from_ms} ms, after timestamp_ms {timestamp_ms}")]
+    NotYetValid {
+        valid_from_ms: u64,
+        timestamp_ms: u64,
+    },
+    /// The executed batch may have different content.
+    #[error("a batch with this participant and ID executed at height {0}")]
+    AlreadyExecuted(Height),
+    #[error("a governance batch must contain a validator set change and an empty signature")]
+    MalformedGovernance,
+    #[error("the validator set change does not apply: {0}")]
+    InvalidValidatorChange(String),
+    #[error("the block already contains a validator set change")]
+    SecondValidatorChange,
+}
+
+/// The reason why a block is rejected. The ledger is unchanged.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    /// Unlike the other variants, this one depends on what the local ledger holds.
+    #[error("parent {0} is neither the finalized block nor a validated descendant of it")]
+    UnknownParent(Digest),
+    #[error("parent {parent} of a replayed block is not the finalized block {finalized}")]
+    ParentNotFinalized { parent: Digest, finalized: Digest },
+    #[error("view {view} is not above the parent's view {parent_view}")]
+    ViewNotIncreasing { view: View, parent_view: View },
+    #[error("timestamp_ms {timestamp_ms} is below the parent's {parent_timestamp_ms}")]
+    TimestampDecreasing {
+        timestamp_ms: u64,
+        parent_timestamp_ms: u64,
+    },
+    #[error("header field {field} is {actual}, expected {expected}")]
+    HeaderMismatch {
+        field: &'static str,
+        actual: String,
+        expected: String,
+    },
+    #[error("the payload is malformed: {0}")]
+    MalformedPayload(#[from] DecodeError),
+    #[error("batch {} of participant {} is invalid: {cause}", key.id, key.participant)]
+    InvalidBatch { key: BatchKey, cause: BatchError },
+    #[error("executing the block at height {0} does not reproduce its recorded outcomes")]
+    OutcomeMismatch(Height),
+}
+
+/// The reason why a snapshot's manifest or chunk is rejected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("the manifest has checkpoint_height {actual}, expected {expected}")]
+    HeightMismatch { actual: Height, expected: Height },
+    #[error("the manifest has state_root {actual}, expected {expected}")]
+    RootMismatch { actual: Digest, expected: Digest },
+    #[error("the manifest has network_id {actual}, expected {expected}")]
+    NetworkMismatch {
+        actual: NetworkId,
+        expected: NetworkId,
+    },
+    #[error("chunk_index {chunk_index} is not below chunk_count {chunk_count}")]
+    UnknownChunk {
+        chunk_index: usize,
+        chunk_count: usize,
+    },
+    #[error("chunk {0} does not match the manifest")]
+    ChunkMismatch(usize),
+    #[error("chunk {0} is missing")]
+    MissingChunk(usize),
+    #[error("account {0} does not exist at the checkpoint")]
+    UnknownAccount(AccountId),
+    #[error("the snapshot is malformed: {0}")]
+    Malformed(#[from] DecodeError),
+}

@@ -1,0 +1,26 @@
+//! Accounts, block execution, checkpoints and the mempool. `docs/ledger.md` states the rules.
+//!
+//! This crate performs no I/O, reads no clock and starts no thread. Hash maps are randomly seeded
+//! against collision attacks, and their iteration order never affects a result.
+
+mod admission;
+mod balances;
+mod builder;
+mod deduplication;
+mod error;
+mod execution;
+mod ledger;
+mod reader;
+mod registry;
+mod snapshot;
+mod state;
+
+pub use admission::VerifiedBatch;
+pub use error::{BatchError, InvalidBlock, SnapshotError};
+pub use ledger::{Ledger, Validity};
+pub use reader::{AccountState, BatchLookup, ExecutionStatus, FinalizedState, LedgerReader};
+pub use registry::OwnedRange;
+pub use snapshot::{
+    AccountPath, Checkpoint, CheckpointJob, MAX_SNAPSHOT_CHUNK_BYTES, SnapshotManifest,
+};
+pub use state::Supply;

@@ -1,0 +1,186 @@
+//! Lock-free access to the finalized state from any thread.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use saltmarsh_crypto::PublicKey;
+use saltmarsh_types::{
+    AccountId, Batch, BatchKey, Digest, Genesis, Header, Height, Participant, ParticipantId,
+    ValidatorSet,
+};
+
+use crate::admission::{PayloadChecker, verify_signatures};
+use crate::balances::Balances;
+use crate::state::{BlockState, is_expired};
+use crate::{BatchError, OwnedRange, Supply, VerifiedBatch};
+
+/// An account after the finalized block at `height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AccountState {
+    pub owner: ParticipantId,
+    pub balance: u64,
+    pub height: Height,
+}
+
+/// What the deduplication window records about a batch key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExecutionStatus {
+    /// A batch with the key executed at this height.
+    Executed(Height),
+    /// No finalized block contains the key, and a later block may.
+    NotExecuted,
+    /// No later block can contain the key. Only the stored blocks show whether an earlier one
+    /// does, so this status alone never justifies the answer `expired`.
+    OutsideWindow,
+}
+
+/// The status of a batch key after the block at `finalized_height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchLookup {
+    pub status: ExecutionStatus,
+    pub finalized_height: Height,
+    pub finalized_timestamp_ms: u64,
+}
+
+/// The immutable state after one finalized block.
+///
+/// It retains up to 128 KB for each block finalized later, so hold it for one request only.
+pub struct FinalizedState {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) state: Arc<BlockState>,
+    pub(crate) balances: Balances,
+}
+
+impl FinalizedState {
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.state.header
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.state.digest
+    }
+
+    pub fn height(&self) -> Height {
+        self.state.header.height
+    }
+
+    /// The validator set of this block's child.
+    pub fn validator_set(&self) -> &ValidatorSet {
+        &self.state.validator_set
+    }
+
+    pub fn supply(&self) -> Supply {
+        self.state.supply
+    }
+
+    /// Each participant's ID is its index.
+    pub fn participants(&self) -> &[Participant] {
+        &self.state.registry.participants
+    }
+
+    /// In ascending order of account.
+    pub fn account_ranges(&self) -> &[OwnedRange] {
+        self.state.registry.ownership.ranges()
+    }
+
+    pub fn account_count(&self) -> u32 {
+        self.state.registry.ownership.account_count()
+    }
+
+    pub fn get_participant(&self, participant: ParticipantId) -> Option<&Participant> {
+        self.state.registry.get_participant(participant)
+    }
+
+    /// Returns the key of a participant or of the authority.
+    pub fn get_public_key(&self, signer: ParticipantId) -> Option<&PublicKey> {
+        self.state.registry.get_public_key(signer)
+    }
+
+    /// Returns the owner of `account`, which never changes.
+    pub fn get_owner(&self, account: AccountId) -> Option<ParticipantId> {
+        Some(self.state.registry.ownership.find_range(account)?.owner)
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
+        Some(AccountState {
+            owner: self.get_owner(account)?,
+            balance: self.balances.get_balance(account),
+            height: self.height(),
+        })
+    }
+
+    pub fn find_batch(&self, key: &BatchKey) -> BatchLookup {
+        let finalized_timestamp_ms = self.header().timestamp_ms;
+        let status = match self.state.find_batch_height(key) {
+            Some(height) => ExecutionStatus::Executed(height),
+            None if is_expired(self.genesis.parameters(), key, finalized_timestamp_ms) => {
+                ExecutionStatus::OutsideWindow
+            }
+            None => ExecutionStatus::NotExecuted,
+        };
+        BatchLookup {
+            status,
+            finalized_height: self.height(),
+            finalized_timestamp_ms,
+        }
+    }
+}
+
+/// A handle to the latest finalized state of a [`crate::Ledger`]. No method blocks the ledger.
+#[derive(Clone)]
+pub struct LedgerReader(Arc<ArcSwap<FinalizedState>>);
+
+impl LedgerReader {
+    pub(crate) fn new(state: Arc<FinalizedState>) -> Self {
+        Self(Arc::new(ArcSwap::new(state)))
+    }
+
+    pub(crate) fn publish_state(&self, state: Arc<FinalizedState>) {
+        self.0.store(state);
+    }
+
+    /// Returns the latest state, for several reads at one height.
+    pub fn get_state(&self) -> Arc<FinalizedState> {
+        self.0.load_full()
+    }
+
+    pub fn get_finalized_height(&self) -> Height {
+        self.0.load().height()
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
+        self.0.load().get_account(account)
+    }
+
+    pub fn find_batch(&self, key: &BatchKey) -> BatchLookup {
+        self.0.load().find_batch(key)
+    }
+
+    /// Checks that `batch` is valid in a child of the finalized block at Unix time `now_ms`.
+    pub fn verify_batch(&self, batch: &Batch, now_ms: u64) -> Result<VerifiedBatch, BatchError> {
+        self.verify_batches(std::slice::from_ref(batch), now_ms)
+            .remove(0)
+    }
+
+    /// Returns [`Self::verify_batch`] of each of `batches`, with batched signature verification.
+    pub fn verify_batches(
+        &self,
+        batches: &[Batch],
+        now_ms: u64,
+    ) -> Vec<Result<VerifiedBatch, BatchError>> {
+        let finalized = self.get_state();
+        let timestamp_ms = now_ms.max(finalized.header().timestamp_ms);
+        verify_signatures(&finalized.state, batches, |batch| {
+            PayloadChecker::new(
+                &finalized.state,
+                finalized.genesis.parameters(),
+                timestamp_ms,
+            )
+            .admit_batch(batch)
+        })
+    }
+}

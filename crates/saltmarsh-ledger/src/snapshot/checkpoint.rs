@@ -1,0 +1,141 @@
+//! Computes a checkpoint's state root and snapshot, outside the thread that owns the ledger.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_crypto::hash_bytes;
+use saltmarsh_types::codec::write_list;
+use saltmarsh_types::{Digest, Encode, Height};
+
+use super::account_chunk::{AccountChunk, CHUNK_ACCOUNTS};
+use super::manifest::{Metadata, SnapshotManifest};
+use crate::balances::{Balances, Overlay};
+use crate::state::BlockState;
+
+const METADATA_CHUNK_BYTES: usize = 1 << 20;
+
+/// References to the state after a checkpoint block, which is not necessarily final.
+///
+/// Until it starts or is dropped, a job retains up to 128 KB for each block finalized later.
+pub struct CheckpointJob {
+    state: Arc<BlockState>,
+    balances: Balances,
+    /// Newest first.
+    overlays: Vec<Arc<Overlay>>,
+}
+
+impl CheckpointJob {
+    pub(crate) fn new(
+        state: Arc<BlockState>,
+        balances: Balances,
+        overlays: Vec<Arc<Overlay>>,
+    ) -> Self {
+        Self {
+            state,
+            balances,
+            overlays,
+        }
+    }
+
+    pub fn block_digest(&self) -> Digest {
+        self.state.digest
+    }
+
+    pub fn height(&self) -> Height {
+        self.state.header.height
+    }
+
+    /// Copies, encodes and hashes the state. The ledger may advance concurrently.
+    pub fn run(self) -> Checkpoint {
+        let Self {
+            state,
+            balances,
+            overlays,
+        } = self;
+        let ownership = &state.registry.ownership;
+        let account_count = ownership.account_count() as usize;
+        let balance_chunks = balances.copy_chunks(&overlays, account_count, CHUNK_ACCOUNTS);
+        drop((balances, overlays));
+
+        let (account_chunk_roots, mut chunks): (_, Vec<Bytes>) = balance_chunks
+            .into_iter()
+            .enumerate()
+            .map(|(chunk_index, balances)| AccountChunk::new(chunk_index, ownership, balances))
+            .map(|chunk| (chunk.compute_root(), Bytes::from(chunk.to_bytes())))
+            .unzip();
+        let metadata_chunks = encode_metadata_chunks(&state);
+        let manifest = SnapshotManifest {
+            metadata: Metadata {
+                header: state.header.clone(),
+                history: state.history.clone(),
+                validator_set: state.validator_set.clone(),
+                supply: state.supply,
+                chunk_digests: metadata_chunks
+                    .iter()
+                    .map(|chunk| hash_bytes(chunk))
+                    .collect(),
+            },
+            account_count,
+            account_chunk_roots,
+        };
+        chunks.extend(metadata_chunks);
+        let state_root = manifest.compute_summary().compute_root();
+        Checkpoint {
+            block_digest: state.digest,
+            state_root,
+            manifest,
+            chunks,
+        }
+    }
+}
+
+/// Encodes the authority key, the participants and the deduplication window.
+fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
+    let mut output = state.registry.authority_key.to_bytes();
+    write_list(&mut output, &state.registry.participants);
+    state.window.encode(state.header.height, &mut output);
+    let output = Bytes::from(output);
+    output
+        .chunks(METADATA_CHUNK_BYTES)
+        .map(|chunk| output.slice_ref(chunk))
+        .collect()
+}
+
+/// A complete snapshot in memory, about 8 bytes per account. Drop it once it is stored.
+#[derive(Clone)]
+pub struct Checkpoint {
+    block_digest: Digest,
+    state_root: Digest,
+    manifest: SnapshotManifest,
+    chunks: Vec<Bytes>,
+}
+
+impl Checkpoint {
+    pub fn block_digest(&self) -> Digest {
+        self.block_digest
+    }
+
+    pub fn height(&self) -> Height {
+        self.manifest.header().height
+    }
+
+    pub fn state_root(&self) -> Digest {
+        self.state_root
+    }
+
+    pub fn manifest(&self) -> &SnapshotManifest {
+        &self.manifest
+    }
+
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    pub fn chunks(&self) -> &[Bytes] {
+        &self.chunks
+    }
+
+    pub fn get_chunk(&self, chunk_index: usize) -> Option<Bytes> {
+        self.chunks.get(chunk_index).cloned()
+    }
+}

@@ -1,0 +1,89 @@
+//! Constructs a ledger from a snapshot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_types::{DecodeError, Genesis, MAX_PARTICIPANTS, Reader};
+
+use super::manifest::Metadata;
+use crate::deduplication::DeduplicationWindow;
+use crate::registry::{Ownership, Registry};
+use crate::state::{BlockState, CheckpointRoot};
+use crate::{Ledger, SnapshotError, SnapshotManifest};
+
+impl Ledger {
+    /// Constructs a ledger whose finalized block is the checkpoint of `manifest`.
+    ///
+    /// `chunks` yields every chunk in order. The caller has verified the manifest and the chunks,
+    /// which are not hashed again.
+    pub fn from_snapshot(
+        genesis: Arc<Genesis>,
+        manifest: &SnapshotManifest,
+        chunks: impl IntoIterator<Item = Bytes>,
+    ) -> Result<Self, SnapshotError> {
+        let (actual, expected) = (
+            *manifest.validator_set().network_id(),
+            *genesis.network_id(),
+        );
+        if actual != expected {
+            return Err(SnapshotError::NetworkMismatch { actual, expected });
+        }
+        let mut chunks = chunks.into_iter();
+        let mut ownership = Ownership::default();
+        let mut balances = Vec::with_capacity(manifest.account_count);
+        let mut metadata_bytes = Vec::new();
+        for chunk_index in 0..manifest.chunk_count() {
+            let bytes = chunks
+                .next()
+                .ok_or(SnapshotError::MissingChunk(chunk_index))?;
+            if chunk_index < manifest.account_chunk_roots.len() {
+                let chunk = manifest.decode_account_chunk(chunk_index, bytes)?;
+                for range in chunk.ownership.ranges() {
+                    ownership.append_accounts(range.owner, range.account_count);
+                }
+                balances.extend(chunk.balances);
+            } else {
+                metadata_bytes.extend_from_slice(&bytes);
+            }
+        }
+        let state = decode_state(manifest, ownership, metadata_bytes.into())?;
+        Ok(Self::from_state(genesis, state, balances))
+    }
+}
+
+fn decode_state(
+    manifest: &SnapshotManifest,
+    ownership: Ownership,
+    metadata_bytes: Bytes,
+) -> Result<BlockState, DecodeError> {
+    let Metadata {
+        header,
+        history,
+        validator_set,
+        supply,
+        ..
+    } = manifest.metadata.clone();
+    let mut reader = Reader::new(metadata_bytes);
+    let registry = Registry {
+        authority_key: reader.read()?,
+        participants: Arc::new(reader.read_list("participant count", MAX_PARTICIPANTS)?),
+        ownership,
+    };
+    let window = DeduplicationWindow::decode(header.height, &mut reader)?;
+    reader.finish()?;
+    let digest = header.compute_digest();
+    let latest_checkpoint = Arc::new(CheckpointRoot {
+        block_digest: digest,
+        state_root: manifest.compute_summary().compute_root().into(),
+    });
+    Ok(BlockState {
+        header,
+        digest,
+        history,
+        validator_set,
+        registry,
+        supply,
+        window,
+        latest_checkpoint,
+    })
+}
