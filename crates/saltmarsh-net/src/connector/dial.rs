@@ -1,0 +1,217 @@
+//! Decides when and where to dial.
+//!
+//! The decision depends only on a link's current state and is re-evaluated by every timer run, so
+//! no sequence of failures can stop a peer from being dialed. Only the consensus link probes an
+//! unreachable peer; the batch link follows once the peer accepts a TCP connection.
+
+use std::time::{Duration, Instant};
+
+use mio::Token;
+
+use super::Connector;
+use super::handshake::{Failure, Origin, Stage};
+use super::hello::{Fingerprint, Hello, compute_fingerprint};
+use super::tls;
+use crate::config::LaneKind;
+use crate::token_bucket::TokenBucket;
+use crate::{PeerId, RateLimit, socket};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
+/// An unanswered connect is overlapped with another after this long. The kernel would retransmit
+/// the SYN only after a second or more.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(400);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Authenticated connections per link, in either direction.
+const RECONNECT_RATE: RateLimit = RateLimit {
+    per_second: 2,
+    burst: 8,
+};
+
+/// The connector's state for one lane of one peer.
+pub(super) struct Link {
+    /// The ID of the session that the lane holds, and the key that it authenticated with.
+    pub session: Option<(Token, Fingerprint)>,
+    /// Outgoing attempts, oldest first: up to two TCP connects, or one TLS handshake.
+    pub attempts: Vec<Token>,
+    /// When the outgoing TLS handshake started, if there is one.
+    pub handshake_started_at: Option<Instant>,
+    /// When `session` was established, if this side dialed it.
+    pub session_dialed_at: Option<Instant>,
+    pub reconnect_bucket: TokenBucket,
+    attempt_count: u32,
+    next_dial_at: Instant,
+    /// When the sync lane asked for a connection that it has not received yet.
+    pub requested_at: Option<Instant>,
+}
+
+impl Link {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            session: None,
+            attempts: Vec::new(),
+            handshake_started_at: None,
+            session_dialed_at: None,
+            reconnect_bucket: TokenBucket::new(RECONNECT_RATE, now),
+            attempt_count: 0,
+            next_dial_at: now,
+            requested_at: None,
+        }
+    }
+
+    pub fn reset_backoff(&mut self, now: Instant) {
+        self.attempt_count = 0;
+        self.next_dial_at = now;
+    }
+
+    /// Delays the next dial after a failure, and returns its time.
+    pub fn apply_backoff(&mut self, now: Instant) -> Instant {
+        let factor = 2u32.saturating_pow(self.attempt_count.saturating_sub(1));
+        self.next_dial_at = now + MIN_BACKOFF.saturating_mul(factor).min(MAX_BACKOFF);
+        self.next_dial_at
+    }
+
+    fn is_active(&self) -> bool {
+        self.session.is_some() || self.handshake_started_at.is_some()
+    }
+}
+
+impl Connector {
+    pub(super) fn request_sync_connection(&mut self, peer: PeerId, now: Instant) {
+        if let Some(link) = self.get_link(peer, LaneKind::Sync) {
+            link.requested_at = Some(now);
+            self.dial_peer(peer, now);
+        }
+    }
+
+    /// Dials each link of `peer` that needs a connection, or schedules the timers for it.
+    pub(super) fn dial_peer(&mut self, peer: PeerId, now: Instant) {
+        for lane in LaneKind::ALL {
+            if self
+                .get_dial_time(peer, lane, now)
+                .is_some_and(|time| time <= now)
+            {
+                self.start_attempt(peer, lane, now);
+            }
+            if let Some(time) = self.get_dial_time(peer, lane, now) {
+                self.schedule_timers(time);
+            }
+        }
+    }
+
+    /// Returns `None` if the link needs no new attempt.
+    fn get_dial_time(&self, peer: PeerId, lane: LaneKind, now: Instant) -> Option<Instant> {
+        let links = &self.peers.get(&peer)?.links;
+        let link = &links[lane as usize];
+        let is_required = match lane {
+            LaneKind::Consensus => true,
+            LaneKind::Batch => links[LaneKind::Consensus as usize].is_active(),
+            LaneKind::Sync => link
+                .requested_at
+                .is_some_and(|time| now - time < self.config.sync_dial_timeout),
+        };
+        if !is_required || link.is_active() {
+            return None;
+        }
+        let delays = [
+            link.reconnect_bucket.get_refill_time(now),
+            self.shared.get_suspension_end(peer, now),
+        ];
+        Some(
+            delays
+                .into_iter()
+                .flatten()
+                .fold(link.next_dial_at, Instant::max),
+        )
+    }
+
+    fn start_attempt(&mut self, peer: PeerId, lane: LaneKind, now: Instant) {
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
+        let addresses: Vec<_> = state
+            .addresses
+            .iter()
+            .flat_map(|name| self.resolver.get_addresses(name, now))
+            .collect();
+        let link = &mut state.links[lane as usize];
+        let address_index = match link.attempt_count {
+            0 => state.reachable_address_index,
+            count => count as usize,
+        } % addresses.len().max(1);
+        link.attempt_count = link.attempt_count.wrapping_add(1);
+        link.apply_backoff(now);
+        let Some(&address) = addresses.get(address_index) else {
+            return;
+        };
+        match socket::start_connect(address, &self.config) {
+            Ok(stream) => {
+                link.next_dial_at = now + CONNECT_INTERVAL;
+                // The oldest attempt continues, for round trips above `CONNECT_INTERVAL`.
+                if let Some(&superseded) = link.attempts.get(1) {
+                    self.remove_handshake(superseded);
+                }
+                let origin = Origin::Dialed {
+                    peer,
+                    lane,
+                    address_index,
+                };
+                let token = self.add_handshake(
+                    stream,
+                    address,
+                    origin,
+                    Stage::Connecting,
+                    now + CONNECT_TIMEOUT,
+                );
+                if let Some(link) = self.get_link(peer, lane) {
+                    link.attempts.extend(token);
+                }
+            }
+            Err(error) => tracing::debug!(%peer, %address, ?error, "cannot dial"),
+        }
+    }
+
+    /// Makes the connected attempt `token` the only one of its link, and creates its ClientHello.
+    pub(super) fn start_client_handshake(
+        &mut self,
+        token: Token,
+        peer: PeerId,
+        lane: LaneKind,
+        address_index: usize,
+    ) -> Result<rustls::Connection, Failure> {
+        let now = Instant::now();
+        let state = self
+            .peers
+            .get_mut(&peer)
+            .ok_or(Failure::UnknownPeer(peer))?;
+        state.reachable_address_index = address_index;
+        let peer_keys = state.keys.clone();
+        let link = &mut state.links[lane as usize];
+        link.handshake_started_at = Some(now);
+        for other in std::mem::replace(&mut link.attempts, vec![token]) {
+            if other != token {
+                self.remove_handshake(other);
+            }
+        }
+        self.dial_peer(peer, now);
+
+        let dialer_key = compute_fingerprint(self.key.public_key());
+        let hellos = self
+            .config
+            .protocol_versions
+            .clone()
+            .map(|protocol_version| Hello {
+                protocol_version,
+                network_id: self.config.network_id,
+                lane,
+                dialer: self.config.local_id,
+                listener: peer,
+                dialer_key,
+            });
+        Ok(tls::start_client(
+            tls::create_identity(&self.key),
+            peer_keys,
+            hellos,
+        )?)
+    }
+}

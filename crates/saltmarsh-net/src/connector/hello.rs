@@ -1,0 +1,103 @@
+//! The dialer's claim about a connection, carried as ALPN protocol names in the ClientHello.
+//!
+//! The dialer offers one name per protocol version and the listener selects one. The listener can
+//! therefore refuse a connection before any cryptography, and the TLS transcript authenticates the
+//! claim without another round trip. Until the handshake completes, a claim proves nothing.
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+use crate::PeerId;
+use crate::config::LaneKind;
+
+const PREFIX: &[u8] = b"saltmarsh";
+
+/// SHA-256 of a raw public key.
+pub(super) type Fingerprint = [u8; 32];
+
+pub(super) fn compute_fingerprint(public_key: &[u8]) -> Fingerprint {
+    digest(&SHA256, public_key)
+        .as_ref()
+        .try_into()
+        .expect("SHA-256 digests have 32 bytes")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Hello {
+    pub protocol_version: u16,
+    pub network_id: [u8; 32],
+    pub lane: LaneKind,
+    pub dialer: PeerId,
+    pub listener: PeerId,
+    pub dialer_key: Fingerprint,
+}
+
+impl Hello {
+    pub fn encode(&self) -> Vec<u8> {
+        [
+            PREFIX,
+            &self.protocol_version.to_le_bytes(),
+            &self.network_id,
+            &[self.lane as u8],
+            &self.dialer.0.to_le_bytes(),
+            &self.listener.0.to_le_bytes(),
+            &self.dialer_key,
+        ]
+        .concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (version, bytes) = bytes.strip_prefix(PREFIX)?.split_first_chunk()?;
+        let (network_id, bytes) = bytes.split_first_chunk()?;
+        let (lane, bytes) = bytes.split_first()?;
+        let (dialer, bytes) = bytes.split_first_chunk()?;
+        let (listener, dialer_key) = bytes.split_first_chunk()?;
+        Some(Self {
+            protocol_version: u16::from_le_bytes(*version),
+            network_id: *network_id,
+            lane: *LaneKind::ALL.get(usize::from(*lane))?,
+            dialer: PeerId(u32::from_le_bytes(*dialer)),
+            listener: PeerId(u32::from_le_bytes(*listener)),
+            dialer_key: dialer_key.try_into().ok()?,
+        })
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    pub fn create_hello(dialer_key: Fingerprint) -> Hello {
+        Hello {
+            protocol_version: 1,
+            network_id: [2; 32],
+            lane: LaneKind::Sync,
+            dialer: PeerId(3),
+            listener: PeerId(4),
+            dialer_key,
+        }
+    }
+
+    #[test]
+    fn decodes_only_canonical_encodings() {
+        let hello = create_hello([5; 32]);
+        assert_eq!(Hello::decode(&hello.encode()), Some(hello));
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let mut decoded_count = 0;
+        for _ in 0..10_000 {
+            let mut bytes = hello.encode();
+            let length = bytes.len();
+            bytes[rng.random_range(0..length)] = rng.random();
+            if rng.random() {
+                bytes.resize(rng.random_range(0..2 * length), 0);
+            }
+            if let Some(decoded) = Hello::decode(&bytes) {
+                assert_eq!(decoded.encode(), bytes);
+                decoded_count += 1;
+            }
+        }
+        assert!((1000..9000).contains(&decoded_count));
+    }
+}

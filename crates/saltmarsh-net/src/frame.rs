@@ -1,0 +1,117 @@
+//! Message framing inside the TLS stream: a little-endian `u32` length, then the message.
+//!
+//! The length `u32::MAX` is a ping and has no body. Every decoded message owns an allocation of
+//! exactly its length, and an incomplete one occupies at most twice the bytes received so far.
+
+use std::io;
+
+use bytes::Bytes;
+
+const HEADER_BYTES: usize = 4;
+pub(crate) const PING_FRAME: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
+
+/// `message` must be at most `max_message_bytes` long, which is below `u32::MAX`.
+pub(crate) fn encode_frame(message: &[u8]) -> Bytes {
+    [&(message.len() as u32).to_le_bytes(), message]
+        .concat()
+        .into()
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Frame {
+    Ping,
+    Message(Bytes),
+}
+
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    header: [u8; HEADER_BYTES],
+    header_length: usize,
+    body: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Consumes `input` up to the end of the next frame. Returns `None` once `input` is exhausted.
+    pub fn decode_frame(
+        &mut self,
+        input: &mut &[u8],
+        max_message_bytes: usize,
+    ) -> io::Result<Option<Frame>> {
+        self.header_length += io::Read::read(input, &mut self.header[self.header_length..])?;
+        if self.header_length < HEADER_BYTES {
+            return Ok(None);
+        }
+        if self.header == PING_FRAME {
+            self.header_length = 0;
+            return Ok(Some(Frame::Ping));
+        }
+        let length = u32::from_le_bytes(self.header) as usize;
+        if length > max_message_bytes {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("message length {length} exceeds max_message_bytes {max_message_bytes}"),
+            ));
+        }
+        let (chunk, remainder) = input.split_at(input.len().min(length - self.body.len()));
+        *input = remainder;
+        let received_bytes = self.body.len() + chunk.len();
+        if received_bytes > self.body.capacity() {
+            self.body
+                .reserve_exact(length.min(2 * received_bytes) - self.body.len());
+        }
+        self.body.extend_from_slice(chunk);
+        if received_bytes < length {
+            return Ok(None);
+        }
+        self.header_length = 0;
+        Ok(Some(Frame::Message(std::mem::take(&mut self.body).into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn frames_survive_any_fragmentation() {
+        for seed in 0..200 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let (mut stream, mut expected) = (Vec::new(), Vec::new());
+            for _ in 0..20 {
+                let message: Vec<u8> = (0..rng.random_range(0..=40))
+                    .map(|_| rng.random())
+                    .collect();
+                stream.extend(encode_frame(&message));
+                expected.push(Frame::Message(message.into()));
+                if rng.random() {
+                    stream.extend(PING_FRAME);
+                    expected.push(Frame::Ping);
+                }
+            }
+            let (mut decoder, mut actual) = (FrameDecoder::default(), Vec::new());
+            for mut chunk in stream.chunks(rng.random_range(1..100)) {
+                while let Some(frame) = decoder.decode_frame(&mut chunk, 40).unwrap() {
+                    actual.push(frame);
+                }
+            }
+            assert_eq!(actual, expected, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn declared_length_is_bounded_and_does_not_allocate() {
+        const LIMIT: u32 = 1 << 24;
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let random_lengths = (0..1000).map(|_| rng.random_range(11..2 * LIMIT));
+        for length in random_lengths.chain([LIMIT, LIMIT + 1, u32::MAX - 1]) {
+            let input = [&length.to_le_bytes()[..], &[0; 10]].concat();
+            let mut decoder = FrameDecoder::default();
+            let result = decoder.decode_frame(&mut &input[..], LIMIT as usize);
+            assert_eq!(result.is_err(), length > LIMIT, "length {length}");
+            assert!(decoder.body.capacity() <= 20);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Authenticated transport between validators: TCP with TLS 1.3, X25519MLKEM768 key exchange and
+//! mutual ML-DSA-44 authentication against pinned public keys.
+//!
+//! Each [`Lane`] has its own connection to each peer and is driven by the thread that owns it. A
+//! background connector thread accepts, dials and authenticates connections.
+//!
+//! A connection delivers messages in order and without gaps. Messages can be lost only when a
+//! connection closes, which [`Event::Disconnected`] reports. The consensus lane carries the
+//! liveness check of all three lanes, so its owner must keep calling [`Lane::poll`].
+
+mod config;
+mod connection;
+mod connector;
+mod error;
+mod frame;
+mod key;
+mod lane;
+mod shared;
+mod socket;
+mod statistics;
+mod token_bucket;
+mod transport;
+
+pub use config::{LaneConfig, Peer, PeerId, RateLimit, ResolveFn, TransportConfig};
+pub use error::TransportError;
+pub use key::{PUBLIC_KEY_BYTES, TransportKey};
+pub use lane::{Event, Lane};
+pub use shared::Waker;
+pub use statistics::{LaneStatistics, Statistics};
+pub use transport::{Lanes, Transport, start_transport};

@@ -1,0 +1,124 @@
+//! State shared by the lanes, the connector and the `Transport` handles.
+//!
+//! No thread ever waits for another to consume something, so a stalled lane cannot block the
+//! connector or another lane. No lock is taken to send or receive on an open connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use mio::net::TcpStream;
+use mio::{Poll, Token};
+use parking_lot::Mutex;
+
+use crate::config::LaneKind;
+use crate::statistics::{Counter, LaneCounters};
+use crate::{Peer, PeerId, TransportKey};
+
+pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
+
+/// Makes the current or next [`crate::Lane::poll`] return.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub(crate) fn new(poll: &Poll) -> io::Result<Self> {
+        Ok(Self(Arc::new(mio::Waker::new(
+            poll.registry(),
+            WAKER_TOKEN,
+        )?)))
+    }
+
+    pub fn wake(&self) {
+        if let Err(error) = self.0.wake() {
+            tracing::error!(%error, "cannot wake a transport thread");
+        }
+    }
+}
+
+/// An authenticated connection on its way from the connector to a lane.
+pub(crate) struct Session {
+    /// Unique within the transport.
+    pub id: Token,
+    pub stream: TcpStream,
+    pub tls: rustls::Connection,
+    pub protocol_version: u16,
+}
+
+/// A request to the connector. Each results from one local call, lookup or established connection,
+/// and the connector never blocks, so peers cannot make the channel grow.
+pub(crate) enum Command {
+    SetPeers(Vec<Peer>),
+    SetKey(TransportKey),
+    DialSync(PeerId),
+    Disconnect(PeerId),
+    Closed {
+        peer: PeerId,
+        lane: LaneKind,
+        session_id: Token,
+        is_peer_silent: bool,
+    },
+    Resolved {
+        name: String,
+        result: io::Result<Vec<SocketAddr>>,
+    },
+    Shutdown,
+}
+
+pub(crate) struct LaneShared {
+    /// The latest change per peer: `Some` replaces the lane's connection and `None` closes it.
+    pub updates: Mutex<BTreeMap<PeerId, Option<Box<Session>>>>,
+    pub waker: Waker,
+    pub counters: LaneCounters,
+}
+
+impl LaneShared {
+    pub fn new(poll: &Poll) -> io::Result<Self> {
+        Ok(Self {
+            updates: Mutex::default(),
+            waker: Waker::new(poll)?,
+            counters: LaneCounters::default(),
+        })
+    }
+
+    pub fn publish_update(&self, peer: PeerId, session: Option<Box<Session>>) {
+        let _superseded = self.updates.lock().insert(peer, session);
+        self.waker.wake();
+    }
+}
+
+pub(crate) struct Shared {
+    pub lanes: [LaneShared; 3],
+    pub commands: mpsc::Sender<Command>,
+    pub connector_waker: Waker,
+    pub listed_peers: Mutex<BTreeSet<PeerId>>,
+    pub suspension_ends: Mutex<BTreeMap<PeerId, Instant>>,
+    /// When the consensus lane last ran its timers.
+    pub consensus_polled_at: Mutex<Instant>,
+    pub completed_handshakes: Counter,
+    pub refused_handshakes: Counter,
+}
+
+impl Shared {
+    pub fn get_lane(&self, lane: LaneKind) -> &LaneShared {
+        &self.lanes[lane as usize]
+    }
+
+    /// Does nothing after shutdown.
+    pub fn send_command(&self, command: Command) {
+        if self.commands.send(command).is_ok() {
+            self.connector_waker.wake();
+        }
+    }
+
+    /// Returns `None` unless `peer` is suspended at `now`.
+    pub fn get_suspension_end(&self, peer: PeerId, now: Instant) -> Option<Instant> {
+        self.suspension_ends
+            .lock()
+            .get(&peer)
+            .copied()
+            .filter(|&end| end > now)
+    }
+}

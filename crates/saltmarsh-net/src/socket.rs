@@ -1,0 +1,238 @@
+//! Socket creation, socket options and byte counting. All `unsafe` code of the crate is here.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::statistics::LaneCounters;
+use crate::{TransportConfig, TransportError};
+
+pub(crate) use platform::{get_minimum_round_trip, set_retransmission_limits};
+
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// Accepted sockets inherit these options from the listener.
+fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket, TransportError> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    // On an outgoing socket, this lets another process listen on the socket's ephemeral port.
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    if let Some(name) = &config.congestion_control {
+        platform::set_congestion_control(&socket, name).map_err(|source| {
+            TransportError::CongestionControl {
+                name: name.clone(),
+                source,
+            }
+        })?;
+    }
+    Ok(socket)
+}
+
+fn bind_socket(
+    socket: &Socket,
+    field: &'static str,
+    address: SocketAddr,
+) -> Result<(), TransportError> {
+    socket
+        .bind(&address.into())
+        .map_err(|source| TransportError::Bind {
+            field,
+            address,
+            source,
+        })
+}
+
+/// Also checks that `source_address` is a local address.
+pub(crate) fn bind_listener(config: &TransportConfig) -> Result<TcpListener, TransportError> {
+    if let Some(source) = config.source_address {
+        let address = SocketAddr::new(source, 0);
+        bind_socket(&create_socket(address, config)?, "source_address", address)?;
+    }
+    let socket = create_socket(config.listen_address, config)?;
+    bind_socket(&socket, "listen_address", config.listen_address)?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}
+
+pub(crate) fn start_connect(
+    address: SocketAddr,
+    config: &TransportConfig,
+) -> Result<TcpStream, TransportError> {
+    let socket = create_socket(address, config)?;
+    if let Some(source) = config.source_address {
+        platform::defer_port_allocation(&socket);
+        bind_socket(&socket, "source_address", SocketAddr::new(source, 0))?;
+    }
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error.into()),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+/// Returns whether a connect has completed. A socket that connected to itself, which happens when
+/// its ephemeral port equals a local destination port without a listener, is an error.
+pub(crate) fn check_connected(stream: &TcpStream) -> io::Result<bool> {
+    if let Some(error) = stream.take_error()? {
+        return Err(error);
+    }
+    match stream.peer_addr() {
+        Ok(address) if address == stream.local_addr()? => {
+            SockRef::from(stream).set_linger(Some(Duration::ZERO))?;
+            Err(ErrorKind::ConnectionRefused.into())
+        }
+        Ok(_) => Ok(true),
+        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Maps `WouldBlock` to `None`.
+pub(crate) fn check_ready<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// A non-blocking stream that adds the bytes it transfers to `counters`.
+pub(crate) struct CountingStream<'a> {
+    pub stream: &'a TcpStream,
+    pub counters: &'a LaneCounters,
+}
+
+impl CountingStream<'_> {
+    /// Writes the records that `tls` has buffered until none is left or the socket is full.
+    pub fn flush_records(&mut self, tls: &mut rustls::Connection) -> io::Result<()> {
+        while tls.wants_write() {
+            match check_ready(tls.write_tls(self))? {
+                None => break,
+                Some(0) => return Err(ErrorKind::WriteZero.into()),
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Read for CountingStream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream
+            .read(buffer)
+            .inspect(|&count| self.counters.bytes_received.add(count))
+    }
+}
+
+impl Write for CountingStream<'_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        let count = match buffers {
+            // `send` skips the file layer and the vector copy of `writev`.
+            [buffer] => self.stream.write(buffer)?,
+            _ => self.stream.write_vectored(buffers)?,
+        };
+        self.counters.bytes_sent.add(count);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod platform {
+    use std::os::fd::AsRawFd;
+
+    use libc::{IPPROTO_IP, IPPROTO_TCP, c_int, socklen_t};
+
+    use super::{Duration, Socket, TcpStream, io};
+
+    /// Caps the retransmission backoff. Available since Linux 6.15, with a minimum of 1,000 ms.
+    const TCP_RTO_MAX_MS: c_int = 44;
+    const MAX_RETRANSMISSION_INTERVAL_MS: c_int = 1000;
+    /// Index of `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    const MIN_RTT_WORD_INDEX: usize = 37;
+
+    /// Sets an option that only improves performance, so a kernel that lacks it is not an error.
+    fn try_set_option(socket: &impl AsRawFd, level: c_int, name: c_int, value: c_int) {
+        let length = size_of::<c_int>() as socklen_t;
+        // SAFETY: the descriptor is open, and `value` is readable for `length` bytes.
+        unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                level,
+                name,
+                (&raw const value).cast(),
+                length,
+            )
+        };
+    }
+
+    pub fn set_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
+        socket.set_tcp_congestion(name.as_bytes())
+    }
+
+    /// Lets sockets that are bound to one source address share ports across destinations.
+    pub fn defer_port_allocation(socket: &Socket) {
+        try_set_option(socket, IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
+    }
+
+    /// Makes the connection fail once sent data has been unacknowledged for `timeout`.
+    pub fn set_retransmission_limits(stream: &TcpStream, timeout: Duration) {
+        try_set_option(
+            stream,
+            IPPROTO_TCP,
+            libc::TCP_USER_TIMEOUT,
+            timeout.as_millis() as c_int,
+        );
+        try_set_option(
+            stream,
+            IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            MAX_RETRANSMISSION_INTERVAL_MS,
+        );
+    }
+
+    pub fn get_minimum_round_trip(stream: &TcpStream) -> Option<Duration> {
+        // The kernel reports `u32::MAX` before the first sample, and an old one omits the field.
+        let mut words = [u32::MAX; MIN_RTT_WORD_INDEX + 1];
+        let mut length = size_of_val(&words) as socklen_t;
+        // SAFETY: the descriptor is open, and `words` is writable for `length` bytes.
+        let status = unsafe {
+            libc::getsockopt(
+                stream.as_raw_fd(),
+                IPPROTO_TCP,
+                libc::TCP_INFO,
+                words.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        let microseconds = words[MIN_RTT_WORD_INDEX];
+        (status == 0 && microseconds != u32::MAX)
+            .then(|| Duration::from_micros(microseconds.into()))
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use super::{Duration, Socket, TcpStream, io};
+
+    pub fn set_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn defer_port_allocation(_: &Socket) {}
+
+    pub fn set_retransmission_limits(_: &TcpStream, _: Duration) {}
+
+    pub fn get_minimum_round_trip(_: &TcpStream) -> Option<Duration> {
+        None
+    }
+}

@@ -1,0 +1,154 @@
+//! Startup, reconfiguration and shutdown.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use mio::Poll;
+use parking_lot::Mutex;
+
+use crate::config::LaneKind;
+use crate::connector::Connector;
+use crate::shared::{Command, LaneShared, Shared};
+use crate::statistics::Counter;
+use crate::{
+    Lane, Peer, PeerId, Statistics, TransportConfig, TransportError, TransportKey, Waker, socket,
+};
+
+/// The three lanes, each of which may move to its own thread.
+pub struct Lanes {
+    /// Always connected to every peer. It must be polled for any lane to stay connected.
+    pub consensus: Lane,
+    /// Always connected to every peer.
+    pub batch: Lane,
+    /// Connected by the first send from either side, and closed when idle.
+    pub sync: Lane,
+}
+
+/// Controls a running transport. The transport shuts down when all handles and lanes are dropped.
+#[derive(Clone)]
+pub struct Transport {
+    pub(crate) shared: Arc<Shared>,
+    connector: Arc<ConnectorThread>,
+    local_id: PeerId,
+    listen_address: SocketAddr,
+}
+
+struct ConnectorThread {
+    shared: Arc<Shared>,
+    handle: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl ConnectorThread {
+    fn stop(&self) {
+        self.shared.listed_peers.lock().clear();
+        self.shared.send_command(Command::Shutdown);
+        let mut handle = self.handle.lock();
+        if handle.take().is_some_and(|handle| handle.join().is_err()) {
+            tracing::error!("the connector thread panicked");
+        }
+    }
+}
+
+impl Drop for ConnectorThread {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Binds `config.listen_address` and starts connecting to `config.peers` in the background.
+pub fn start_transport(mut config: TransportConfig) -> Result<(Transport, Lanes), TransportError> {
+    config.validate()?;
+    let peers = std::mem::take(&mut config.peers);
+    let config = Arc::new(config);
+    let listener = socket::bind_listener(&config)?;
+    let [consensus, batch, sync, connector_poll] =
+        [Poll::new()?, Poll::new()?, Poll::new()?, Poll::new()?];
+    let (commands, command_receiver) = mpsc::channel();
+    let shared = Arc::new(Shared {
+        lanes: [
+            LaneShared::new(&consensus)?,
+            LaneShared::new(&batch)?,
+            LaneShared::new(&sync)?,
+        ],
+        commands,
+        connector_waker: Waker::new(&connector_poll)?,
+        listed_peers: Mutex::default(),
+        suspension_ends: Mutex::default(),
+        consensus_polled_at: Mutex::new(Instant::now()),
+        completed_handshakes: Counter::default(),
+        refused_handshakes: Counter::default(),
+    });
+    let transport = Transport {
+        shared: shared.clone(),
+        connector: Arc::new(ConnectorThread {
+            shared: shared.clone(),
+            handle: Mutex::default(),
+        }),
+        local_id: config.local_id,
+        listen_address: listener.local_addr()?,
+    };
+    transport.set_peers(peers);
+    let connector = Connector::new(config.clone(), shared, connector_poll, listener)?;
+    let handle = thread::Builder::new()
+        .name("net-connector".into())
+        .spawn(move || connector.run(&command_receiver))?;
+    *transport.connector.handle.lock() = Some(handle);
+
+    let create_lane = |kind, poll| Lane::new(kind, poll, config.clone(), transport.clone());
+    let lanes = Lanes {
+        consensus: create_lane(LaneKind::Consensus, consensus),
+        batch: create_lane(LaneKind::Batch, batch),
+        sync: create_lane(LaneKind::Sync, sync),
+    };
+    Ok((transport, lanes))
+}
+
+impl Transport {
+    /// Replaces the peer list. A connection stays open as long as the key that it authenticated
+    /// with is listed for its peer ID. Entries with the local ID are ignored.
+    ///
+    /// An entry that fails [`Peer::validate`] is logged and affects only connections to that peer,
+    /// so that one member's mistake in a validator set cannot stop the others.
+    pub fn set_peers(&self, mut peers: Vec<Peer>) {
+        peers.retain(|peer| peer.id != self.local_id);
+        for error in peers.iter().filter_map(|peer| peer.validate().err()) {
+            tracing::warn!(%error, "invalid peer entry");
+        }
+        let mut listed_peers = self.shared.listed_peers.lock();
+        *listed_peers = peers.iter().map(|peer| peer.id).collect();
+        self.shared.send_command(Command::SetPeers(peers));
+    }
+
+    /// Sets the key for future handshakes. Open connections stay open.
+    pub fn set_key(&self, key: TransportKey) {
+        self.shared.send_command(Command::SetKey(key));
+    }
+
+    /// Returns the bound address, whose port the kernel chose if the configured port was 0.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let [consensus, batch, sync] = self
+            .shared
+            .lanes
+            .each_ref()
+            .map(|lane| lane.counters.get_snapshot());
+        Statistics {
+            consensus,
+            batch,
+            sync,
+            completed_handshakes: self.shared.completed_handshakes.get(),
+            refused_handshakes: self.shared.refused_handshakes.get(),
+        }
+    }
+
+    /// Stops the connector and releases the listening port before returning. Each lane closes its
+    /// connections when it is next polled or dropped.
+    pub fn shutdown(&self) {
+        self.connector.stop();
+    }
+}
