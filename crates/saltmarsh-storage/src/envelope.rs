@@ -1,0 +1,112 @@
+//! The envelope that gives stored values a type, a format version, a network and a checksum.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_types::{Decode, Digest, Encode, NetworkId};
+
+use crate::error::check_match;
+use crate::{FileSystem, Result};
+
+/// Identifies the type of a stored value.
+pub(crate) type Tag = &'static [u8; 8];
+
+const FORMAT_VERSION: u8 = 1;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+/// Size of an envelope with an empty body.
+pub(crate) const ENVELOPE_BYTES: usize = 8 + 1 + 32 + CHECKSUM_BYTES;
+
+/// Returns the big-endian CRC-32 of the concatenation of `parts`.
+pub(crate) fn compute_checksum(parts: &[&[u8]]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize().to_be_bytes()
+}
+
+/// An intact envelope of the current format version.
+pub(crate) struct Envelope {
+    pub network_id: NetworkId,
+    pub body: Bytes,
+}
+
+impl Envelope {
+    /// Returns `None` if `bytes`, which were read from `path`, are damaged or lack `tag`.
+    pub fn parse(path: &str, tag: Tag, bytes: Bytes) -> Result<Option<Self>> {
+        if bytes.len() < ENVELOPE_BYTES || !bytes.starts_with(tag) {
+            return Ok(None);
+        }
+        let (contents, checksum) = bytes.split_at(bytes.len() - CHECKSUM_BYTES);
+        if checksum != compute_checksum(&[contents]) {
+            return Ok(None);
+        }
+        check_match(path, "format version", contents[tag.len()], FORMAT_VERSION)?;
+        Ok(contents[tag.len() + 1..]
+            .split_first_chunk()
+            .map(|(network_id, body)| Self {
+                network_id: NetworkId(Digest(*network_id)),
+                body: bytes.slice_ref(body),
+            }))
+    }
+}
+
+/// A data directory whose files belong to one network.
+#[derive(Clone)]
+pub(crate) struct DataDirectory {
+    pub file_system: Arc<dyn FileSystem>,
+    pub network_id: NetworkId,
+}
+
+impl DataDirectory {
+    /// Creates `subdirectories` unless `file_system` is read-only.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        network_id: NetworkId,
+        subdirectories: &[&str],
+    ) -> Result<Self> {
+        if !file_system.is_read_only() {
+            for subdirectory in subdirectories {
+                file_system.create_directory(subdirectory)?;
+            }
+        }
+        Ok(Self {
+            file_system,
+            network_id,
+        })
+    }
+
+    pub fn encode_envelope(&self, tag: Tag, body: &[u8]) -> Vec<u8> {
+        let prefix = [tag.as_slice(), &[FORMAT_VERSION], &self.network_id.0.0].concat();
+        [&prefix, body, &compute_checksum(&[&prefix, body])].concat()
+    }
+
+    /// Returns the body, `None` if `bytes` are damaged, or an error for another network.
+    pub fn decode_envelope(&self, path: &str, tag: Tag, bytes: Bytes) -> Result<Option<Bytes>> {
+        let Some(envelope) = Envelope::parse(path, tag, bytes)? else {
+            return Ok(None);
+        };
+        check_match(path, "network ID", envelope.network_id, self.network_id)?;
+        Ok(Some(envelope.body))
+    }
+
+    /// Returns `None` if `path` is missing or damaged.
+    pub fn read_body(&self, path: &str, tag: Tag) -> Result<Option<Bytes>> {
+        let bytes = self.file_system.read_file(path)?.unwrap_or_default();
+        self.decode_envelope(path, tag, bytes.into())
+    }
+
+    /// Atomically and durably replaces `path`.
+    pub fn write_body(&self, path: &str, tag: Tag, body: &[u8]) -> Result<()> {
+        self.file_system
+            .replace_file(path, &self.encode_envelope(tag, body))
+    }
+
+    pub fn read_value<T: Decode>(&self, path: &str, tag: Tag) -> Result<Option<T>> {
+        Ok(self
+            .read_body(path, tag)?
+            .and_then(|body| T::from_bytes(body).ok()))
+    }
+
+    pub fn write_value(&self, path: &str, tag: Tag, value: &impl Encode) -> Result<()> {
+        self.write_body(path, tag, &value.to_bytes())
+    }
+}

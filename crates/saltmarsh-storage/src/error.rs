@@ -1,0 +1,107 @@
+//! The error type of every storage operation.
+
+use std::io;
+
+pub type Result<T> = std::result::Result<T, StorageError>;
+
+/// A storage failure. After a failed write or sync, the validator must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("cannot {operation} {path}: {cause}")]
+    Io {
+        operation: &'static str,
+        path: String,
+        cause: io::Error,
+    },
+    #[error("cannot {operation} {path}: the disk is full ({cause}); free space and restart")]
+    DiskFull {
+        operation: &'static str,
+        path: String,
+        cause: io::Error,
+    },
+    #[error("{path} is corrupt: {reason}")]
+    Corrupt { path: String, reason: String },
+    #[error("data directory {path} is in use by another process")]
+    Locked { path: String },
+    /// An intact file belongs to another network, validator or format version.
+    #[error("{path} has {field} {actual}; expected {expected}")]
+    Mismatch {
+        path: String,
+        field: &'static str,
+        actual: String,
+        expected: String,
+    },
+    /// The call changed nothing.
+    #[error("cannot {operation}: {reason}")]
+    InvalidArgument {
+        operation: &'static str,
+        reason: String,
+    },
+    #[error("cannot write {path}: an earlier write or sync failed; restart the validator")]
+    Poisoned { path: &'static str },
+}
+
+impl StorageError {
+    /// Classifies `cause` as [`Self::DiskFull`] or [`Self::Io`].
+    pub fn from_io(operation: &'static str, path: impl ToString, cause: io::Error) -> Self {
+        let path = path.to_string();
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull {
+                operation,
+                path,
+                cause,
+            },
+            _ => Self::Io {
+                operation,
+                path,
+                cause,
+            },
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::DiskFull { .. })
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
+    pub(crate) fn corrupt(path: &str, reason: impl ToString) -> Self {
+        Self::Corrupt {
+            path: path.to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+/// Returns [`StorageError::Mismatch`] unless `actual` equals `expected`.
+pub(crate) fn check_match<T: PartialEq + ToString>(
+    path: &str,
+    field: &'static str,
+    actual: T,
+    expected: T,
+) -> Result<()> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(StorageError::Mismatch {
+        path: path.to_owned(),
+        field,
+        actual: actual.to_string(),
+        expected: expected.to_string(),
+    })
+}
+
+/// Returns [`StorageError::InvalidArgument`] from the caller unless the condition holds.
+macro_rules! check_argument {
+    ($condition:expr, $operation:expr, $($reason:tt)+) => {
+        if !$condition {
+            return Err($crate::StorageError::InvalidArgument {
+                operation: $operation,
+                reason: format!($($reason)+),
+            });
+        }
+    };
+}
+pub(crate) use check_argument;

@@ -1,0 +1,270 @@
+//! The operating system's file system.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use super::{File, FileSystem};
+use crate::{Result, StorageError};
+
+const LOCK_FILE_NAME: &str = "lock";
+/// Alignment of the address, offset and length of a direct write.
+const PAGE_BYTES: usize = 4096;
+/// Smaller writes use the page cache.
+const MIN_DIRECT_WRITE_BYTES: usize = 128 << 10;
+/// Largest direct write, which bounds the aligned buffer.
+const MAX_DIRECT_WRITE_BYTES: usize = 1 << 20;
+
+pub(crate) trait IoContext<T> {
+    /// Adds `operation` and `path` to an error.
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| StorageError::from_io(operation, path.display(), cause))
+    }
+}
+
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn sync_path(path: &Path) -> Result<()> {
+    fs::File::open(path)
+        .and_then(|file| file.sync_all())
+        .add_context("sync", path)
+}
+
+/// A data directory on disk.
+#[derive(Debug)]
+pub struct DiskFileSystem {
+    root: PathBuf,
+    /// Holds the exclusive lock; `None` if the directory is open read-only.
+    lock_file: Option<fs::File>,
+}
+
+impl DiskFileSystem {
+    /// Creates `data_directory` if necessary and locks it until the result is dropped.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Locked`] if the directory is already open for writing.
+    pub fn open(data_directory: impl AsRef<Path>) -> Result<Self> {
+        let root = data_directory.as_ref().to_owned();
+        if !root.is_dir() {
+            fs::create_dir_all(&root).add_context("create", &root)?;
+            sync_path(&root.join(".."))?;
+        }
+        let lock_path = root.join(LOCK_FILE_NAME);
+        let lock_file = fs::File::create(&lock_path).add_context("create", &lock_path)?;
+        match lock_file.try_lock() {
+            Ok(()) => Ok(Self {
+                root,
+                lock_file: Some(lock_file),
+            }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked {
+                path: root.display().to_string(),
+            }),
+            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &lock_path),
+        }
+    }
+
+    /// Opens an existing `data_directory` without locking or modifying it.
+    pub fn open_read_only(data_directory: impl AsRef<Path>) -> Result<Self> {
+        let root = data_directory.as_ref().to_owned();
+        fs::read_dir(&root).add_context("open", &root)?;
+        Ok(Self {
+            root,
+            lock_file: None,
+        })
+    }
+
+    fn resolve_writable_path(&self, path: &str) -> Result<PathBuf> {
+        let path = self.root.join(path);
+        if self.is_read_only() {
+            return Err(ErrorKind::ReadOnlyFilesystem.into()).add_context("modify", &path);
+        }
+        Ok(path)
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    fn is_read_only(&self) -> bool {
+        self.lock_file.is_none()
+    }
+
+    fn open_file(&self, path: &str) -> Result<Option<Box<dyn File>>> {
+        let path = self.root.join(path);
+        let result = OpenOptions::new()
+            .read(true)
+            .write(!self.is_read_only())
+            .open(&path);
+        let file = ignore_not_found(result).add_context("open", &path)?;
+        Ok(file.map(|file| wrap_file(file, path)))
+    }
+
+    fn create_file(&self, path: &str) -> Result<Box<dyn File>> {
+        self.remove_file(path)?;
+        let path = self.root.join(path);
+        let file = fs::File::create_new(&path).add_context("create", &path)?;
+        Ok(wrap_file(file, path))
+    }
+
+    fn rename_file(&self, source_path: &str, destination_path: &str) -> Result<()> {
+        let source_path = self.resolve_writable_path(source_path)?;
+        fs::rename(&source_path, self.root.join(destination_path))
+            .add_context("rename", &source_path)
+    }
+
+    fn remove_file(&self, path: &str) -> Result<()> {
+        let path = self.resolve_writable_path(path)?;
+        ignore_not_found(fs::remove_file(&path))
+            .map(drop)
+            .add_context("remove", &path)
+    }
+
+    fn create_directory(&self, directory: &str) -> Result<()> {
+        let path = self.resolve_writable_path(directory)?;
+        fs::create_dir_all(&path).add_context("create", &path)?;
+        sync_path(&self.root)
+    }
+
+    fn list_directory(&self, directory: &str) -> Result<Vec<String>> {
+        let path = self.root.join(directory);
+        let entries = ignore_not_found(fs::read_dir(&path)).add_context("list", &path)?;
+        let mut names = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry.add_context("list", &path)?;
+            if !entry.file_type().add_context("list", &path)?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, directory: &str) -> Result<()> {
+        sync_path(&self.resolve_writable_path(directory)?)
+    }
+}
+
+struct DiskFile {
+    file: fs::File,
+    path: PathBuf,
+    /// A second descriptor with `O_DIRECT`; `None` where that is unsupported.
+    direct_file: OnceLock<Option<fs::File>>,
+}
+
+fn wrap_file(file: fs::File, path: PathBuf) -> Box<dyn File> {
+    Box::new(DiskFile {
+        file,
+        path,
+        direct_file: OnceLock::new(),
+    })
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> Option<fs::File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    OpenOptions::new()
+        .write(true)
+        .custom_flags(libc::O_DIRECT)
+        .open(path)
+        .ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_path: &Path) -> Option<fs::File> {
+    None
+}
+
+/// Reads the concatenation of byte slices.
+struct PartReader<'a> {
+    current_part: &'a [u8],
+    later_parts: std::slice::Iter<'a, &'a [u8]>,
+}
+
+impl Read for PartReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.current_part.is_empty()
+            && let Some(part) = self.later_parts.next()
+        {
+            self.current_part = part;
+        }
+        self.current_part.read(buffer)
+    }
+}
+
+impl File for DiskFile {
+    fn get_size(&self) -> Result<u64> {
+        Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        let mut read_bytes = 0;
+        while read_bytes < length {
+            match self
+                .file
+                .read_at(&mut bytes[read_bytes..], offset + read_bytes as u64)
+            {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => read_bytes += result.add_context("read", &self.path)?,
+            }
+        }
+        bytes.truncate(read_bytes);
+        Ok(bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file
+            .write_all_at(bytes, offset)
+            .add_context("write", &self.path)
+    }
+
+    /// Writes whole pages directly, and the partial first and last pages through the page cache.
+    fn write_uncached(&self, mut offset: u64, parts: &[&[u8]]) -> Result<()> {
+        let mut remaining_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        let direct_file = (remaining_bytes >= MIN_DIRECT_WRITE_BYTES)
+            .then(|| self.direct_file.get_or_init(|| open_direct(&self.path)));
+        let Some(Some(direct_file)) = direct_file else {
+            return self.write_at(offset, &parts.concat());
+        };
+        let mut allocation = vec![0; remaining_bytes.min(MAX_DIRECT_WRITE_BYTES) + PAGE_BYTES];
+        let padding_bytes = allocation.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let mut reader = PartReader {
+            current_part: &[],
+            later_parts: parts.iter(),
+        };
+        while remaining_bytes > 0 {
+            let page_offset = offset as usize % PAGE_BYTES;
+            let (file, length) = if page_offset > 0 || remaining_bytes < PAGE_BYTES {
+                (&self.file, remaining_bytes.min(PAGE_BYTES - page_offset))
+            } else {
+                (
+                    direct_file,
+                    MAX_DIRECT_WRITE_BYTES.min(remaining_bytes / PAGE_BYTES * PAGE_BYTES),
+                )
+            };
+            let buffer = &mut allocation[padding_bytes..][..length];
+            reader
+                .read_exact(buffer)
+                .expect("parts hold remaining_bytes");
+            file.write_all_at(buffer, offset)
+                .add_context("write", &self.path)?;
+            offset += length as u64;
+            remaining_bytes -= length;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.file.sync_data().add_context("sync", &self.path)
+    }
+}

@@ -1,0 +1,85 @@
+//! The interface to a data directory.
+//!
+//! Paths are relative, separated by `/` and at most one directory deep. File contents are durable
+//! after [`File::sync`]; creations, renames and removals after [`FileSystem::sync_directory`].
+
+mod disk;
+#[cfg(feature = "memory")]
+mod memory;
+
+pub use disk::DiskFileSystem;
+#[cfg(feature = "memory")]
+pub use memory::MemoryFileSystem;
+
+use crate::Result;
+
+/// After a power loss, each sector of an unsynced write is old, new, or new up to some byte.
+pub(crate) const SECTOR_BYTES: usize = 512;
+
+/// An open file.
+pub trait File: Send + Sync {
+    fn get_size(&self) -> Result<u64>;
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file.
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>>;
+
+    /// Writes all of `bytes`. A gap between the end of the file and `offset` reads as zeros.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    /// Writes the concatenation of `parts`, bypassing the page cache where possible.
+    fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
+        self.write_at(offset, &parts.concat())
+    }
+
+    /// Makes the contents and the size durable.
+    fn sync(&self) -> Result<()>;
+}
+
+/// A data directory.
+pub trait FileSystem: Send + Sync {
+    /// Whether every modification fails.
+    fn is_read_only(&self) -> bool;
+
+    /// Returns `None` if `path` does not exist.
+    fn open_file(&self, path: &str) -> Result<Option<Box<dyn File>>>;
+
+    /// Creates an empty file. An existing file is unlinked, so its hard links keep their contents.
+    fn create_file(&self, path: &str) -> Result<Box<dyn File>>;
+
+    /// Atomically replaces `destination_path`, which is in the directory of `source_path`.
+    fn rename_file(&self, source_path: &str, destination_path: &str) -> Result<()>;
+
+    /// Removes `path` if it exists.
+    fn remove_file(&self, path: &str) -> Result<()>;
+
+    /// Durably creates `directory` unless it exists.
+    fn create_directory(&self, directory: &str) -> Result<()>;
+
+    /// Returns the sorted names of the files in `directory`; none if it does not exist.
+    fn list_directory(&self, directory: &str) -> Result<Vec<String>>;
+
+    /// Makes the entries of `directory` durable. The root is `""`.
+    fn sync_directory(&self, directory: &str) -> Result<()>;
+
+    /// Returns the contents of `path`, or `None` if it does not exist.
+    fn read_file(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        self.open_file(path)?
+            .map(|file| file.read_at(0, file.get_size()? as usize))
+            .transpose()
+    }
+
+    /// Atomically and durably sets the contents of `path`.
+    fn replace_file(&self, path: &str, contents: &[u8]) -> Result<()> {
+        let temporary_path = format!("{path}.tmp");
+        let file = self.create_file(&temporary_path)?;
+        file.write_uncached(0, &[contents])?;
+        file.sync()?;
+        self.rename_file(&temporary_path, path)?;
+        self.sync_directory(split_path(path).0)
+    }
+}
+
+/// Returns the directory and the file name of `path`.
+fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}

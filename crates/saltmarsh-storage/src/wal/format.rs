@@ -1,0 +1,127 @@
+//! The WAL's manifest and the body of its frames.
+
+use bytes::Bytes;
+use saltmarsh_types::codec::{write_list, write_varint};
+use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Reader, impl_struct_codec};
+
+pub(super) const DIRECTORY: &str = "wal";
+pub(super) const MANIFEST_PATH: &str = "wal/manifest";
+pub(super) const MANIFEST_TAG: &[u8; 8] = b"SM1:WALM";
+/// Largest decoded number of log files.
+const MAX_FILE_COUNT: usize = 1 << 24;
+
+#[derive(Clone, Copy)]
+pub(super) struct FileEntry {
+    pub id: u64,
+    pub size_bytes: u64,
+}
+
+impl_struct_codec!(FileEntry { id, size_bytes });
+
+impl FileEntry {
+    pub fn get_path(&self) -> String {
+        format!("{DIRECTORY}/{:010}.log", self.id)
+    }
+}
+
+/// Lists the files that must exist. It changes only when the WAL grows, shrinks or is lost.
+pub(super) struct Manifest {
+    pub owner: Digest,
+    pub is_lost: bool,
+    /// Empty until the first open.
+    pub files: Vec<FileEntry>,
+}
+
+impl Encode for Manifest {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.owner.encode(output);
+        self.is_lost.encode(output);
+        write_list(output, &self.files);
+    }
+}
+
+impl Decode for Manifest {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            owner: reader.read()?,
+            is_lost: reader.read()?,
+            files: reader.read_list("file_count", MAX_FILE_COUNT)?,
+        })
+    }
+}
+
+/// The consecutive frames at the start of one file.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct FrameRange {
+    pub first_sequence: u64,
+    pub end_sequence: u64,
+}
+
+impl Encode for FrameRange {
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.first_sequence);
+        write_varint(output, self.end_sequence);
+    }
+}
+
+impl Decode for FrameRange {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            first_sequence: reader.read_varint()?,
+            end_sequence: reader.read_varint()?,
+        })
+    }
+}
+
+/// The start of a frame's body. The last frame's header determines what is replayed.
+#[derive(Clone, Default)]
+pub(super) struct FrameHeader {
+    pub discarded_key: Option<u128>,
+    /// The other files that hold unreleased records.
+    pub retained_ranges: Vec<FrameRange>,
+}
+
+impl Encode for FrameHeader {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.discarded_key.encode(output);
+        write_list(output, &self.retained_ranges);
+    }
+}
+
+pub(super) struct Record {
+    pub retention_key: u128,
+    pub contents: Bytes,
+}
+
+/// Appends a record to `output` and returns the size of its contents.
+pub(super) fn encode_record(
+    output: &mut Vec<u8>,
+    retention_key: u128,
+    encode: impl FnOnce(&mut Vec<u8>),
+) -> usize {
+    retention_key.encode(output);
+    let length_offset = output.len();
+    0u32.encode(output);
+    let contents_offset = output.len();
+    encode(output);
+    let length = output.len() - contents_offset;
+    output[length_offset..contents_offset].copy_from_slice(&(length as u32).to_be_bytes());
+    length
+}
+
+pub(super) fn decode_frame_body(body: Bytes) -> Result<(FrameHeader, Vec<Record>), DecodeError> {
+    let mut reader = Reader::new(body);
+    let header = FrameHeader {
+        discarded_key: reader.read()?,
+        retained_ranges: reader.read_list("range_count", MAX_FILE_COUNT)?,
+    };
+    let mut records = Vec::new();
+    while reader.remaining() > 0 {
+        let (retention_key, length): (u128, u32) = (reader.read()?, reader.read()?);
+        records.push(Record {
+            retention_key,
+            contents: reader.read_raw(length as usize)?,
+        });
+    }
+    Ok((header, records))
+}
