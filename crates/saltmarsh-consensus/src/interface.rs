@@ -1,0 +1,174 @@
+//! The types through which a caller drives [`Consensus`](crate::Consensus).
+
+use std::time::Duration;
+
+use saltmarsh_crypto::SecretKey;
+use saltmarsh_types::{
+    Block, Certificate, Digest, Evidence, Finalization, Header, Parameters, ValidatorIndex,
+    ValidatorSet, View,
+};
+
+use crate::{Message, Record};
+
+/// The smallest time that a connected leader may be late before its view is nullified.
+pub const DEFAULT_TIMEOUT_FLOOR: Duration = Duration::from_millis(200);
+
+/// A reading of both clocks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin; it never decreases. Every timer uses it.
+    pub monotonic: Duration,
+    /// Unix time; it may step in either direction.
+    pub unix_ms: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub validators: ValidatorSet,
+    pub own_index: ValidatorIndex,
+    /// The secret half of the voting key of `own_index`.
+    pub secret_key: SecretKey,
+    pub parameters: Parameters,
+    pub timeout_floor: Duration,
+    /// A random value that is new at every start of the process.
+    pub recovery_nonce: u128,
+}
+
+/// What is known about this validator's earlier votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum VoteHistory {
+    /// Recovery ended in an earlier epoch of this process.
+    Complete,
+    /// The WAL opened whole, but the disk may have been rolled back.
+    Unconfirmed,
+    /// The WAL is missing, damaged or known to be rolled back.
+    Lost,
+}
+
+/// The durable state from which an epoch's state machine starts.
+#[derive(Debug, Clone)]
+pub struct InitialState {
+    /// The last finalized block.
+    pub header: Header,
+    /// The finalization of `header`, if it has one.
+    pub finalization: Option<Certificate>,
+    /// The WAL's records in order. Obsolete ones and those of other epochs are ignored.
+    pub records: Vec<Record>,
+    pub vote_history: VoteHistory,
+}
+
+/// The block that a leader asks the application for.
+#[derive(Debug, Clone, Copy)]
+pub struct BuildRequest {
+    pub parent: Digest,
+    pub view: View,
+    pub timestamp_ms: u64,
+    pub must_be_empty: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Valid,
+    Invalid,
+    /// No verdict yet; every later step asks again.
+    Pending,
+}
+
+/// Builds and validates blocks. Every `parent` is the last finalized block or a valid descendant.
+pub trait Application {
+    /// Whether a child of `parent` would be full.
+    fn has_full_block(&mut self, parent: &Digest) -> bool;
+
+    /// Returns a valid block whose `shard_root` is unset, or `None` if it cannot be built yet.
+    fn build_block(&mut self, request: BuildRequest) -> Option<Block>;
+
+    /// Gives the same `Valid` or `Invalid` verdict on every honest validator.
+    fn validate_block(&mut self, block: &Block) -> Verdict;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Recipient {
+    /// Every other member of the validator set.
+    All,
+    Peer(ValidatorIndex),
+}
+
+/// Blocks that became final together.
+#[derive(Debug, Clone)]
+pub struct FinalizedChain {
+    /// In ascending order of height, starting at the child of the previous finalized block.
+    pub digests: Vec<Digest>,
+    /// The finalization of the last block.
+    pub finalization: Finalization,
+}
+
+/// Input that no honest peer sends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Offense {
+    InvalidSignature,
+    InvalidShard,
+    MalformedMessage,
+    UnsolicitedResponses,
+}
+
+/// An instruction to refuse a peer's connections for `duration`.
+#[derive(Debug, Clone, Copy)]
+pub struct Suspension {
+    pub peer: ValidatorIndex,
+    pub offense: Offense,
+    pub duration: Duration,
+}
+
+/// The observable results of a step.
+#[derive(Debug, Default)]
+pub struct Effects {
+    pub messages: Vec<(Recipient, Message)>,
+    pub finalized: Vec<FinalizedChain>,
+    pub suspensions: Vec<Suspension>,
+    pub evidence: Vec<Evidence>,
+}
+
+/// A step's effects, withheld until its records are durable (D1, D2).
+#[must_use]
+#[derive(Debug)]
+pub struct UnsyncedEffects {
+    pub(crate) records: Vec<Record>,
+    pub(crate) effects: Effects,
+}
+
+impl UnsyncedEffects {
+    /// Calls `write_and_sync` if the step has records, then returns the effects.
+    ///
+    /// # Errors
+    /// Returns the error of `write_and_sync`. The state machine is then ahead of the disk and must
+    /// not be used again.
+    pub fn sync_records<E>(
+        self,
+        write_and_sync: impl FnOnce(&[Record]) -> Result<(), E>,
+    ) -> Result<Effects, E> {
+        if !self.records.is_empty() {
+            write_and_sync(&self.records)?;
+        }
+        Ok(self.effects)
+    }
+}
+
+/// Event counts since the state machine was created.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub vote_verifications: u64,
+    pub signed_votes: u64,
+    pub timeouts: u64,
+    pub immediate_skips: u64,
+    pub nullified_views: u64,
+    pub invalid_blocks: u64,
+    pub repair_requests: u64,
+    pub refused_requests: u64,
+}
+
+/// What this validator knows about another one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PeerSummary {
+    pub is_connected: bool,
+    pub latest_vote_view: Option<View>,
+}

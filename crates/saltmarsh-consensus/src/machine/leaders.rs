@@ -1,0 +1,66 @@
+//! Detection of leaders that will not propose (L4).
+//!
+//! The verdict on a validator depends only on its own connection and messages, so no other
+//! validator can exclude an honest leader.
+
+use saltmarsh_types::{ValidatorIndex, View};
+
+use super::Consensus;
+
+/// Immediate skips stop this many views above the highest finalization.
+const MAX_IMMEDIATE_SKIP_VIEWS: u64 = 16;
+
+impl Consensus {
+    /// Returns the lowest view that a live peer's advertisement can show.
+    ///
+    /// A validator that enters view v has advertised v - 1 or later (C2), and a live one enters it
+    /// at most one timeout after this validator.
+    fn get_lowest_live_view(&self) -> View {
+        let timeout = self.timing.get_timeout();
+        let entry = self
+            .view_entries
+            .iter()
+            .find(|(_, entered_at)| *entered_at + timeout <= self.now.monotonic);
+        entry.map_or(View(0), |(view, _)| view.previous())
+    }
+
+    fn is_live(&self, validator: ValidatorIndex, lowest_live_view: View) -> bool {
+        if validator == self.config.own_index {
+            return self.can_lead();
+        }
+        self.peers[validator.as_usize()]
+            .status
+            .is_some_and(|status| status.can_lead && status.view >= lowest_live_view)
+    }
+
+    pub(super) fn can_lead(&self) -> bool {
+        self.recovery.permits_vote(self.view) && self.get_finalization_view() <= self.complete_view
+    }
+
+    /// Whether the current leader is not live although a quorum is.
+    pub(super) fn should_skip_leader(&self) -> bool {
+        if self.get_proposal(self.view).is_some()
+            || self.view.0 > self.get_finalization_view().0 + MAX_IMMEDIATE_SKIP_VIEWS
+        {
+            return false;
+        }
+        let lowest_live_view = self.get_lowest_live_view();
+        let live_validators = self
+            .config
+            .validators
+            .list_indexes()
+            .filter(|&index| self.is_live(index, lowest_live_view));
+        !self.is_live(self.schedule.get_leader(self.view), lowest_live_view)
+            && live_validators.count() >= self.quorum()
+    }
+
+    /// Returns up to `count` views with live leaders, starting at the current view.
+    pub fn list_upcoming_leaders(&self, count: usize) -> Vec<(View, ValidatorIndex)> {
+        let lowest_live_view = self.get_lowest_live_view();
+        (self.view.0..self.view.0 + count as u64 + MAX_IMMEDIATE_SKIP_VIEWS)
+            .map(|view| (View(view), self.schedule.get_leader(View(view))))
+            .filter(|(_, leader)| self.is_live(*leader, lowest_live_view))
+            .take(count)
+            .collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! Proposing a block (V1), and its pacing (L2).
+
+use std::time::Duration;
+
+use saltmarsh_types::{Header, ValidatorIndex, View, Vote, VoteKind};
+
+use super::{Consensus, MAX_UNFINALIZED_DEPTH};
+use crate::round::StoredProposal;
+use crate::{Application, Body, BuildRequest, Proposal, VoteMessage};
+
+/// A leader stays below the voters' limit, because their finalized height may be lower than its own.
+const MAX_PROPOSED_DEPTH: u64 = MAX_UNFINALIZED_DEPTH - 2;
+
+impl Consensus {
+    /// Returns when the next block is due if it is not full.
+    pub(super) fn get_proposal_time(&self) -> Duration {
+        self.last_proposed_at + self.block_interval()
+    }
+
+    /// Converts the timestamp of `header` to monotonic time, so that the network delay is not added
+    /// to the interval. A wrong clock shortens the interval or adds that delay, and no more.
+    pub(super) fn estimate_proposal_time(&self, header: &Header) -> Duration {
+        let age = Duration::from_millis(self.now.unix_ms.saturating_sub(header.timestamp_ms));
+        self.now
+            .monotonic
+            .saturating_sub(age.min(self.block_interval()))
+    }
+
+    pub(super) fn try_propose(&mut self, application: &mut dyn Application) {
+        let (view, own_index, parent_view) = (self.view, self.config.own_index, self.complete_view);
+        let may_propose = self.schedule.get_leader(view) == own_index
+            && self.may_vote(VoteKind::Notarize, view)
+            && !self.has_voted(VoteKind::Nullify, view)
+            && self.list_unproven_skips(parent_view).next().is_none();
+        let Some((parent_digest, parent)) =
+            self.get_complete_block(parent_view).filter(|_| may_propose)
+        else {
+            return;
+        };
+        let parent = parent.clone();
+
+        let (header, own_payload) = if self.is_last_of_epoch(&parent) {
+            // E1: its finalization usually arrives first and ends the epoch.
+            let due_at = self.view_entered_at + self.timing.get_timeout() / 2;
+            if !self.poll_timer(due_at.max(self.get_proposal_time())) {
+                return;
+            }
+            (parent, None)
+        } else {
+            let must_be_empty = parent.height.0 >= self.finalized.height.0 + MAX_PROPOSED_DEPTH;
+            // L5: the parent's timestamp is accepted whatever the clocks show.
+            let clock_ms = if self.timing.is_stalled() {
+                0
+            } else {
+                self.now.unix_ms
+            };
+            let is_due = self.poll_timer(self.get_proposal_time())
+                || (!must_be_empty && application.has_full_block(&parent_digest));
+            let request = BuildRequest {
+                parent: parent_digest,
+                view,
+                timestamp_ms: clock_ms.max(parent.timestamp_ms),
+                must_be_empty,
+            };
+            let Some(mut block) = is_due.then(|| application.build_block(request)).flatten() else {
+                return;
+            };
+            let dispersal = self.coder.encode_payload(&block.payload);
+            block.header.shard_root = dispersal.root();
+            (block.header, Some((block.payload, dispersal)))
+        };
+
+        let (digest, now) = (header.compute_digest(), self.now.monotonic);
+        let own_shard = own_payload
+            .as_ref()
+            .and_then(|(_, dispersal)| dispersal.get_shard(own_index));
+        let leader_vote = self.sign_vote(
+            Vote::notarize(self.epoch(), view, digest),
+            own_shard.clone(),
+        );
+        let proposal = StoredProposal {
+            header,
+            digest,
+            parent_view,
+            own_shard,
+            received_at: now,
+            proposed_at: now,
+            own_payload,
+        };
+        self.inboxes.entry(view).or_default().proposal = Some(proposal);
+        for peer in self
+            .config
+            .validators
+            .list_indexes()
+            .filter(|&peer| peer != own_index)
+        {
+            self.send_to_peer(peer, self.build_vote_body(view, &leader_vote, peer));
+        }
+        self.record_broadcast();
+    }
+
+    /// Returns the message that carries an own vote of `view` to `peer`: a leader's notarize vote
+    /// travels in its proposal.
+    pub(super) fn build_vote_body(
+        &self,
+        view: View,
+        message: &VoteMessage,
+        peer: ValidatorIndex,
+    ) -> Body {
+        let is_proposal = message.signed.vote.kind == VoteKind::Notarize
+            && self.schedule.get_leader(view) == self.config.own_index;
+        match self.get_proposal(view).filter(|_| is_proposal) {
+            Some(proposal) => Body::Proposal(Box::new(Proposal {
+                leader_vote: message.clone(),
+                header: proposal.header.clone(),
+                parent_view: proposal.parent_view,
+                recipient_shard: proposal
+                    .own_payload
+                    .as_ref()
+                    .and_then(|(_, dispersal)| dispersal.get_shard(peer)),
+            })),
+            None => Body::Vote(message.clone()),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a validator holds for one view.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_types::{Bitmap, Certificate, Digest, Header, ValidatorIndex, View, VoteKind};
+
+use crate::tally::Tally;
+use crate::{Dispersal, Shard, VoteMessage};
+
+/// The first validly signed proposal of a view.
+pub(crate) struct StoredProposal {
+    pub header: Header,
+    pub digest: Digest,
+    pub parent_view: View,
+    /// This validator's shard, verified.
+    pub own_shard: Option<Shard>,
+    pub received_at: Duration,
+    /// The estimated time at which the leader sent it.
+    pub proposed_at: Duration,
+    /// The payload and its shards, if this validator built the block.
+    pub own_payload: Option<(Bytes, Dispersal)>,
+}
+
+/// Messages of a view that is near the current one.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    pub tallies: [Tally; 3],
+    pub proposal: Option<StoredProposal>,
+    /// Each voter's unverified shard, with the digest that it voted for.
+    pub shards: BTreeMap<ValidatorIndex, (Digest, Shard)>,
+    /// Signers for which evidence was already reported.
+    pub equivocators: Bitmap,
+}
+
+/// Conclusions about a view, kept until a block at or above it is final.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub own_votes: [Option<VoteMessage>; 3],
+    pub certificates: [Option<Certificate>; 3],
+    /// Set by a nullification, or by the advertisements of f + 1 peers (C5).
+    pub is_nullified: bool,
+}
+
+impl Round {
+    pub fn has_voted(&self, kind: VoteKind) -> bool {
+        self.own_votes[kind as usize].is_some()
+    }
+}

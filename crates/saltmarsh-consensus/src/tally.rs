@@ -1,0 +1,65 @@
+//! Counting the votes of one kind in one view.
+//!
+//! A tally holds at most one vote per signer, and a later vote never displaces it.
+
+use std::collections::BTreeMap;
+
+use saltmarsh_types::{SignedVote, ValidatorIndex, Vote};
+
+pub(crate) struct TallyEntry {
+    pub signed: SignedVote,
+    pub is_verified: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Tally {
+    entries: BTreeMap<ValidatorIndex, TallyEntry>,
+    counts: BTreeMap<Vote, usize>,
+}
+
+impl Tally {
+    pub fn get_entry(&self, signer: ValidatorIndex) -> Option<&TallyEntry> {
+        self.entries.get(&signer)
+    }
+
+    /// Adds `signed` unless its signer already has a vote here.
+    pub fn insert_vote(&mut self, signed: SignedVote, is_verified: bool) {
+        self.entries.entry(signed.signer).or_insert_with(|| {
+            *self.counts.entry(signed.vote).or_default() += 1;
+            TallyEntry {
+                signed,
+                is_verified,
+            }
+        });
+    }
+
+    /// Marks the vote of `signer` as verified, or removes it if it is invalid.
+    pub fn record_verdict(&mut self, signer: ValidatorIndex, is_valid: bool) {
+        let Some(entry) = self.entries.get_mut(&signer) else {
+            return;
+        };
+        entry.is_verified = is_valid;
+        if !is_valid {
+            self.counts
+                .entry(entry.signed.vote)
+                .and_modify(|count| *count -= 1);
+            self.counts.retain(|_, count| *count > 0);
+            self.entries.remove(&signer);
+        }
+    }
+
+    /// Returns the vote with the most signers, verified or not, and their number.
+    pub fn get_leading_vote(&self) -> Option<(Vote, usize)> {
+        self.counts
+            .iter()
+            .max_by_key(|(_, count)| **count)
+            .map(|(vote, count)| (*vote, *count))
+    }
+
+    pub fn list_votes(&self, vote: Vote, is_verified: bool) -> impl Iterator<Item = &SignedVote> {
+        self.entries
+            .values()
+            .filter(move |entry| entry.is_verified == is_verified && entry.signed.vote == vote)
+            .map(|entry| &entry.signed)
+    }
+}
