@@ -39,7 +39,11 @@ pub fn decode_payload(payload: &Bytes) -> Result<Vec<Batch>, DecodeError> {
     Ok(batches)
 }
 
-fn check_limit(field: &'static str, value: usize, limit: usize) -> Result<usize, DecodeError> {
+pub(crate) fn check_limit(
+    field: &'static str,
+    value: usize,
+    limit: usize,
+) -> Result<usize, DecodeError> {
     if value > limit {
         return Err(DecodeError::LimitExceeded {
             field,

@@ -8,6 +8,7 @@ use crate::{Decode, DecodeError, Encode, Epoch, Height, Reader, View, impl_struc
 /// Size of an encoded header, in bytes.
 pub const HEADER_BYTES: usize = 313;
 
+const BLOCK_TAG: &[u8; 8] = b"SM1:BLCK";
 const HEADER_TAG: &[u8; 8] = b"SM1:HEAD";
 
 /// The leading byte of a versioned format. Decoding rejects every version but the current one.
@@ -100,11 +101,53 @@ impl_struct_codec!(Header {
     state_root,
 });
 
+/// With `receipts_root`, the preimage of a block's digest. It replaces the header in a proof of a
+/// transfer, at a sixth of the size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct HeaderSummary {
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub receipt_count: u32,
+    /// The hash of the complete header.
+    pub header_hash: Digest,
+}
+
+impl_struct_codec!(HeaderSummary {
+    height,
+    timestamp_ms,
+    receipt_count,
+    header_hash
+});
+
+impl HeaderSummary {
+    pub fn compute_block_digest(&self, receipts_root: &Digest) -> Digest {
+        hash_parts(&[
+            BLOCK_TAG,
+            &self.height.0.to_be_bytes(),
+            &self.timestamp_ms.to_be_bytes(),
+            &self.receipt_count.to_be_bytes(),
+            &self.header_hash.0,
+            &receipts_root.0,
+        ])
+    }
+}
+
 impl Header {
+    /// Returns the block's digest.
     pub fn compute_digest(&self) -> Digest {
+        self.compute_summary()
+            .compute_block_digest(&self.receipts_root)
+    }
+
+    pub fn compute_summary(&self) -> HeaderSummary {
         let mut encoding = Vec::with_capacity(HEADER_BYTES);
         self.encode(&mut encoding);
-        hash_parts(&[HEADER_TAG, &encoding])
+        HeaderSummary {
+            height: self.height,
+            timestamp_ms: self.timestamp_ms,
+            receipt_count: self.receipt_count,
+            header_hash: hash_parts(&[HEADER_TAG, &encoding]),
+        }
     }
 
     /// Whether this is the last block of its epoch.

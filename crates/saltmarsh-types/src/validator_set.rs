@@ -217,6 +217,10 @@ impl ValidatorSet {
         self.members().get(index.as_usize())
     }
 
+    pub fn find_member(&self, id: ValidatorId) -> Option<&Validator> {
+        self.get_member(self.find_index(id)?)
+    }
+
     pub fn find_index(&self, id: ValidatorId) -> Option<ValidatorIndex> {
         let index = self
             .members()

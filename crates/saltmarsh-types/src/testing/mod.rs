@@ -3,6 +3,8 @@
 //! Keys, genesis and digests are deterministic. Signatures are as random as their scheme.
 //! Every function panics on an invalid argument.
 
+mod chain;
 mod network;
 
+pub use chain::*;
 pub use network::*;

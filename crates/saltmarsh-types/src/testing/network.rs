@@ -79,7 +79,7 @@ pub fn build_key_rotation(
     id: ValidatorId,
     generation: u32,
 ) -> ValidatorChange {
-    let member = &current.members()[current.find_index(id).expect("id is a member").as_usize()];
+    let member = current.find_member(id).expect("id is a member");
     let keys = derive_validator_keys(current.scheme(), id, generation);
     let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
     let descriptor = ValidatorDescriptor::sign(

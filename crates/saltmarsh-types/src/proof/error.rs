@@ -1,0 +1,71 @@
+//! The reasons for which a verifier rejects well-formed input.
+
+use saltmarsh_crypto::Digest;
+
+use crate::{CertificateError, Epoch, EvidenceError, Height, NetworkId};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
+    #[error(
+        "the trust anchor has no validator set for epoch {0}; supply that epoch's validator set or a transition chain that reaches it"
+    )]
+    UnknownEpoch(Epoch),
+    #[error(
+        "the header names validator set {actual}, but the trusted set is {expected}; it belongs to another network or history"
+    )]
+    WrongValidatorSet { actual: Digest, expected: Digest },
+    #[error(
+        "the claims are for certified height {actual}, but the finalization is of height {expected}"
+    )]
+    WrongCertifiedHeight { actual: Height, expected: Height },
+    #[error("the claim for block {height} is malformed: {reason}")]
+    MalformedClaim {
+        height: Height,
+        reason: &'static str,
+    },
+    #[error(
+        "the claimed receipts and their Merkle path do not reproduce the receipts_root of block {0}"
+    )]
+    ReceiptsMismatch(Height),
+    #[error(
+        "the claimed balances and their Merkle path do not reproduce the state_root of block {0}"
+    )]
+    StateMismatch(Height),
+    #[error(
+        "the claimed blocks, receipts and Merkle paths do not reproduce the history_root of block {0}"
+    )]
+    HistoryMismatch(Height),
+    #[error("the transition chain starts at genesis {actual}; expected {expected}")]
+    WrongNetwork {
+        actual: NetworkId,
+        expected: NetworkId,
+    },
+    #[error("the transition that ends epoch {epoch} is invalid: {reason}")]
+    InvalidTransition { epoch: Epoch, reason: &'static str },
+    #[error(
+        "the certified block at height {height} is not within epoch {epoch} of the transition chain"
+    )]
+    OutsideEpoch { height: Height, epoch: Epoch },
+    #[error("block {height} has digest {actual}, but the pinned history has {expected}")]
+    PinConflict {
+        height: Height,
+        actual: Digest,
+        expected: Digest,
+    },
+    #[error(
+        "nothing links certified block {certified_height} to pinned block {pinned_height}; request one block proof for \
+         heights {certified_height} and {pinned_height} from any validator or archive, and supply it as a link"
+    )]
+    MissingLink {
+        certified_height: Height,
+        pinned_height: Height,
+    },
+    #[error(
+        "the validator set of epoch {epoch} cannot certify blocks after pinned block {pinned_height}: it was retired or is not a successor of the pinned set"
+    )]
+    RetiredSigners { epoch: Epoch, pinned_height: Height },
+}

@@ -1,0 +1,23 @@
+//! Finality proofs and their offline verification, as specified in `docs/proof-format.md`.
+//!
+//! A decoded [`Proof`] or [`Claims`] is untrusted. Only the `Verified*` types, which have no public
+//! constructor other than verification, hold authenticated values.
+
+mod anchor;
+mod builder;
+mod claims;
+mod error;
+mod file;
+mod multiproof;
+mod transition;
+mod verified;
+mod verify;
+
+pub use anchor::*;
+pub use builder::*;
+pub use claims::*;
+pub use error::*;
+pub use file::*;
+pub use transition::*;
+pub use verified::*;
+pub use verify::*;

@@ -1,0 +1,215 @@
+//! Epoch transitions, and the chain of them that derives every validator set from genesis.
+
+use crate::codec::write_varint;
+use crate::{
+    Decode, DecodeError, Encode, Epoch, FileKind, Finalization, Genesis, Header, Height,
+    MAX_VALIDATORS, ProofError, Reader, Validator, ValidatorId, ValidatorSet, ValidatorSetFields,
+    VerifiedFinalization, impl_struct_codec,
+};
+
+/// Largest number of transitions in a chain file.
+pub const MAX_TRANSITIONS: usize = 1 << 20;
+
+/// The finalization of an epoch's last block, and the validator set that this block names.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Transition {
+    pub finalization: Finalization,
+    pub next_validators: ValidatorSet,
+}
+
+impl_struct_codec!(Transition {
+    finalization,
+    next_validators
+});
+
+impl Transition {
+    /// Checks that the trusted set `current` appointed `next_validators` as its successor.
+    pub fn verify(&self, current: &ValidatorSet) -> Result<(), ProofError> {
+        VerifiedFinalization::new(&self.finalization, current)?;
+        let next = &self.next_validators;
+        let reason = if self.finalization.header.next_validator_set != next.digest() {
+            "the next set's digest differs from the header's next_validator_set"
+        } else if current.epoch().0.checked_add(1) != Some(next.epoch().0) {
+            "the next set's epoch is not the following one"
+        } else if next.network_id() != current.network_id() {
+            "the next set belongs to another network"
+        } else {
+            return Ok(());
+        };
+        Err(ProofError::InvalidTransition {
+            epoch: current.epoch(),
+            reason,
+        })
+    }
+}
+
+/// A genesis and consecutive transitions. The encoding is the transition chain file.
+///
+/// [`Self::push`] and decoding verify every transition, so a chain is as trustworthy as its genesis.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TransitionChain {
+    genesis: Genesis,
+    transitions: Vec<Transition>,
+}
+
+impl TransitionChain {
+    pub fn new(genesis: Genesis) -> Self {
+        Self {
+            genesis,
+            transitions: Vec::new(),
+        }
+    }
+
+    /// Verifies and appends the transition that ends the latest epoch.
+    pub fn push(&mut self, transition: Transition) -> Result<(), ProofError> {
+        transition.verify(self.latest_validator_set())?;
+        self.check_epoch_range(&transition.finalization.header)?;
+        self.transitions.push(transition);
+        Ok(())
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The transition with index `e` ends epoch `e`.
+    pub fn transitions(&self) -> &[Transition] {
+        &self.transitions
+    }
+
+    pub fn latest_validator_set(&self) -> &ValidatorSet {
+        self.transitions
+            .last()
+            .map_or(self.genesis.validator_set(), |transition| {
+                &transition.next_validators
+            })
+    }
+
+    pub fn get_validator_set(&self, epoch: Epoch) -> Option<&ValidatorSet> {
+        match epoch {
+            Epoch(0) => Some(self.genesis.validator_set()),
+            _ => Some(&self.get_transition(epoch.previous())?.next_validators),
+        }
+    }
+
+    fn get_transition(&self, epoch: Epoch) -> Option<&Transition> {
+        self.transitions.get(usize::try_from(epoch.0).ok()?)
+    }
+
+    /// Checks that `header` follows the previous epoch's last block and, if its own epoch has
+    /// ended, is that epoch's last block or an ordinary block before it.
+    pub(super) fn check_epoch_range(&self, header: &Header) -> Result<(), ProofError> {
+        let (height, epoch) = (header.height, header.epoch);
+        let get_last_header = |epoch| Some(&self.get_transition(epoch)?.finalization.header);
+        let previous_height = match epoch {
+            Epoch(0) => Height(0),
+            _ => {
+                get_last_header(epoch.previous())
+                    .ok_or(ProofError::UnknownEpoch(epoch))?
+                    .height
+            }
+        };
+        let is_within_end = get_last_header(epoch).is_none_or(|last| {
+            header == last || (height < last.height && !header.is_epoch_boundary())
+        });
+        if height <= previous_height || !is_within_end {
+            return Err(ProofError::OutsideEpoch { height, epoch });
+        }
+        Ok(())
+    }
+}
+
+impl Encode for TransitionChain {
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_transition_chain(output, &self.genesis, &self.transitions);
+    }
+}
+
+/// Appends the chain file of `genesis` and `transitions` without verifying them.
+pub fn write_transition_chain(output: &mut Vec<u8>, genesis: &Genesis, transitions: &[Transition]) {
+    FileKind::TransitionChain.write_prefix(output);
+    genesis.encode(output);
+    write_varint(output, transitions.len() as u64);
+    let mut previous = genesis.validator_set();
+    for transition in transitions {
+        transition.finalization.encode(output);
+        write_set_delta(output, previous, &transition.next_validators);
+        previous = &transition.next_validators;
+    }
+}
+
+impl Decode for TransitionChain {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        FileKind::TransitionChain.read_prefix(reader)?;
+        let mut chain = Self::new(reader.read()?);
+        for _ in 0..reader.read_count("transition count", MAX_TRANSITIONS)? {
+            let current = chain.latest_validator_set();
+            let epoch = current.epoch();
+            let transition = Transition {
+                finalization: reader.read()?,
+                next_validators: read_set_delta(reader, current)?,
+            };
+            chain.push(transition).map_err(|error| {
+                DecodeError::invalid(
+                    "transition chain",
+                    format!("at the end of epoch {epoch}, {error}"),
+                )
+            })?;
+        }
+        Ok(chain)
+    }
+}
+
+/// Writes `next` with each unchanged member as its ID: a full set is seven times a certificate.
+fn write_set_delta(output: &mut Vec<u8>, previous: &ValidatorSet, next: &ValidatorSet) {
+    next.scheme().encode(output);
+    next.fields().membership_revision.encode(output);
+    next.fields().next_validator_id.encode(output);
+    write_varint(output, next.validator_count() as u64);
+    for member in next.members() {
+        let is_changed = previous.find_member(member.id) != Some(member);
+        is_changed.encode(output);
+        if is_changed {
+            member.encode(output);
+        } else {
+            member.id.encode(output);
+        }
+    }
+}
+
+fn read_set_delta(
+    reader: &mut Reader,
+    previous: &ValidatorSet,
+) -> Result<ValidatorSet, DecodeError> {
+    ValidatorSet::new(ValidatorSetFields {
+        network_id: *previous.network_id(),
+        epoch: previous.epoch().next(),
+        scheme: reader.read()?,
+        membership_revision: reader.read()?,
+        next_validator_id: reader.read()?,
+        members: (0..reader.read_count("validator_count", MAX_VALIDATORS)?)
+            .map(|_| read_member_delta(reader, previous))
+            .collect::<Result<_, _>>()?,
+    })
+    .map_err(|error| DecodeError::invalid("validator set", error))
+}
+
+fn read_member_delta(
+    reader: &mut Reader,
+    previous: &ValidatorSet,
+) -> Result<Validator, DecodeError> {
+    let reason = if reader.read()? {
+        let member: Validator = reader.read()?;
+        if previous.find_member(member.id) != Some(&member) {
+            return Ok(member);
+        }
+        format!("unchanged validator {} is written in full", member.id)
+    } else {
+        let id: ValidatorId = reader.read()?;
+        if let Some(member) = previous.find_member(id) {
+            return Ok(member.clone());
+        }
+        format!("validator {id} is not in the previous set")
+    };
+    Err(DecodeError::invalid("validator set delta", reason))
+}
