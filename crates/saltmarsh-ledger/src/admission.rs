@@ -24,9 +24,13 @@ impl VerifiedBatch {
         &self.batch
     }
 
+    pub(crate) fn public_key(&self) -> Option<&PublicKey> {
+        self.public_key.as_ref()
+    }
+
     /// Whether the signature was verified with the key that the signer has in `state`.
     pub(crate) fn has_current_key(&self, state: &BlockState) -> bool {
-        self.public_key.as_ref() == state.registry.get_public_key(self.batch.key().participant)
+        self.public_key() == state.registry.get_public_key(self.batch.key().participant)
     }
 }
 

@@ -9,7 +9,7 @@ use saltmarsh_types::{
 
 use crate::admission::{PayloadChecker, verify_signatures};
 use crate::state::BlockState;
-use crate::{InvalidBlock, Ledger, VerifiedBatch};
+use crate::{InvalidBlock, Ledger, Mempool, VerifiedBatch};
 
 /// Returns the header of a child of `parent` without the fields that depend on the payload, or
 /// `None` if its state root is unfinished.
@@ -66,6 +66,19 @@ pub(crate) fn complete_header(
 /// parent's. It returns `None` if the block's state root is unfinished, `parent` is unknown, or
 /// `view` is not above the parent's.
 impl Ledger {
+    /// Builds a child of `parent` from the batches in `mempool`, whose tip `parent` becomes.
+    pub fn build_block(
+        &self,
+        parent: &Digest,
+        view: View,
+        timestamp_ms: u64,
+        mempool: &Mempool,
+    ) -> Option<Block> {
+        self.assemble_block(parent, view, timestamp_ms, |_| {
+            mempool.list_candidates(self, parent, view)
+        })
+    }
+
     /// Builds a child of `parent` without batches.
     pub fn build_empty_block(
         &self,
@@ -73,7 +86,7 @@ impl Ledger {
         view: View,
         timestamp_ms: u64,
     ) -> Option<Block> {
-        self.assemble_block(parent, view, timestamp_ms, |_, _| Vec::new())
+        self.assemble_block(parent, view, timestamp_ms, |_| Vec::new())
     }
 
     /// Builds a child of `parent` from `batches` in order, omitting those that are invalid in it
@@ -85,7 +98,7 @@ impl Ledger {
         timestamp_ms: u64,
         batches: &[Batch],
     ) -> Option<Block> {
-        self.assemble_block(parent, view, timestamp_ms, |parent, _| {
+        self.assemble_block(parent, view, timestamp_ms, |parent| {
             verify_signatures(parent, batches, |_| Ok(()))
                 .into_iter()
                 .flatten()
@@ -98,7 +111,7 @@ impl Ledger {
         parent: &Digest,
         view: View,
         timestamp_ms: u64,
-        list_candidates: impl FnOnce(&BlockState, u64) -> Vec<VerifiedBatch>,
+        list_candidates: impl FnOnce(&BlockState) -> Vec<VerifiedBatch>,
     ) -> Option<Block> {
         let (parent, parameters) = (self.get_state(parent)?, self.genesis().parameters());
         let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
@@ -106,7 +119,7 @@ impl Ledger {
         let mut checker = PayloadChecker::new(parent, parameters, timestamp_ms);
         let (mut free_receipts, mut free_bytes) = (MAX_TRANSFERS, MAX_PAYLOAD_BYTES);
         let mut batches = Vec::new();
-        for candidate in list_candidates(parent, timestamp_ms) {
+        for candidate in list_candidates(parent) {
             let batch = candidate.batch();
             if batch.receipt_count() <= free_receipts
                 && batch.encoding().len() <= free_bytes

@@ -140,6 +140,10 @@ impl Ledger {
             .filter(|block| block.digest == *digest))
     }
 
+    pub(crate) fn get_finalized_state(&self) -> &Arc<BlockState> {
+        &self.finalized.state
+    }
+
     pub(crate) fn get_state(&self, digest: &Digest) -> Option<&Arc<BlockState>> {
         if *digest == self.finalized.digest() {
             return Some(&self.finalized.state);

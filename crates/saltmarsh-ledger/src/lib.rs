@@ -10,6 +10,7 @@ mod deduplication;
 mod error;
 mod execution;
 mod ledger;
+mod mempool;
 mod reader;
 mod registry;
 mod snapshot;
@@ -18,6 +19,10 @@ mod state;
 pub use admission::VerifiedBatch;
 pub use error::{BatchError, InvalidBlock, SnapshotError};
 pub use ledger::{Ledger, Validity};
+pub use mempool::{
+    Admission, ForwardMessage, ForwardReport, ForwardedBatch, Forwarder, MAX_FORWARD_MESSAGE_BYTES,
+    Mempool, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause, SubmitError,
+};
 pub use reader::{AccountState, BatchLookup, ExecutionStatus, FinalizedState, LedgerReader};
 pub use registry::OwnedRange;
 pub use snapshot::{

@@ -1,0 +1,133 @@
+//! The memory bounds of the mempool.
+
+use std::hash::Hash;
+use std::ops::{Add, AddAssign, SubAssign};
+
+use foldhash::HashMap;
+use saltmarsh_types::{Batch, MAX_TRANSFERS, ParticipantId};
+
+use crate::admission::is_governance;
+
+/// Largest number of governance batches in a queue. Each is checked again at an epoch change.
+const MAX_GOVERNANCE_BATCHES: usize = 16;
+/// A participant may use the reserved quarter of a queue up to this fraction of the queue.
+const RESERVED_SHARE_DIVISOR: usize = 256;
+
+/// The size of a set of batches. An operation counts as one transfer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct QueueSize {
+    pub transfer_count: usize,
+    pub size_bytes: usize,
+}
+
+impl QueueSize {
+    pub(super) fn from_batch(batch: &Batch) -> Self {
+        Self {
+            transfer_count: batch.receipt_count(),
+            size_bytes: batch.encoding().len(),
+        }
+    }
+
+    pub(super) fn is_within(self, limit: Self) -> bool {
+        self.transfer_count <= limit.transfer_count && self.size_bytes <= limit.size_bytes
+    }
+
+    fn compute_fraction(self, numerator: usize, denominator: usize) -> Self {
+        Self {
+            transfer_count: self.transfer_count / denominator * numerator,
+            size_bytes: self.size_bytes / denominator * numerator,
+        }
+    }
+}
+
+impl Add for QueueSize {
+    type Output = Self;
+
+    fn add(mut self, other: Self) -> Self {
+        self += other;
+        self
+    }
+}
+
+impl AddAssign for QueueSize {
+    fn add_assign(&mut self, other: Self) {
+        self.transfer_count += other.transfer_count;
+        self.size_bytes += other.size_bytes;
+    }
+}
+
+impl SubAssign for QueueSize {
+    fn sub_assign(&mut self, other: Self) {
+        self.transfer_count -= other.transfer_count;
+        self.size_bytes -= other.size_bytes;
+    }
+}
+
+/// Bounds on the batches held, including those in blocks that are not yet final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct MempoolLimits {
+    pub ingress: QueueSize,
+    pub forwarded: QueueSize,
+    pub forwarded_per_peer: QueueSize,
+}
+
+impl Default for MempoolLimits {
+    fn default() -> Self {
+        let total = QueueSize {
+            transfer_count: 40 * MAX_TRANSFERS,
+            size_bytes: 32 << 20,
+        };
+        Self {
+            ingress: total,
+            forwarded: total,
+            forwarded_per_peer: QueueSize {
+                transfer_count: 8 * MAX_TRANSFERS,
+                size_bytes: 16 << 20,
+            },
+        }
+    }
+}
+
+/// The size of a queue, in total and by key.
+#[derive(Default)]
+pub(super) struct Occupancy<Key> {
+    pub total: QueueSize,
+    by_key: HashMap<Key, QueueSize>,
+}
+
+impl<Key: Copy + Eq + Hash> Occupancy<Key> {
+    pub fn get_size(&self, key: Key) -> QueueSize {
+        self.by_key.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn add_size(&mut self, key: Key, size: QueueSize) {
+        self.total += size;
+        *self.by_key.entry(key).or_default() += size;
+    }
+
+    pub fn subtract_size(&mut self, key: Key, size: QueueSize) {
+        self.total -= size;
+        *self.by_key.entry(key).or_default() -= size;
+    }
+}
+
+impl Occupancy<ParticipantId> {
+    /// Whether `batch` fits within `limit`, whose last quarter is reserved for participants with
+    /// little or nothing in the queue.
+    pub fn has_capacity(&self, batch: &Batch, limit: QueueSize) -> bool {
+        let (queued, size) = (
+            self.get_size(batch.key().participant),
+            QueueSize::from_batch(batch),
+        );
+        if is_governance(batch) && queued.transfer_count >= MAX_GOVERNANCE_BATCHES {
+            return false;
+        }
+        let may_use_reserve = queued.transfer_count == 0
+            || (queued + size).is_within(limit.compute_fraction(1, RESERVED_SHARE_DIVISOR));
+        (self.total + size).is_within(if may_use_reserve {
+            limit
+        } else {
+            limit.compute_fraction(3, 4)
+        })
+    }
+}

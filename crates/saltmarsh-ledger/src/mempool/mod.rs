@@ -1,0 +1,210 @@
+//! Batches that wait for a block: those submitted here (ingress) and those forwarded by peers.
+//!
+//! The mempool affects liveness only, because the block builder checks every candidate again.
+//! Threads other than the ledger's owner hold the lock for one batch or one message, and never
+//! while they verify signatures.
+
+mod capacity;
+mod forwarder;
+mod message;
+mod overload;
+mod pool;
+mod selection;
+
+use parking_lot::Mutex;
+use saltmarsh_types::{Batch, Digest, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, ValidatorId, View};
+
+pub use capacity::{MempoolLimits, QueueSize};
+pub use forwarder::Forwarder;
+pub use message::{ForwardMessage, ForwardedBatch, MAX_FORWARD_MESSAGE_BYTES};
+use pool::{Pool, Source};
+
+use crate::{BatchError, Ledger, LedgerReader, VerifiedBatch};
+
+/// The result of a successful submission. In both cases, wait until the key is final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    Inserted,
+    /// A batch with this key, not necessarily with this content, was submitted here before.
+    AlreadyPending,
+}
+
+/// The reason for a retryable refusal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum RefusalCause {
+    #[error("the queue, or the participant's share of it, is full")]
+    QueueFull,
+    #[error("the network is saturated and the participant exceeds its share")]
+    Saturated,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    #[error(transparent)]
+    Invalid(#[from] BatchError),
+    #[error("{cause}; retry after {retry_after_ms} ms")]
+    Overloaded {
+        cause: RefusalCause,
+        retry_after_ms: u64,
+    },
+}
+
+/// The number of batches of a [`ForwardMessage`] with each result.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ForwardReport {
+    pub inserted_count: usize,
+    pub duplicate_count: usize,
+    pub refused_count: usize,
+    /// An honest peer causes these only while a key rotation is being finalized.
+    pub invalid_signature_count: usize,
+    /// Invalid for any other reason, such as prior execution.
+    pub rejected_count: usize,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MempoolStatistics {
+    pub batch_count: usize,
+    pub ingress: QueueSize,
+    pub forwarded: QueueSize,
+    /// The batches of both queues that a child of the tip can contain.
+    pub eligible: QueueSize,
+}
+
+/// The queues of one validator. Every `now_ms` parameter is a Unix time.
+pub struct Mempool {
+    reader: LedgerReader,
+    retry_after_ms: u64,
+    pool: Mutex<Pool>,
+}
+
+impl Mempool {
+    pub fn new(reader: LedgerReader, limits: MempoolLimits) -> Self {
+        let finalized = reader.get_state();
+        let parameters = *finalized.genesis.parameters();
+        Self {
+            retry_after_ms: parameters.block_interval_ms.clamp(100, 1000),
+            pool: Mutex::new(Pool::new(parameters, limits, finalized.state.clone())),
+            reader,
+        }
+    }
+
+    /// Checks, verifies and inserts a client's batch. Poll the [`Forwarder`] afterwards.
+    pub fn submit_batch(&self, batch: &Batch, now_ms: u64) -> Result<Admission, SubmitError> {
+        match self.check_submission(batch)? {
+            Some(admission) => Ok(admission),
+            None => self.insert_submission(self.reader.verify_batch(batch, now_ms)?, now_ms),
+        }
+    }
+
+    /// The checks that precede signature verification. Returns `None` if `batch` needs it.
+    pub fn check_submission(&self, batch: &Batch) -> Result<Option<Admission>, SubmitError> {
+        if let Some(height) = self
+            .reader
+            .get_state()
+            .state
+            .find_batch_height(&batch.key())
+        {
+            return Err(BatchError::AlreadyExecuted(height).into());
+        }
+        let result = self.pool.lock().check_unverified(batch, Source::Ingress);
+        result.map_err(|cause| self.build_refusal(cause))
+    }
+
+    pub fn insert_submission(
+        &self,
+        batch: VerifiedBatch,
+        now_ms: u64,
+    ) -> Result<Admission, SubmitError> {
+        let result = self
+            .pool
+            .lock()
+            .insert_batch(batch, Source::Ingress, now_ms);
+        result.map_err(|cause| self.build_refusal(cause))
+    }
+
+    fn build_refusal(&self, cause: RefusalCause) -> SubmitError {
+        SubmitError::Overloaded {
+            cause,
+            retry_after_ms: self.retry_after_ms,
+        }
+    }
+
+    /// Checks, verifies and inserts the batches that `peer` forwarded.
+    pub fn receive_forwarded(
+        &self,
+        peer: ValidatorId,
+        message: &ForwardMessage,
+        now_ms: u64,
+    ) -> ForwardReport {
+        let source = self.pool.lock().build_peer_source(peer, message.view);
+        let mut report = ForwardReport::default();
+        let (mut batches, mut submission_times_ms) = (Vec::new(), Vec::new());
+        for ForwardedBatch {
+            submitted_ms,
+            batch,
+        } in &message.batches
+        {
+            let result = self.pool.lock().check_unverified(batch, source);
+            match result {
+                Ok(None) => {
+                    batches.push(batch.clone());
+                    submission_times_ms.push(*submitted_ms);
+                }
+                Ok(Some(_)) => report.duplicate_count += 1,
+                Err(_) => report.refused_count += 1,
+            }
+        }
+        let results = self.reader.verify_batches(&batches, now_ms);
+        for (result, submitted_ms) in results.into_iter().zip(submission_times_ms) {
+            let insert_batch = |batch| {
+                self.pool
+                    .lock()
+                    .insert_batch(batch, source, submitted_ms.min(now_ms))
+            };
+            match result.map(insert_batch) {
+                Ok(Ok(Admission::Inserted)) => report.inserted_count += 1,
+                Ok(Ok(Admission::AlreadyPending)) => report.duplicate_count += 1,
+                Ok(Err(_)) => report.refused_count += 1,
+                Err(BatchError::InvalidSignature(_)) => report.invalid_signature_count += 1,
+                Err(_) => report.rejected_count += 1,
+            }
+        }
+        report
+    }
+
+    /// Records the current `view` and the block `tip` that its leader is expected to extend, and
+    /// removes the batches that are final, expired, or forwarded for a past view.
+    ///
+    /// Call it after every view change and finalization, then poll the [`Forwarder`]. It takes
+    /// constant time if nothing changed. An unknown `tip` means the finalized block.
+    pub fn set_tip(&self, ledger: &Ledger, tip: &Digest, view: View) {
+        self.pool.lock().update_chain(ledger, tip, Some(view));
+    }
+
+    /// Whether the batches that a child of `parent` can contain fill a block. `parent` becomes
+    /// the tip; the call takes constant time if it already is.
+    pub fn has_full_block(&self, ledger: &Ledger, parent: &Digest) -> bool {
+        let mut pool = self.pool.lock();
+        pool.update_chain(ledger, parent, None);
+        let eligible = pool.get_statistics().eligible;
+        eligible.transfer_count >= MAX_TRANSFERS || eligible.size_bytes >= MAX_PAYLOAD_BYTES
+    }
+
+    pub fn get_statistics(&self) -> MempoolStatistics {
+        self.pool.lock().get_statistics()
+    }
+
+    /// Returns the batches that a child of `parent` can contain, in order of priority.
+    pub(crate) fn list_candidates(
+        &self,
+        ledger: &Ledger,
+        parent: &Digest,
+        view: View,
+    ) -> Vec<VerifiedBatch> {
+        let mut pool = self.pool.lock();
+        pool.update_chain(ledger, parent, None);
+        let candidates = pool.list_eligible();
+        drop(pool);
+        selection::order_candidates(candidates, view)
+    }
+}

@@ -1,0 +1,365 @@
+//! The mempool's entries and the totals derived from them.
+//!
+//! An insertion updates the totals incrementally. A change of the tip, the finalized block or the
+//! view classifies every entry again, so forks, replay and snapshots need no special handling.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use saltmarsh_types::{Batch, BatchKey, Digest, Parameters, ParticipantId, ValidatorId, View};
+
+use super::capacity::Occupancy;
+use super::overload::{MAX_FORWARDING_QUOTA, RecentUsage, compute_forwarding_quota, is_saturated};
+use super::selection::Candidate;
+use super::{Admission, ForwardedBatch, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause};
+use crate::admission::{PayloadChecker, is_governance};
+use crate::state::{BlockState, is_expired};
+use crate::{Ledger, VerifiedBatch};
+
+/// A forwarded batch is kept for this many views after the view that it was sent for.
+const RETENTION_VIEWS: u64 = 2;
+/// The view in a forward message counts as at most this far above the current view.
+const MAX_LOOKAHEAD_VIEWS: u64 = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    Ingress,
+    Peer { peer: ValidatorId, view: View },
+}
+
+struct Entry {
+    verified: VerifiedBatch,
+    source: Source,
+    submitted_ms: u64,
+    /// The tip's `total_transfer_count` at insertion.
+    arrival_transfer_count: u64,
+    /// Whether the participant was within its share at insertion.
+    has_priority: bool,
+    /// Whether a child of the tip can contain the batch.
+    is_eligible: bool,
+    /// The key in [`Pool::outbox`], while the batch is within the forwarding quota.
+    outbox_index: Option<u64>,
+}
+
+impl Entry {
+    fn batch(&self) -> &Batch {
+        self.verified.batch()
+    }
+
+    fn can_extend(&self, state: &BlockState, parameters: &Parameters) -> bool {
+        let key = self.batch().key();
+        !is_expired(parameters, &key, state.header.timestamp_ms)
+            && state.find_batch_height(&key).is_none()
+            && self.verified.has_current_key(state)
+    }
+
+    fn needs_forwarding(&self) -> bool {
+        self.is_eligible && self.source == Source::Ingress
+    }
+}
+
+#[derive(Default)]
+struct Totals {
+    ingress: Occupancy<ParticipantId>,
+    forwarded: Occupancy<ParticipantId>,
+    peers: Occupancy<ValidatorId>,
+    eligible: QueueSize,
+    /// Transfers in the outbox, indexed by [`Entry::has_priority`]. Each class has its own quota.
+    outbox_counts: [usize; 2],
+}
+
+pub(super) struct Pool {
+    parameters: Parameters,
+    limits: MempoolLimits,
+    tip: Arc<BlockState>,
+    finalized: Arc<BlockState>,
+    view: View,
+    /// In order of insertion.
+    entries: BTreeMap<u64, Entry>,
+    entry_indexes: HashMap<BatchKey, u64>,
+    /// The ingress batches that are offered to leaders, in the order in which they entered.
+    outbox: BTreeMap<u64, ForwardedBatch>,
+    /// The next key of `entries` or `outbox`.
+    next_index: u64,
+    totals: Totals,
+    usage: RecentUsage,
+    queue_age: usize,
+    forwarding_quota: usize,
+}
+
+impl Pool {
+    pub fn new(parameters: Parameters, limits: MempoolLimits, finalized: Arc<BlockState>) -> Self {
+        Self {
+            parameters,
+            limits,
+            view: finalized.header.view,
+            tip: finalized.clone(),
+            finalized,
+            entries: BTreeMap::new(),
+            entry_indexes: HashMap::default(),
+            outbox: BTreeMap::new(),
+            next_index: 0,
+            totals: Totals::default(),
+            usage: RecentUsage::default(),
+            queue_age: 0,
+            forwarding_quota: MAX_FORWARDING_QUOTA,
+        }
+    }
+
+    pub fn get_statistics(&self) -> MempoolStatistics {
+        MempoolStatistics {
+            batch_count: self.entries.len(),
+            ingress: self.totals.ingress.total,
+            forwarded: self.totals.forwarded.total,
+            eligible: self.totals.eligible,
+        }
+    }
+
+    pub fn outbox(&self) -> &BTreeMap<u64, ForwardedBatch> {
+        &self.outbox
+    }
+
+    pub fn list_eligible(&self) -> Vec<Candidate> {
+        self.entries
+            .values()
+            .filter(|entry| entry.is_eligible)
+            .map(|entry| Candidate {
+                submitted_ms: entry.submitted_ms,
+                verified: entry.verified.clone(),
+            })
+            .collect()
+    }
+
+    pub fn build_peer_source(&self, peer: ValidatorId, view: View) -> Source {
+        let view = view.min(View(self.view.0.saturating_add(MAX_LOOKAHEAD_VIEWS)));
+        Source::Peer { peer, view }
+    }
+
+    /// Returns `None` if `batch` should be verified and inserted. Forwarding a key again extends
+    /// its retention.
+    pub fn check_unverified(
+        &mut self,
+        batch: &Batch,
+        source: Source,
+    ) -> Result<Option<Admission>, RefusalCause> {
+        let index = self.entry_indexes.get(&batch.key());
+        let Some(existing) = index.and_then(|index| self.entries.get_mut(index)) else {
+            return self.check_capacity(batch, source).map(|()| None);
+        };
+        match (&mut existing.source, source) {
+            (Source::Peer { .. }, Source::Ingress) => {
+                return self.check_capacity(batch, source).map(|()| None);
+            }
+            // Other bytes may have an invalid signature, which the client must be told.
+            (Source::Ingress, Source::Ingress)
+                if existing.verified.batch().digest() != batch.digest()
+                    || existing.verified.batch().signature() != batch.signature() =>
+            {
+                return Ok(None);
+            }
+            (Source::Peer { view, .. }, Source::Peer { view: new_view, .. }) => {
+                *view = new_view.max(*view)
+            }
+            (Source::Ingress, _) => {}
+        }
+        Ok(Some(Admission::AlreadyPending))
+    }
+
+    fn is_within_share(&self, batch: &Batch) -> bool {
+        let participant = batch.key().participant;
+        let queued_count = self.totals.ingress.get_size(participant).transfer_count;
+        self.usage
+            .is_within_share(participant, queued_count, self.queue_age)
+    }
+
+    fn check_capacity(&self, batch: &Batch, source: Source) -> Result<(), RefusalCause> {
+        let has_capacity = match source {
+            Source::Ingress if is_saturated(self.queue_age) && !self.is_within_share(batch) => {
+                return Err(RefusalCause::Saturated);
+            }
+            Source::Ingress => self.totals.ingress.has_capacity(batch, self.limits.ingress),
+            Source::Peer { peer, .. } => {
+                let peer_size = self.totals.peers.get_size(peer) + QueueSize::from_batch(batch);
+                peer_size.is_within(self.limits.forwarded_per_peer)
+                    && self
+                        .totals
+                        .forwarded
+                        .has_capacity(batch, self.limits.forwarded)
+            }
+        };
+        has_capacity.then_some(()).ok_or(RefusalCause::QueueFull)
+    }
+
+    /// A submission replaces a forwarded entry, which nobody would forward from here, and an entry
+    /// that another public key verified, which a key rotation has invalidated.
+    pub fn insert_batch(
+        &mut self,
+        verified: VerifiedBatch,
+        source: Source,
+        submitted_ms: u64,
+    ) -> Result<Admission, RefusalCause> {
+        let key = verified.batch().key();
+        let existing_index = self.entry_indexes.get(&key).copied();
+        if let Some(existing) = existing_index.map(|index| &self.entries[&index]) {
+            let is_replaceable = existing.source != Source::Ingress
+                || existing.verified.public_key() != verified.public_key();
+            if source != Source::Ingress || !is_replaceable {
+                return Ok(Admission::AlreadyPending);
+            }
+        }
+        self.check_capacity(verified.batch(), source)?;
+        if let Some(replaced) = existing_index.and_then(|index| self.entries.remove(&index)) {
+            self.subtract_entry(&replaced);
+        }
+        let mut entry = Entry {
+            has_priority: self.is_within_share(verified.batch()),
+            verified,
+            source,
+            submitted_ms,
+            arrival_transfer_count: self.tip.header.total_transfer_count,
+            is_eligible: false,
+            outbox_index: None,
+        };
+        entry.is_eligible = entry.can_extend(&self.tip, &self.parameters);
+        self.add_entry(&mut entry);
+        let index = self.allocate_index();
+        self.entry_indexes.insert(key, index);
+        self.entries.insert(index, entry);
+        Ok(Admission::Inserted)
+    }
+
+    fn allocate_index(&mut self) -> u64 {
+        self.next_index += 1;
+        self.next_index - 1
+    }
+
+    /// Adds `entry` to the totals, and keeps it in the outbox exactly if its quota allows.
+    fn add_entry(&mut self, entry: &mut Entry) {
+        let (participant, size) = (
+            entry.batch().key().participant,
+            QueueSize::from_batch(entry.batch()),
+        );
+        match entry.source {
+            Source::Ingress => self.totals.ingress.add_size(participant, size),
+            Source::Peer { peer, .. } => {
+                self.totals.forwarded.add_size(participant, size);
+                self.totals.peers.add_size(peer, size);
+            }
+        }
+        if entry.is_eligible {
+            self.totals.eligible += size;
+        }
+        let quota = if entry.has_priority {
+            MAX_FORWARDING_QUOTA
+        } else {
+            self.forwarding_quota
+        };
+        let outbox_count = &mut self.totals.outbox_counts[usize::from(entry.has_priority)];
+        if entry.needs_forwarding() && *outbox_count < quota {
+            *outbox_count += size.transfer_count;
+            if entry.outbox_index.is_none() {
+                let (index, batch) = (self.allocate_index(), entry.batch().clone());
+                self.outbox.insert(
+                    index,
+                    ForwardedBatch {
+                        submitted_ms: entry.submitted_ms,
+                        batch,
+                    },
+                );
+                entry.outbox_index = Some(index);
+            }
+        } else if let Some(index) = entry.outbox_index.take() {
+            self.outbox.remove(&index);
+        }
+    }
+
+    /// Reverses [`Self::add_entry`].
+    fn subtract_entry(&mut self, entry: &Entry) {
+        let (participant, size) = (
+            entry.batch().key().participant,
+            QueueSize::from_batch(entry.batch()),
+        );
+        match entry.source {
+            Source::Ingress => self.totals.ingress.subtract_size(participant, size),
+            Source::Peer { peer, .. } => {
+                self.totals.forwarded.subtract_size(participant, size);
+                self.totals.peers.subtract_size(peer, size);
+            }
+        }
+        if entry.is_eligible {
+            self.totals.eligible -= size;
+        }
+        if let Some(index) = entry.outbox_index {
+            self.outbox.remove(&index);
+            self.totals.outbox_counts[usize::from(entry.has_priority)] -= size.transfer_count;
+        }
+    }
+
+    /// Adopts the finalized block of `ledger`, the block `tip` and, if given, `view`.
+    pub fn update_chain(&mut self, ledger: &Ledger, tip: &Digest, view: Option<View>) {
+        let finalized = ledger.get_finalized_state();
+        let tip = ledger.get_state(tip).unwrap_or(finalized);
+        let view = view.unwrap_or(self.view);
+        if (tip.digest, finalized.digest, view)
+            == (self.tip.digest, self.finalized.digest, self.view)
+        {
+            return;
+        }
+        // When several blocks became final, the last one is a sufficient sample.
+        if finalized.digest != self.finalized.digest
+            && let Some(block) = ledger.get_block(&finalized.digest)
+        {
+            self.usage.record_batches(&block.batches);
+        }
+        let is_new_epoch = finalized.validator_set.epoch() != self.finalized.validator_set.epoch();
+        (self.tip, self.finalized, self.view) = (tip.clone(), finalized.clone(), view);
+
+        let mut entries = std::mem::take(&mut self.entries);
+        entries.retain(|_, entry| {
+            let is_obsolete = self.is_obsolete(entry, is_new_epoch);
+            if is_obsolete {
+                self.entry_indexes.remove(&entry.batch().key());
+                self.subtract_entry(entry);
+            } else {
+                entry.is_eligible = self.tip.digest == self.finalized.digest
+                    || entry.can_extend(&self.tip, &self.parameters);
+            }
+            !is_obsolete
+        });
+        self.measure_backlog(&entries);
+        self.totals = Totals::default();
+        entries.values_mut().for_each(|entry| self.add_entry(entry));
+        self.entries = entries;
+    }
+
+    fn is_obsolete(&self, entry: &Entry, is_new_epoch: bool) -> bool {
+        if let Source::Peer { view, .. } = entry.source
+            && self.view.0.saturating_sub(view.0) > RETENTION_VIEWS
+        {
+            return true;
+        }
+        let is_stale_change = |batch: &Batch| {
+            let timestamp_ms = batch.key().id.timestamp_ms();
+            PayloadChecker::new(&self.finalized, &self.parameters, timestamp_ms)
+                .admit_batch(batch)
+                .is_err()
+        };
+        !entry.can_extend(&self.finalized, &self.parameters)
+            || (is_new_epoch && is_governance(entry.batch()) && is_stale_change(entry.batch()))
+    }
+
+    fn measure_backlog(&mut self, entries: &BTreeMap<u64, Entry>) {
+        // Governance batches wait for each other, one per epoch, whatever the load.
+        let mut backlog = entries
+            .values()
+            .filter(|entry| entry.needs_forwarding() && !is_governance(entry.batch()))
+            .peekable();
+        let transfer_count = self.tip.header.total_transfer_count;
+        self.queue_age = backlog.peek().map_or(0, |oldest| {
+            transfer_count.saturating_sub(oldest.arrival_transfer_count) as usize
+        });
+        let backlog_count = backlog.map(|entry| entry.batch().receipt_count()).sum();
+        self.forwarding_quota = compute_forwarding_quota(self.queue_age, backlog_count);
+    }
+}
