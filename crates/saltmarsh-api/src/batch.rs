@@ -1,0 +1,294 @@
+//! The JSON form of a batch, and the status of a submission.
+
+use bytes::Bytes;
+use saltmarsh_crypto::PublicKey;
+use saltmarsh_types::{
+    AccountId, Batch, BatchContent, BatchId, BatchKey, DecodeError, Digest, ExecutedBatch, Header,
+    Height, Operation, Outcome, ParticipantId, Reference, Transfer, json,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Amount;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct TransferJson {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    #[serde(with = "json::amount")]
+    pub amount: Amount,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
+}
+
+impl From<Transfer> for TransferJson {
+    fn from(
+        Transfer {
+            payer,
+            payee,
+            amount,
+            reference,
+        }: Transfer,
+    ) -> Self {
+        Self {
+            payer,
+            payee,
+            amount,
+            reference,
+        }
+    }
+}
+
+impl From<TransferJson> for Transfer {
+    fn from(json: TransferJson) -> Self {
+        Self {
+            payer: json.payer,
+            payee: json.payee,
+            amount: json.amount,
+            reference: json.reference,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum OperationJson {
+    RegisterParticipant {
+        participant: ParticipantId,
+        name: String,
+        #[serde(with = "json::public_key")]
+        public_key: PublicKey,
+    },
+    RotateParticipantKey {
+        participant: ParticipantId,
+        #[serde(with = "json::public_key")]
+        public_key: PublicKey,
+    },
+    OpenAccounts {
+        owner: ParticipantId,
+        first_account: AccountId,
+        account_count: u32,
+    },
+    ChangeValidators {
+        #[serde(with = "json::hex_bytes")]
+        change: Bytes,
+    },
+}
+
+impl From<Operation> for OperationJson {
+    fn from(operation: Operation) -> Self {
+        match operation {
+            Operation::RegisterParticipant {
+                participant,
+                name,
+                public_key,
+            } => Self::RegisterParticipant {
+                participant,
+                name,
+                public_key,
+            },
+            Operation::RotateParticipantKey {
+                participant,
+                public_key,
+            } => Self::RotateParticipantKey {
+                participant,
+                public_key,
+            },
+            Operation::OpenAccounts {
+                owner,
+                first_account,
+                account_count,
+            } => Self::OpenAccounts {
+                owner,
+                first_account,
+                account_count,
+            },
+            Operation::ChangeValidators(change) => Self::ChangeValidators { change },
+        }
+    }
+}
+
+impl From<OperationJson> for Operation {
+    fn from(json: OperationJson) -> Self {
+        match json {
+            OperationJson::RegisterParticipant {
+                participant,
+                name,
+                public_key,
+            } => Self::RegisterParticipant {
+                participant,
+                name,
+                public_key,
+            },
+            OperationJson::RotateParticipantKey {
+                participant,
+                public_key,
+            } => Self::RotateParticipantKey {
+                participant,
+                public_key,
+            },
+            OperationJson::OpenAccounts {
+                owner,
+                first_account,
+                account_count,
+            } => Self::OpenAccounts {
+                owner,
+                first_account,
+                account_count,
+            },
+            OperationJson::ChangeValidators { change } => Self::ChangeValidators(change),
+        }
+    }
+}
+
+/// A signed batch. It has either `transfers` or `operation`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct BatchJson {
+    pub participant: ParticipantId,
+    pub batch_id: BatchId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transfers: Option<Vec<TransferJson>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation: Option<OperationJson>,
+    /// The signature over the canonical binary encoding.
+    #[serde(with = "json::hex_bytes")]
+    pub signature: Bytes,
+}
+
+impl From<&Batch> for BatchJson {
+    fn from(batch: &Batch) -> Self {
+        let (transfers, operation) = match batch.content() {
+            BatchContent::Transfers(transfers) => (
+                Some(transfers.iter().copied().map(Into::into).collect()),
+                None,
+            ),
+            BatchContent::Operation(operation) => (None, Some((**operation).clone().into())),
+        };
+        Self {
+            participant: batch.key().participant,
+            batch_id: batch.key().id,
+            transfers,
+            operation,
+            signature: batch.signature().clone(),
+        }
+    }
+}
+
+impl TryFrom<BatchJson> for Batch {
+    type Error = DecodeError;
+
+    fn try_from(json: BatchJson) -> Result<Self, DecodeError> {
+        let content = match (json.transfers, json.operation) {
+            (Some(transfers), None) => {
+                BatchContent::Transfers(transfers.into_iter().map(Into::into).collect())
+            }
+            (None, Some(operation)) => BatchContent::Operation(Box::new(operation.into())),
+            _ => {
+                return Err(DecodeError::invalid(
+                    "batch",
+                    "expected exactly one of transfers and operation",
+                ));
+            }
+        };
+        let key = BatchKey {
+            id: json.batch_id,
+            participant: json.participant,
+        };
+        Self::assemble(key, &content, |_| json.signature)
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct SubmitQuery {
+    /// How long to wait for a terminal status; by default 0.
+    pub wait_ms: Option<u64>,
+    /// Whether a `final` or `conflict` status includes `claims`.
+    pub include_claims: Option<bool>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct BatchQuery {
+    /// How long to wait for a terminal status; by default 0.
+    pub wait_ms: Option<u64>,
+    /// The digest of the submitted batch. Without it, the status is never `conflict`.
+    pub digest: Option<Digest>,
+    /// Whether a `final` or `conflict` status includes `claims`.
+    pub include_claims: Option<bool>,
+    pub min_height: Option<Height>,
+}
+
+/// Where a batch executed, and with which outcomes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Execution {
+    /// The digest of the batch that executed.
+    pub digest: Digest,
+    pub height: Height,
+    pub timestamp_ms: u64,
+    /// The index of the batch's first receipt in the block.
+    pub first_index: u16,
+    /// One outcome per transfer, or one for an operation.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Execution {
+    pub fn new(header: &Header, executed: &ExecutedBatch<'_>) -> Self {
+        Self {
+            digest: executed.batch.digest(),
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            first_index: executed.first_receipt_index as u16,
+            outcomes: executed.outcomes.to_vec(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum BatchStatus {
+    /// Terminal: the batch executed. Each transfer may be settled or rejected.
+    Final(Execution),
+    /// Terminal: other content with this participant and ID executed.
+    Conflict(Execution),
+    /// Terminal: no batch with this participant and ID executed, and none can.
+    Expired,
+    /// The validator holds the batch and forwards it to leaders.
+    Pending,
+    /// The validator does not hold the batch, which can still execute.
+    Unknown,
+    /// The validator has pruned blocks in which the batch may have executed.
+    HistoryPruned,
+    /// The validator has not yet backfilled or repaired blocks in which it may have executed.
+    HistoryUnavailable,
+}
+
+impl BatchStatus {
+    pub fn is_terminal(&self) -> bool {
+        matches!(self, Self::Final(_) | Self::Conflict(_) | Self::Expired)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct BatchResponse {
+    #[serde(flatten)]
+    pub status: BatchStatus,
+    /// Encoded `Claims` of the whole executed batch, under the retained finalization with the
+    /// lowest height at or above its block. All batches of a block thus share one certificate.
+    #[serde(
+        default,
+        skip_serializing_if = "Bytes::is_empty",
+        with = "json::hex_bytes"
+    )]
+    pub claims: Bytes,
+    pub finalized_height: Height,
+}

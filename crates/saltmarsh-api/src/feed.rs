@@ -1,0 +1,187 @@
+//! The feed of finalized transfers, and account statements.
+
+use std::fmt;
+use std::str::FromStr;
+
+use saltmarsh_types::{
+    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Reference, json,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Amount, AsString, TotalAmount};
+
+/// The number of entries in a feed or statement page without `limit`.
+pub const DEFAULT_PAGE_ENTRIES: u32 = 1000;
+/// Largest `limit` of a feed or statement page.
+pub const MAX_PAGE_ENTRIES: u32 = 10_000;
+
+/// A receipt's position in the ledger, the same on every validator. The text form is
+/// `HEIGHT:INDEX`; `HEIGHT` alone means index 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cursor {
+    pub height: Height,
+    /// The receipt's index in the block.
+    pub index: u16,
+}
+
+impl Cursor {
+    /// Returns the position of the first receipt at `height`.
+    pub fn from_height(height: Height) -> Self {
+        Self { height, index: 0 }
+    }
+
+    /// The following position. An index past the end of a block continues at the next block.
+    #[must_use]
+    pub fn next(self) -> Self {
+        match self.index.checked_add(1) {
+            Some(index) => Self { index, ..self },
+            None => Self::from_height(self.height.next()),
+        }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.height, self.index)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let (height, index) = text.split_once(':').unwrap_or((text, "0"));
+        match (height.parse(), index.parse()) {
+            (Ok(height), Ok(index)) => Ok(Self { height, index }),
+            _ => Err(DecodeError::invalid(
+                "cursor",
+                format!("{text:?} is not HEIGHT or HEIGHT:INDEX"),
+            )),
+        }
+    }
+}
+
+impl Serialize for Cursor {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Cursor {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        AsString::deserialize(deserializer)
+    }
+}
+
+/// An entry must match all the given filters.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct FeedQuery {
+    /// The first position to return, inclusive; by default the start of the ledger.
+    pub cursor: Option<Cursor>,
+    /// Matches transfers that this participant signed, or whose payer or payee it owns.
+    pub participant: Option<ParticipantId>,
+    /// Matches transfers with this payer or payee.
+    pub account: Option<AccountId>,
+    /// By default only settled transfers are returned.
+    pub include_rejected: Option<bool>,
+    pub limit: Option<u32>,
+    /// How long to wait for a matching entry after reaching the finalized height; by default 0.
+    pub wait_ms: Option<u64>,
+    pub min_height: Option<Height>,
+}
+
+/// A finalized transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FeedEntry {
+    /// The position of this entry. To resume after it, add 1 to the index.
+    pub cursor: Cursor,
+    pub timestamp_ms: u64,
+    /// The batch's signer.
+    pub participant: ParticipantId,
+    pub batch_id: BatchId,
+    /// The transfer's index in its batch.
+    pub transfer_index: u16,
+    pub payer: AccountId,
+    pub payee: AccountId,
+    #[serde(with = "json::amount")]
+    pub amount: Amount,
+    pub reference: Option<Reference>,
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FeedPage {
+    /// Every matching entry from the requested cursor to before `next_cursor`, in ledger order.
+    pub entries: Vec<FeedEntry>,
+    /// The first position that was not scanned. It advances on empty pages too, and its height is
+    /// above `finalized_height` once the whole ledger is scanned.
+    pub next_cursor: Cursor,
+    pub finalized_height: Height,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum StatementFormat {
+    Json,
+    Csv,
+}
+
+/// Each end of the range is a height or a time. The default is the whole finalized ledger.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct StatementQuery {
+    /// Inclusive.
+    pub from_height: Option<Height>,
+    /// Inclusive.
+    pub to_height: Option<Height>,
+    /// Includes the blocks whose timestamp is at least this Unix time.
+    pub from_time_ms: Option<u64>,
+    /// Includes the blocks whose timestamp is below this Unix time.
+    pub to_time_ms: Option<u64>,
+    /// A JSON page ends with the first block at which it has at least this many entries.
+    pub limit: Option<u32>,
+    /// By default `json`.
+    pub format: Option<StatementFormat>,
+    pub min_height: Option<Height>,
+}
+
+/// A settled transfer from or to the statement's account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct StatementEntry {
+    #[serde(flatten)]
+    pub transfer: FeedEntry,
+    /// The account's balance after this transfer.
+    #[serde(with = "json::amount")]
+    pub balance: Amount,
+}
+
+/// The statement of whole blocks. `opening_balance + total_credits - total_debits` equals
+/// `closing_balance`; a transfer from an account to itself counts in both totals.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct StatementResponse {
+    pub account: AccountId,
+    pub from_height: Height,
+    /// The last block that this page covers. It is below `from_height` if the range is empty.
+    pub to_height: Height,
+    /// The balance before block `from_height`; for height 0, the genesis balance.
+    #[serde(with = "json::amount")]
+    pub opening_balance: Amount,
+    #[serde(with = "json::amount")]
+    pub closing_balance: Amount,
+    #[serde(with = "AsString")]
+    pub total_credits: TotalAmount,
+    #[serde(with = "AsString")]
+    pub total_debits: TotalAmount,
+    pub entries: Vec<StatementEntry>,
+    /// The `from_height` of the next page, unless this page ends the requested range.
+    pub next_height: Option<Height>,
+    pub finalized_height: Height,
+}

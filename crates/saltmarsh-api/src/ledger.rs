@@ -1,0 +1,54 @@
+//! Ledger state. Each response describes the state after exactly block `finalized_height`.
+
+use saltmarsh_crypto::PublicKey;
+use saltmarsh_types::{AccountId, Height, ParticipantId, json};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, AsString, TotalAmount};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AccountResponse {
+    pub account: AccountId,
+    pub owner: ParticipantId,
+    #[serde(with = "json::amount")]
+    pub balance: Amount,
+    pub finalized_height: Height,
+}
+
+/// Consecutive accounts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AccountRangeJson {
+    pub first_account: AccountId,
+    pub account_count: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ParticipantResponse {
+    pub participant: ParticipantId,
+    pub name: String,
+    #[serde(with = "json::public_key")]
+    pub public_key: PublicKey,
+    pub accounts: Vec<AccountRangeJson>,
+    pub finalized_height: Height,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SupplyResponse {
+    /// Includes the genesis balances.
+    #[serde(with = "AsString")]
+    pub issued: TotalAmount,
+    #[serde(with = "AsString")]
+    pub redeemed: TotalAmount,
+    /// The sum of all balances: `issued` minus `redeemed`.
+    #[serde(with = "AsString")]
+    pub total: TotalAmount,
+    /// Also the next unused account number.
+    pub account_count: u32,
+    /// Also the next unused participant number.
+    pub participant_count: u32,
+    pub finalized_height: Height,
+}

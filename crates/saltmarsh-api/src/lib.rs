@@ -1,0 +1,57 @@
+//! The HTTP API of a validator: paths, request and response types, error codes and limits.
+//!
+//! Conventions:
+//! - Amounts are decimal strings of minor units; byte strings are hexadecimal.
+//! - Every read accepts `min_height`. A validator below it waits for at most
+//!   [`MIN_HEIGHT_WAIT_MS`] and then answers [`ErrorCode::HeightNotReached`].
+//! - Every response has the [`FINALIZED_HEIGHT_HEADER`], and every JSON body `finalized_height`.
+//! - Requests reject unknown fields. Responses may gain fields within a version.
+
+pub mod files;
+pub mod paths;
+
+mod batch;
+mod block;
+mod error;
+mod feed;
+mod ledger;
+mod network;
+mod proof;
+mod status;
+
+pub use batch::*;
+pub use block::*;
+pub use error::*;
+pub use feed::*;
+pub use ledger::*;
+pub use network::*;
+pub use proof::*;
+pub use status::*;
+
+use saltmarsh_types::Height;
+use serde::{Deserialize, Serialize};
+
+/// The response header with the validator's finalized height when it sent the response head.
+pub const FINALIZED_HEIGHT_HEADER: &str = "saltmarsh-finalized-height";
+/// The content type of canonical binary encodings.
+pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+pub const JSON_CONTENT_TYPE: &str = "application/json";
+/// Largest `wait_ms`. A larger value is [`ErrorCode::InvalidRequest`].
+pub const MAX_WAIT_MS: u64 = 60_000;
+/// How long a read waits for `min_height`.
+pub const MIN_HEIGHT_WAIT_MS: u64 = 500;
+
+/// Minor units, as a decimal string in JSON.
+pub type Amount = u64;
+/// A sum of amounts, as a decimal string in JSON.
+pub type TotalAmount = u128;
+
+pub(crate) type AsString = serde_with::As<serde_with::DisplayFromStr>;
+
+/// The query of a read without parameters of its own.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct ReadQuery {
+    pub min_height: Option<Height>,
+}

@@ -1,0 +1,78 @@
+//! A validator's own state. Nothing here is authenticated by the network.
+
+use saltmarsh_types::{Digest, Epoch, Height, NetworkId, ValidatorId, View};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    Ready,
+    /// Waiting for the recovery answers of peers after a start.
+    Recovering,
+    CatchingUp,
+    /// No block was finalized recently. The validator still answers reads.
+    Stalled,
+    LowDiskSpace,
+    ShuttingDown,
+    /// A state that this version does not define.
+    #[serde(other)]
+    Unrecognized,
+}
+
+impl std::fmt::Display for Readiness {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct HealthResponse {
+    pub readiness: Readiness,
+    /// Why the validator is not ready.
+    pub reason: Option<String>,
+    pub finalized_height: Height,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct CatchUpProgress {
+    pub target_height: Height,
+    /// Both chunk counts are 0 unless a snapshot is being downloaded.
+    pub downloaded_chunk_count: u64,
+    pub total_chunk_count: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct UpcomingLeader {
+    pub view: View,
+    pub validator: ValidatorId,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct StatusResponse {
+    pub network_id: NetworkId,
+    pub validator: ValidatorId,
+    pub software_version: String,
+    pub readiness: Readiness,
+    /// Why the validator is not ready.
+    pub reason: Option<String>,
+    /// Whether the validator is a member of the current set, has recovered and is not abstaining.
+    pub is_voting: bool,
+    pub epoch: Epoch,
+    pub view: View,
+    pub finalized_height: Height,
+    pub finalized_digest: Digest,
+    pub finalized_timestamp_ms: u64,
+    /// The validator holds every payload from this height to `finalized_height`.
+    pub first_available_height: Height,
+    pub catch_up: Option<CatchUpProgress>,
+    /// The leaders of consecutive views, starting at `view`.
+    pub upcoming_leaders: Vec<UpcomingLeader>,
+    pub validator_count: u32,
+    pub connected_peers: Vec<ValidatorId>,
+    pub pending_transfer_count: u64,
+}
