@@ -57,7 +57,7 @@ pub(crate) struct DataDirectory {
 }
 
 impl DataDirectory {
-    /// Creates `subdirectories` unless `file_system` is read-only.
+    /// Creates and syncs `subdirectories` unless `file_system` is read-only.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         network_id: NetworkId,
@@ -66,12 +66,25 @@ impl DataDirectory {
         if !file_system.is_read_only() {
             for subdirectory in subdirectories {
                 file_system.create_directory(subdirectory)?;
+                // A killed process may have left a rename unsynced.
+                file_system.sync_directory(subdirectory)?;
             }
         }
         Ok(Self {
             file_system,
             network_id,
         })
+    }
+
+    /// Returns, in ascending order, each `N` for which `subdirectory` has a file `{N}{suffix}`.
+    pub fn list_numbers(&self, subdirectory: &str, suffix: &str) -> Result<Vec<u64>> {
+        let names = self.file_system.list_directory(subdirectory)?;
+        let mut numbers: Vec<u64> = names
+            .iter()
+            .filter_map(|name| name.strip_suffix(suffix)?.parse().ok())
+            .collect();
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     pub fn encode_envelope(&self, tag: Tag, body: &[u8]) -> Vec<u8> {

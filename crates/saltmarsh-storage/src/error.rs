@@ -2,7 +2,7 @@
 
 use std::io;
 
-pub type Result<T> = std::result::Result<T, StorageError>;
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// A storage failure. After a failed write or sync, the validator must stop.
 #[derive(Debug, thiserror::Error)]

@@ -2,14 +2,24 @@
 //!
 //! All I/O goes through [`FileSystem`]. This crate reads no clock and starts no thread.
 
+mod block_store;
+mod copy;
 mod envelope;
 mod error;
+mod evidence_store;
 mod file_system;
 mod frame;
+mod snapshot_store;
 mod wal;
 
+pub use block_store::{
+    BlockStore, BlockStoreConfig, FoundBatch, Lookup, MissingRanges, PrunePolicy, ScrubProgress,
+};
+pub use copy::copy_history;
 pub use error::{Result, StorageError};
+pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 #[cfg(feature = "memory")]
 pub use file_system::MemoryFileSystem;
 pub use file_system::{DiskFileSystem, File, FileSystem};
+pub use snapshot_store::{PinnedSnapshot, SnapshotStore};
 pub use wal::{MAX_WAL_RECORD_BYTES, Wal, WalConfig, WalReleaser};

@@ -8,6 +8,7 @@ mod disk;
 mod memory;
 
 pub use disk::DiskFileSystem;
+pub(crate) use disk::{IoContext, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;
 

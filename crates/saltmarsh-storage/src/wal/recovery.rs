@@ -60,8 +60,6 @@ impl Wal {
             frame_buffer: Vec::new(),
         };
         let mut manifest = wal.read_manifest()?;
-        // A killed process may have left the rename of this manifest unsynced.
-        wal.directory.file_system.sync_directory(DIRECTORY)?;
         let (scanned_files, integrity) = wal.scan_files(&manifest.files)?;
         if integrity == Integrity::Damaged {
             manifest.is_lost = true;

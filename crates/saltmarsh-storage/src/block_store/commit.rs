@@ -1,0 +1,276 @@
+//! The commit: one frame that atomically defines the durable chain.
+//!
+//! Commits alternate between two files that are overwritten in place, so the latest finalization
+//! occupies constant space and a torn write leaves the previous commit intact.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeSet;
+use saltmarsh_crypto::merkle::Frontier;
+use saltmarsh_types::codec::{write_list, write_varint};
+use saltmarsh_types::{
+    Decode, DecodeError, Encode, Finalization, Header, Reader, hash_history_leaf, impl_struct_codec,
+};
+
+use super::segment::SegmentBoundary;
+use crate::envelope::{DataDirectory, Tag};
+use crate::frame::{FrameCodec, Integrity};
+use crate::{Result, StorageError};
+
+const TAG: Tag = b"SM1:COMT";
+/// Commit `sequence` is in `PATHS[sequence % 2]`.
+const PATHS: [&str; 2] = ["blocks/commit-0", "blocks/commit-1"];
+/// Beyond this many separate ranges, corruption is reported to readers but not recorded. A later
+/// read or scrub records it.
+const MAX_CORRUPT_RANGES: usize = 1024;
+
+/// The tip, and which parts of its history are stored.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct ChainState {
+    pub tip: Header,
+    /// Covers every block up to and including `tip`.
+    pub frontier: Frontier,
+    pub finalization: Option<Arc<Finalization>>,
+    pub is_tip_lowered: bool,
+    /// The operator pruned every payload below this height.
+    pub prune_height: u64,
+    /// The last height that the current scrub pass checked.
+    pub scrubbed_height: u64,
+    pub missing_headers: RangeSet<u64>,
+    /// Disjoint from `pruned_payloads`.
+    pub missing_payloads: RangeSet<u64>,
+    pub pruned_payloads: RangeSet<u64>,
+    /// The missing heights that were stored and then found damaged.
+    pub corrupt_heights: RangeSet<u64>,
+    /// The epochs whose validator set is stored.
+    pub validator_set_epochs: RangeSet<u64>,
+    /// The epochs whose last finalization is stored.
+    pub finalization_epochs: RangeSet<u64>,
+}
+
+/// Returns the range that contains only `value`.
+pub(super) fn get_unit_range(value: u64) -> Range<u64> {
+    value..value + 1
+}
+
+impl ChainState {
+    pub fn from_genesis(genesis_header: &Header) -> Self {
+        let mut frontier = Frontier::default();
+        frontier.push(hash_history_leaf(&genesis_header.compute_digest()));
+        Self {
+            tip: genesis_header.clone(),
+            frontier,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the epoch of the tip's child.
+    pub fn get_current_epoch(&self) -> u64 {
+        self.tip.epoch.0 + u64::from(self.tip.is_epoch_boundary())
+    }
+
+    /// Marks every payload below `end_height` as pruned.
+    pub fn record_pruning(&mut self, end_height: u64) {
+        if end_height > self.prune_height {
+            self.prune_height = end_height;
+            self.pruned_payloads.insert(0..end_height);
+            self.missing_payloads.remove(0..end_height);
+            for range in self.missing_headers.gaps(&(0..end_height)) {
+                self.corrupt_heights.remove(range);
+            }
+        }
+    }
+
+    /// Adds `height` to `corrupt_heights` and to the set that `select_missing` returns.
+    pub fn record_corruption(
+        &mut self,
+        height: u64,
+        select_missing: fn(&mut Self) -> &mut RangeSet<u64>,
+    ) {
+        if self.corrupt_heights.len() < MAX_CORRUPT_RANGES {
+            self.corrupt_heights.insert(get_unit_range(height));
+            select_missing(self).insert(get_unit_range(height));
+        }
+    }
+}
+
+fn read_ranges(reader: &mut Reader) -> Result<RangeSet<u64>, DecodeError> {
+    (0..reader.read_varint()?)
+        .map(|_| {
+            let range = reader.read_varint()?..reader.read_varint()?;
+            if range.is_empty() {
+                return Err(DecodeError::invalid("range", "it is empty"));
+            }
+            Ok(range)
+        })
+        .collect()
+}
+
+impl Encode for ChainState {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.tip.encode(output);
+        write_list(output, self.frontier.peaks());
+        self.finalization.as_deref().cloned().encode(output);
+        self.is_tip_lowered.encode(output);
+        self.prune_height.encode(output);
+        self.scrubbed_height.encode(output);
+        for ranges in [
+            &self.missing_headers,
+            &self.missing_payloads,
+            &self.pruned_payloads,
+            &self.corrupt_heights,
+            &self.validator_set_epochs,
+            &self.finalization_epochs,
+        ] {
+            write_varint(output, ranges.len() as u64);
+            for range in ranges.iter() {
+                write_varint(output, range.start);
+                write_varint(output, range.end);
+            }
+        }
+    }
+}
+
+impl Decode for ChainState {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let tip: Header = reader.read()?;
+        let frontier =
+            Frontier::from_peaks(tip.height.next().0, reader.read_list("peak_count", 64)?);
+        Ok(Self {
+            tip,
+            frontier: frontier.ok_or_else(|| {
+                DecodeError::invalid("peak_count", "it does not match the tip's height")
+            })?,
+            finalization: reader.read::<Option<Finalization>>()?.map(Arc::new),
+            is_tip_lowered: reader.read()?,
+            prune_height: reader.read()?,
+            scrubbed_height: reader.read()?,
+            missing_headers: read_ranges(reader)?,
+            missing_payloads: read_ranges(reader)?,
+            pruned_payloads: read_ranges(reader)?,
+            corrupt_heights: read_ranges(reader)?,
+            validator_set_epochs: read_ranges(reader)?,
+            finalization_epochs: read_ranges(reader)?,
+        })
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct Commit {
+    pub chain: ChainState,
+    pub segments_start: SegmentBoundary,
+    pub segments_end: SegmentBoundary,
+    /// The size of the location index at its last sync. A smaller index was truncated.
+    pub synced_location_count: u64,
+}
+
+impl_struct_codec!(Commit {
+    chain,
+    segments_start,
+    segments_end,
+    synced_location_count
+});
+
+struct CommitRecord {
+    /// The size of the other commit file. A smaller file was truncated or removed.
+    other_file_bytes: u64,
+    commit: Commit,
+}
+
+impl_struct_codec!(CommitRecord {
+    other_file_bytes,
+    commit
+});
+
+pub(super) struct CommitFiles {
+    next_sequence: u64,
+    sizes_bytes: [u64; 2],
+}
+
+impl CommitFiles {
+    /// Returns the files, the latest intact commit, and the condition of any later one.
+    pub fn open(directory: &DataDirectory) -> Result<(Self, Option<Commit>, Integrity)> {
+        let codec = FrameCodec::new(&[TAG]);
+        let mut contents = [Vec::new(), Vec::new()];
+        let (mut next_sequence, mut latest) = (1, None);
+        for (path, contents) in PATHS.into_iter().zip(&mut contents) {
+            *contents = directory.file_system.read_file(path)?.unwrap_or_default();
+            if let Some(sequence) = codec
+                .read_first_sequence(contents)
+                .filter(|&sequence| sequence >= next_sequence)
+                && let Some(envelope) = codec.decode_frame(sequence, contents)
+                && let Some(body) = directory.decode_envelope(path, TAG, envelope)?
+                && let Ok(record) = CommitRecord::from_bytes(body)
+            {
+                (next_sequence, latest) = (sequence + 1, Some(record));
+            }
+        }
+        let other_contents = &contents[next_sequence as usize % 2];
+        let integrity = match &latest {
+            Some(record) if other_contents.len() as u64 >= record.other_file_bytes => {
+                codec.check_free_space(next_sequence, other_contents)
+            }
+            None if contents.iter().all(Vec::is_empty) => Integrity::Clean,
+            _ => Integrity::Damaged,
+        };
+        let sizes_bytes = contents.map(|contents| contents.len() as u64);
+        Ok((
+            Self {
+                next_sequence,
+                sizes_bytes,
+            },
+            latest.map(|record| record.commit),
+            integrity,
+        ))
+    }
+
+    /// Returns the index of the file for the next commit, and the frame of `commit`.
+    fn encode_next_commit(
+        &mut self,
+        directory: &DataDirectory,
+        commit: &Commit,
+    ) -> (usize, Vec<u8>) {
+        let index = self.next_sequence as usize % 2;
+        let record = CommitRecord {
+            other_file_bytes: self.sizes_bytes[1 - index],
+            commit: commit.clone(),
+        };
+        let mut frame = Vec::new();
+        FrameCodec::new(&[TAG]).encode_frame(
+            self.next_sequence,
+            &directory.encode_envelope(TAG, &record.to_bytes()),
+            &[],
+            &mut frame,
+        );
+        self.next_sequence += 1;
+        (index, frame)
+    }
+
+    /// Replaces both files, which removes the remnants of torn writes and failed syncs.
+    pub fn replace_files(&mut self, directory: &DataDirectory, commit: &Commit) -> Result<()> {
+        // The sizes that a killed process left are not necessarily durable.
+        self.sizes_bytes = [0; 2];
+        for _ in PATHS {
+            let (index, frame) = self.encode_next_commit(directory, commit);
+            directory.file_system.replace_file(PATHS[index], &frame)?;
+            self.sizes_bytes[index] = frame.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Makes `commit` durable with one write and one sync.
+    pub fn write_commit(&mut self, directory: &DataDirectory, commit: &Commit) -> Result<()> {
+        let (index, frame) = self.encode_next_commit(directory, commit);
+        let file = directory.file_system.open_file(PATHS[index])?;
+        let file = file.ok_or_else(|| {
+            StorageError::corrupt(
+                PATHS[index],
+                "it was removed while the block store was open",
+            )
+        })?;
+        file.write_at(0, &frame)?;
+        self.sizes_bytes[index] = self.sizes_bytes[index].max(frame.len() as u64);
+        file.sync()
+    }
+}

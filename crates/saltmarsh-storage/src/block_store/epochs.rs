@@ -1,0 +1,287 @@
+//! Validator sets and permanent finalizations, each in its own immutable file.
+
+use std::sync::Arc;
+
+use rangemap::RangeSet;
+use saltmarsh_types::{Epoch, Finalization, Height, ValidatorSet};
+
+use super::commit::{ChainState, get_unit_range};
+use super::lookup::{ReadError, ReadResult, convert_to_lookup};
+use super::{BlockStore, Layer, Lookup, State};
+use crate::Result;
+use crate::envelope::Tag;
+
+pub(super) const FINALIZATION_DIRECTORY: &str = "finalizations";
+pub(super) const VALIDATOR_SET_DIRECTORY: &str = "validator-sets";
+const FINALIZATION_TAG: Tag = b"SM1:FINL";
+const VALIDATOR_SET_TAG: Tag = b"SM1:VALS";
+const CHECKPOINT_SUFFIX: &str = ".checkpoint";
+const EPOCH_SUFFIX: &str = ".epoch";
+/// Largest number of checkpoint intervals that one search for a finalization examines.
+const MAX_SEARCHED_INTERVALS: usize = 64;
+
+/// The reason why a finalization is permanent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FinalizationKey {
+    /// It is the first whose height divided by the checkpoint interval has this quotient.
+    Checkpoint(u64),
+    /// It is the last of this epoch.
+    Epoch(u64),
+}
+
+impl FinalizationKey {
+    fn get_path(self) -> String {
+        match self {
+            Self::Checkpoint(index) => {
+                format!("{FINALIZATION_DIRECTORY}/{index:010}{CHECKPOINT_SUFFIX}")
+            }
+            Self::Epoch(epoch) => format!("{FINALIZATION_DIRECTORY}/{epoch:010}{EPOCH_SUFFIX}"),
+        }
+    }
+}
+
+fn get_validator_set_path(epoch: u64) -> String {
+    format!("{VALIDATOR_SET_DIRECTORY}/{epoch:010}{EPOCH_SUFFIX}")
+}
+
+impl State {
+    pub(super) fn add_validator_set(&mut self, validator_set: ValidatorSet) {
+        let epoch = validator_set.epoch().0;
+        if epoch > 0 && !self.chain.validator_set_epochs.contains(&epoch) {
+            self.chain
+                .validator_set_epochs
+                .insert(get_unit_range(epoch));
+            self.tail.validator_sets.insert(epoch, validator_set);
+        }
+    }
+
+    pub(super) fn add_permanent_finalization(
+        &mut self,
+        key: FinalizationKey,
+        finalization: Arc<Finalization>,
+    ) {
+        if let FinalizationKey::Epoch(epoch) = key {
+            self.chain.finalization_epochs.insert(get_unit_range(epoch));
+        }
+        self.tail.add_finalization(key, finalization);
+    }
+}
+
+impl BlockStore {
+    /// Stores `validator_set` in memory. Call it before appending the block that announces the
+    /// set, so that no flush covers that block without it.
+    pub fn put_validator_set(&self, validator_set: ValidatorSet) {
+        self.0.state.lock().add_validator_set(validator_set);
+    }
+
+    pub fn get_validator_set(&self, epoch: Epoch) -> Result<Lookup<ValidatorSet>> {
+        if let Some(validator_set) = self.0.cache.lock().get_validator_set(epoch) {
+            return Ok(Lookup::Available(validator_set));
+        }
+        convert_to_lookup(
+            self.read_validator_set(epoch.0)
+                .inspect(|set| self.0.cache.lock().insert_validator_set(set.clone())),
+        )
+    }
+
+    /// Returns the finalization of the last block of `epoch`, or [`Lookup::AboveTip`] if the
+    /// epoch has not ended.
+    pub fn get_epoch_finalization(&self, epoch: Epoch) -> Result<Lookup<Arc<Finalization>>> {
+        convert_to_lookup(self.read_epoch_finalization(epoch.0))
+    }
+
+    /// Returns a permanent finalization at or after `height` and in the same epoch: the nearest,
+    /// unless backfill omitted it. Returns [`Lookup::AboveTip`] if there is none and the epoch has
+    /// not ended; use [`Self::get_latest_finalization`] then.
+    pub fn find_permanent_finalization(&self, height: Height) -> Result<Lookup<Arc<Finalization>>> {
+        convert_to_lookup(self.read_header(height.0).and_then(|header| {
+            let indexes =
+                self.get_interval_index(height)..=self.get_interval_index(self.get_tip().height);
+            for index in indexes.take(MAX_SEARCHED_INTERVALS) {
+                match self.read_finalization(FinalizationKey::Checkpoint(index))? {
+                    Some(finalization) if finalization.header.epoch > header.epoch => break,
+                    Some(finalization) if finalization.header.height >= height => {
+                        return Ok(finalization);
+                    }
+                    _ => {}
+                }
+            }
+            self.read_epoch_finalization(header.epoch.0)
+        }))
+    }
+
+    fn get_interval_index(&self, height: Height) -> u64 {
+        height.0 / self.0.checkpoint_interval_blocks
+    }
+
+    /// Returns the key under which `finalization` can be permanent.
+    pub(super) fn get_finalization_key(&self, finalization: &Finalization) -> FinalizationKey {
+        let header = &finalization.header;
+        if header.is_epoch_boundary() {
+            FinalizationKey::Epoch(header.epoch.0)
+        } else {
+            FinalizationKey::Checkpoint(self.get_interval_index(header.height))
+        }
+    }
+
+    /// Applies the retention rules to the `finalization` of an appended block.
+    pub(super) fn record_finalization(&self, state: &mut State, finalization: Arc<Finalization>) {
+        let previous_height = state
+            .chain
+            .finalization
+            .as_ref()
+            .map_or(Height(0), |previous| previous.header.height);
+        let key = self.get_finalization_key(&finalization);
+        let is_permanent = match key {
+            FinalizationKey::Checkpoint(index) => index > self.get_interval_index(previous_height),
+            FinalizationKey::Epoch(epoch) => !state.chain.finalization_epochs.contains(&epoch),
+        };
+        if is_permanent {
+            state.add_permanent_finalization(key, finalization.clone());
+        }
+        if finalization.header.height > previous_height {
+            state.chain.finalization = Some(finalization);
+        }
+    }
+
+    /// Returns the finalization under `key`, or `None` if it is missing or damaged.
+    pub(super) fn read_finalization(
+        &self,
+        key: FinalizationKey,
+    ) -> Result<Option<Arc<Finalization>>> {
+        if let Some(finalization) = self
+            .0
+            .state
+            .lock()
+            .find_unflushed(|layer| layer.finalizations.get(&key))
+        {
+            return Ok(Some(finalization));
+        }
+        Ok(self
+            .0
+            .directory
+            .read_value(&key.get_path(), FINALIZATION_TAG)?
+            .map(Arc::new))
+    }
+
+    pub(super) fn read_epoch_finalization(&self, epoch: u64) -> ReadResult<Arc<Finalization>> {
+        self.read_epoch_value(
+            epoch,
+            epoch.saturating_add(1),
+            |chain| &mut chain.finalization_epochs,
+            || self.read_finalization(FinalizationKey::Epoch(epoch)),
+        )
+    }
+
+    /// Returns the validator set of `epoch`, ignoring the cache.
+    pub(super) fn read_validator_set(&self, epoch: u64) -> ReadResult<ValidatorSet> {
+        if epoch == 0 {
+            return Ok(self.0.genesis_validator_set.clone());
+        }
+        self.read_epoch_value(
+            epoch,
+            epoch,
+            |chain| &mut chain.validator_set_epochs,
+            || {
+                if let Some(validator_set) = self
+                    .0
+                    .state
+                    .lock()
+                    .find_unflushed(|layer| layer.validator_sets.get(&epoch))
+                {
+                    return Ok(Some(validator_set));
+                }
+                self.0
+                    .directory
+                    .read_value(&get_validator_set_path(epoch), VALIDATOR_SET_TAG)
+            },
+        )
+    }
+
+    /// Calls `read_value` if the set that `select_stored` returns has `epoch`, and removes `epoch`
+    /// if the value is damaged. The value exists once the chain reaches `first_known_epoch`.
+    fn read_epoch_value<T>(
+        &self,
+        epoch: u64,
+        first_known_epoch: u64,
+        select_stored: fn(&mut ChainState) -> &mut RangeSet<u64>,
+        read_value: impl FnOnce() -> Result<Option<T>>,
+    ) -> ReadResult<T> {
+        {
+            let chain = &mut self.0.state.lock().chain;
+            if !select_stored(chain).contains(&epoch) {
+                return Err(if first_known_epoch > chain.get_current_epoch() {
+                    ReadError::AboveTip
+                } else {
+                    ReadError::Missing
+                });
+            }
+        }
+        read_value()?.ok_or_else(|| {
+            select_stored(&mut self.0.state.lock().chain).remove(get_unit_range(epoch));
+            ReadError::Corrupt
+        })
+    }
+
+    pub(super) fn write_epoch_files(&self, layer: &Layer) -> Result<()> {
+        for (&epoch, validator_set) in &layer.validator_sets {
+            self.0.directory.write_value(
+                &get_validator_set_path(epoch),
+                VALIDATOR_SET_TAG,
+                validator_set,
+            )?;
+            self.0
+                .cache
+                .lock()
+                .insert_validator_set(validator_set.clone());
+        }
+        for (key, finalization) in &layer.finalizations {
+            self.0.directory.write_value(
+                &key.get_path(),
+                FINALIZATION_TAG,
+                finalization.as_ref(),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns the highest intact finalization in the directory.
+    pub(super) fn read_last_permanent_finalization(&self) -> Result<Option<Arc<Finalization>>> {
+        let read_last = |suffix, build_key: fn(u64) -> FinalizationKey| {
+            let numbers = self
+                .0
+                .directory
+                .list_numbers(FINALIZATION_DIRECTORY, suffix)?;
+            numbers
+                .into_iter()
+                .rev()
+                .find_map(|number| self.read_finalization(build_key(number)).transpose())
+                .transpose()
+        };
+        let candidates = [
+            read_last(CHECKPOINT_SUFFIX, FinalizationKey::Checkpoint)?,
+            read_last(EPOCH_SUFFIX, FinalizationKey::Epoch)?,
+        ];
+        Ok(candidates
+            .into_iter()
+            .flatten()
+            .max_by_key(|finalization| finalization.header.height))
+    }
+
+    /// Sets the stored epochs of `chain` from the directory listings.
+    pub(super) fn restore_stored_epochs(&self, chain: &mut ChainState) -> Result<()> {
+        for (directory, epochs) in [
+            (FINALIZATION_DIRECTORY, &mut chain.finalization_epochs),
+            (VALIDATOR_SET_DIRECTORY, &mut chain.validator_set_epochs),
+        ] {
+            *epochs = self
+                .0
+                .directory
+                .list_numbers(directory, EPOCH_SUFFIX)?
+                .into_iter()
+                .map(get_unit_range)
+                .collect();
+        }
+        Ok(())
+    }
+}

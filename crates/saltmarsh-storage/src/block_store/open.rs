@@ -1,0 +1,187 @@
+//! Opens a block store. Unless a file is damaged, the work is independent of the chain's length.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltmarsh_types::{Digest, Genesis, HEADER_BYTES};
+
+use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
+use super::flush::Writer;
+use super::segment::{self, LOCATION_BYTES, SegmentBoundary, SegmentWriter};
+use super::slot_file::SlotFile;
+use super::{
+    BlockStore, BlockStoreConfig, IMMUTABLE_DIRECTORIES, Lookup, MUTABLE_DIRECTORY, Shared, history,
+};
+use crate::envelope::DataDirectory;
+use crate::frame::Integrity;
+use crate::{FileSystem, Result};
+
+impl BlockStore {
+    /// Opens the store, or creates one that holds the genesis block. `file_system` may be
+    /// read-only. Check [`Self::is_tip_lowered`] before voting.
+    ///
+    /// # Errors
+    /// Returns [`crate::StorageError::Mismatch`] for the store of another network.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        config: BlockStoreConfig,
+    ) -> Result<Self> {
+        let subdirectories = [IMMUTABLE_DIRECTORIES.as_slice(), &[MUTABLE_DIRECTORY]].concat();
+        let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
+        let (commit_files, commit, integrity) = CommitFiles::open(&directory)?;
+        let store = Self(Arc::new(Shared {
+            config,
+            checkpoint_interval_blocks: genesis.parameters().checkpoint_interval_blocks,
+            genesis_header: genesis.build_block().header,
+            genesis_validator_set: genesis.validator_set().clone(),
+            headers: SlotFile::open(&directory, "blocks/headers", b"SM1:HDRS", HEADER_BYTES)?,
+            locations: SlotFile::open(
+                &directory,
+                "blocks/locations.index",
+                b"SM1:LOCS",
+                LOCATION_BYTES,
+            )?,
+            history: SlotFile::open(
+                &directory,
+                "blocks/history.index",
+                b"SM1:HIST",
+                size_of::<Digest>(),
+            )?,
+            state: Mutex::default(),
+            cache: Mutex::default(),
+            writer: Mutex::new(Writer {
+                commit_files,
+                last_commit: Commit::default(),
+                segments: SegmentWriter::default(),
+                is_poisoned: false,
+            }),
+            directory,
+        }));
+        let mut commit = match commit {
+            Some(commit) => commit,
+            None => store.reconstruct_commit()?,
+        };
+        commit.chain.is_tip_lowered |= integrity == Integrity::Damaged;
+        store.restore_locations(&mut commit)?;
+        store.install_commit(commit)?;
+        Ok(store)
+    }
+
+    /// Makes `commit` the durable and the in-memory state.
+    fn install_commit(&self, commit: Commit) -> Result<()> {
+        let shared = &*self.0;
+        for slot_file in [&shared.headers, &shared.history] {
+            if !slot_file.was_initialized {
+                slot_file.set_initialized(true)?;
+            }
+        }
+        shared
+            .history
+            .write_slots(&history::list_peak_slots(&commit.chain.frontier).collect())?;
+        {
+            let mut state = shared.state.lock();
+            state.tip_digest = commit.chain.tip.compute_digest();
+            state.chain = commit.chain.clone();
+        }
+        self.run_write(|writer| {
+            if !shared.directory.file_system.is_read_only() {
+                writer
+                    .commit_files
+                    .replace_files(&shared.directory, &commit)?;
+                self.resume_pruning(commit.segments_start.segment_id)?;
+            }
+            writer.segments.start = commit.segments_start;
+            writer.segments.end = commit.segments_end;
+            writer.last_commit = commit;
+            self.flush_layers(writer).map(drop)
+        })
+    }
+
+    /// Indexes the last segment, or all segments if the location index is missing or truncated.
+    fn restore_locations(&self, commit: &mut Commit) -> Result<()> {
+        let Shared {
+            directory,
+            locations,
+            ..
+        } = &*self.0;
+        let mut segment_ids = commit.segments_start.segment_id..commit.segments_end.segment_id;
+        if locations.was_initialized {
+            if locations.get_slot_count()? >= commit.synced_location_count {
+                return segment_ids.next_back().map_or(Ok(()), |id| {
+                    locations.write_slots(&segment::scan_segment(directory, id)?)
+                });
+            }
+            locations.set_initialized(false)?;
+        }
+        for segment_id in segment_ids {
+            let segment_locations = segment::scan_segment(directory, segment_id)?;
+            locations.write_slots(&segment_locations)?;
+            // The damage may have been in the index. If not, the next read records it again.
+            let chain = &mut commit.chain;
+            for &height in segment_locations.keys() {
+                if chain.corrupt_heights.contains(&height)
+                    && !chain.missing_headers.contains(&height)
+                {
+                    chain.corrupt_heights.remove(get_unit_range(height));
+                    chain.missing_payloads.remove(get_unit_range(height));
+                }
+            }
+        }
+        locations.sync()?;
+        commit.synced_location_count = locations.get_slot_count()?;
+        locations.set_initialized(true)
+    }
+
+    /// Derives a commit from the other files: its tip is the last permanent finalization, or
+    /// genesis. Reads and the scrub then find the gaps.
+    fn reconstruct_commit(&self) -> Result<Commit> {
+        let directory = &self.0.directory;
+        let mut chain = ChainState::from_genesis(&self.0.genesis_header);
+        if let Some(finalization) = self.read_last_permanent_finalization()? {
+            let tip = finalization.header.clone();
+            self.0.state.lock().chain.tip = tip.clone();
+            if let Lookup::Available(frontier) = self.get_history_frontier(tip.height.next().0)? {
+                chain = ChainState {
+                    tip,
+                    frontier,
+                    finalization: Some(finalization),
+                    ..chain
+                };
+            }
+        }
+        chain.is_tip_lowered = self.0.headers.get_slot_count()? > 0;
+        self.restore_stored_epochs(&mut chain)?;
+
+        let mut commit = Commit {
+            chain,
+            ..Commit::default()
+        };
+        let segment_ids = segment::list_segment_ids(directory)?;
+        if let (Some(&first_id), Some(&last_id)) = (segment_ids.first(), segment_ids.last()) {
+            let read_boundary = |segment_id| -> Result<SegmentBoundary> {
+                Ok(SegmentBoundary {
+                    segment_id,
+                    ..segment::read_boundary(directory, segment_id)?.unwrap_or_default()
+                })
+            };
+            let last_file = directory
+                .file_system
+                .open_file(&segment::get_path(last_id))?;
+            commit.segments_start = read_boundary(first_id)?;
+            commit.segments_end = SegmentBoundary {
+                segment_id: last_id + 1,
+                end_height: commit.chain.tip.height.next().0,
+                total_bytes: read_boundary(last_id)?.total_bytes
+                    + last_file.map_or(Ok(0), |file| file.get_size())?,
+            };
+            commit.chain.record_pruning(
+                commit
+                    .segments_start
+                    .end_height
+                    .min(commit.segments_end.end_height),
+            );
+        }
+        Ok(commit)
+    }
+}

@@ -1,0 +1,302 @@
+//! Reads of headers, blocks and batches. Damage that a read finds becomes a missing range.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBatch, ExecutedBlock, Header, Height};
+
+use super::commit::ChainState;
+use super::lookup::{ReadError, ReadResult, convert_to_lookup};
+use super::segment::{self, Location};
+use super::{BlockStore, Lookup};
+use crate::Result;
+
+/// A finalized batch.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FoundBatch {
+    pub block: Arc<ExecutedBlock>,
+    /// The batch's index in `block.batches`.
+    pub batch_index: usize,
+}
+
+impl FoundBatch {
+    pub fn get_executed_batch(&self) -> ExecutedBatch<'_> {
+        self.block
+            .list_batches()
+            .nth(self.batch_index)
+            .expect("batch_index is in the block")
+    }
+}
+
+/// Where a block's contents are.
+enum BlockSource {
+    Memory(Arc<ExecutedBlock>),
+    /// The encoding of an empty block, which is that of its header.
+    Empty(Bytes),
+    Segment(Location),
+}
+
+/// Returns the first value of `range` that satisfies the monotonic `predicate`, or `range.end`.
+fn find_first<E>(
+    mut range: Range<u64>,
+    mut predicate: impl FnMut(u64) -> Result<bool, E>,
+) -> Result<u64, E> {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        if predicate(middle)? {
+            range.end = middle;
+        } else {
+            range.start = middle + 1;
+        }
+    }
+    Ok(range.start)
+}
+
+fn classify_missing_height(chain: &ChainState, height: u64) -> ReadError {
+    if chain.corrupt_heights.contains(&height) {
+        ReadError::Corrupt
+    } else {
+        ReadError::Missing
+    }
+}
+
+fn check_payload_stored(chain: &ChainState, height: u64) -> ReadResult<()> {
+    if chain.pruned_payloads.contains(&height) {
+        return Err(ReadError::Pruned);
+    }
+    if chain.missing_payloads.contains(&height) {
+        return Err(classify_missing_height(chain, height));
+    }
+    Ok(())
+}
+
+impl BlockStore {
+    pub fn get_header(&self, height: Height) -> Result<Lookup<Header>> {
+        convert_to_lookup(self.read_header(height.0))
+    }
+
+    /// Returns the block at `height`. An empty block is available whenever its header is.
+    pub fn get_block(&self, height: Height) -> Result<Lookup<Arc<ExecutedBlock>>> {
+        convert_to_lookup(
+            self.locate_block(height.0)
+                .and_then(|source| self.decode_block(height.0, source)),
+        )
+    }
+
+    /// Returns the encoding of [`Self::get_block`] without decoding or caching it.
+    pub fn get_encoded_block(&self, height: Height) -> Result<Lookup<Bytes>> {
+        convert_to_lookup(
+            self.locate_block(height.0)
+                .and_then(|source| self.read_encoded_block(height.0, source)),
+        )
+    }
+
+    /// Returns the lowest height whose timestamp is at least `timestamp_ms`, or
+    /// [`Lookup::AboveTip`] if the tip is earlier.
+    pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Lookup<Height>> {
+        let end_height = self.get_tip().height.next().0;
+        // A missing header takes the timestamp of the next stored one. The search then ends on a
+        // missing header exactly if the gap could contain the answer.
+        let height = find_first(0..end_height, |height| {
+            let gap_end = self
+                .0
+                .state
+                .lock()
+                .chain
+                .missing_headers
+                .get(&height)
+                .map(|gap| gap.end);
+            Ok(self.read_header(gap_end.unwrap_or(height))?.timestamp_ms >= timestamp_ms)
+        });
+        convert_to_lookup(height.and_then(|height| {
+            if height == end_height {
+                return Err(ReadError::AboveTip);
+            }
+            Ok(self.read_header(height)?.height)
+        }))
+    }
+
+    /// Searches the blocks at `heights` for the batch with `key`.
+    ///
+    /// Returns `Available(None)` only if every block of `heights` is stored and lacks the batch.
+    pub fn find_batch(
+        &self,
+        key: BatchKey,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Lookup<Option<FoundBatch>>> {
+        let mut result = Ok(None);
+        let mut height = heights.start().0;
+        while height <= heights.end().0 {
+            match self.find_batch_in_block(key, height) {
+                Ok(None) => height += 1,
+                Err(error @ (ReadError::Pruned | ReadError::Missing | ReadError::Corrupt)) => {
+                    result = result.and(Err(error));
+                    let chain = &self.0.state.lock().chain;
+                    let gap = chain
+                        .pruned_payloads
+                        .get(&height)
+                        .or(chain.missing_payloads.get(&height));
+                    height = gap.map_or(height + 1, |gap| gap.end);
+                }
+                Err(ReadError::AboveTip) => {
+                    return convert_to_lookup(result.and(Err(ReadError::AboveTip)));
+                }
+                final_result => return convert_to_lookup(final_result),
+            }
+        }
+        convert_to_lookup(result)
+    }
+
+    fn find_batch_in_block(&self, key: BatchKey, height: u64) -> ReadResult<Option<FoundBatch>> {
+        let source = self.locate_block(height)?;
+        let may_contain_batch = match &source {
+            BlockSource::Memory(_) => true,
+            BlockSource::Empty(_) => false,
+            BlockSource::Segment(location) => self.require_intact_payload(
+                height,
+                location.may_contain_batch(&self.0.directory, key)?,
+            )?,
+        };
+        if !may_contain_batch {
+            return Ok(None);
+        }
+        let block = self.decode_block(height, source)?;
+        let batch_index = block.batches.iter().position(|batch| batch.key() == key);
+        Ok(batch_index.map(|batch_index| FoundBatch { block, batch_index }))
+    }
+
+    pub(super) fn read_header(&self, height: u64) -> ReadResult<Header> {
+        if height == 0 {
+            return Ok(self.0.genesis_header.clone());
+        }
+        {
+            let state = self.0.state.lock();
+            let chain = &state.chain;
+            if height >= chain.tip.height.0 {
+                return (height == chain.tip.height.0)
+                    .then(|| chain.tip.clone())
+                    .ok_or(ReadError::AboveTip);
+            }
+            if let Some(header) = state.find_unflushed(|layer| layer.headers.get(&height)) {
+                return Ok(header);
+            }
+            if chain.missing_headers.contains(&height) {
+                return Err(classify_missing_height(chain, height));
+            }
+        }
+        self.0.headers.read_slot(height)?.ok_or_else(|| {
+            self.0
+                .state
+                .lock()
+                .chain
+                .record_corruption(height, |chain| &mut chain.missing_headers);
+            ReadError::Corrupt
+        })
+    }
+
+    fn locate_block(&self, height: u64) -> ReadResult<BlockSource> {
+        let block = self
+            .0
+            .state
+            .lock()
+            .find_unflushed(|layer| layer.blocks.get(&height));
+        if let Some(block) = block.or_else(|| self.0.cache.lock().get_block(Height(height))) {
+            if !block.payload.is_empty() {
+                check_payload_stored(&self.0.state.lock().chain, height)?;
+            }
+            return Ok(BlockSource::Memory(block));
+        }
+        let header = self.read_header(height)?;
+        if header.payload_size == 0 {
+            return Ok(BlockSource::Empty(header.to_bytes().into()));
+        }
+        self.locate_payload(height)
+    }
+
+    /// Returns the source of the nonempty block at `height`, ignoring the cache.
+    fn locate_payload(&self, height: u64) -> ReadResult<BlockSource> {
+        {
+            let state = self.0.state.lock();
+            check_payload_stored(&state.chain, height)?;
+            if let Some(block) = state.find_unflushed(|layer| layer.blocks.get(&height)) {
+                return Ok(BlockSource::Memory(block));
+            }
+        }
+        let location = match self.0.locations.read_slot(height)? {
+            None => self.rebuild_location(height)?,
+            location => location,
+        };
+        self.require_intact_payload(height, location)
+            .map(BlockSource::Segment)
+    }
+
+    /// Restores a damaged index entry from the first segment that can contain `height`.
+    fn rebuild_location(&self, height: u64) -> Result<Option<Location>> {
+        let directory = &self.0.directory;
+        let segment_ids = self.0.state.lock().segment_ids.clone();
+        let next_id = find_first(segment_ids.start + 1..segment_ids.end, |id| {
+            segment::read_boundary(directory, id)
+                .map(|boundary| boundary.is_none_or(|boundary| boundary.end_height > height))
+        })?;
+        let location = segment::scan_segment(directory, next_id - 1)?.remove(&height);
+        if let Some(location) = location {
+            self.0
+                .locations
+                .write_slots(&BTreeMap::from([(height, location)]))?;
+        }
+        Ok(location)
+    }
+
+    /// Unwraps `value`, or records that the payload at `height` is corrupt.
+    fn require_intact_payload<T>(&self, height: u64, value: Option<T>) -> ReadResult<T> {
+        if let Some(value) = value {
+            return Ok(value);
+        }
+        let chain = &mut self.0.state.lock().chain;
+        // Another thread may have pruned the segment during the read.
+        check_payload_stored(chain, height)?;
+        chain.record_corruption(height, |chain| &mut chain.missing_payloads);
+        Err(ReadError::Corrupt)
+    }
+
+    fn read_encoded_block(&self, height: u64, source: BlockSource) -> ReadResult<Bytes> {
+        match source {
+            BlockSource::Memory(block) => Ok(block.to_bytes().into()),
+            BlockSource::Empty(encoding) => Ok(encoding),
+            BlockSource::Segment(location) => {
+                self.require_intact_payload(height, location.read_block(&self.0.directory)?)
+            }
+        }
+    }
+
+    fn decode_block(&self, height: u64, source: BlockSource) -> ReadResult<Arc<ExecutedBlock>> {
+        if let BlockSource::Memory(block) = source {
+            return Ok(block);
+        }
+        let block = ExecutedBlock::from_bytes(self.read_encoded_block(height, source)?).ok();
+        let block = Arc::new(self.require_intact_payload(height, block)?);
+        self.cache_block(&block);
+        Ok(block)
+    }
+
+    pub(super) fn cache_block(&self, block: &Arc<ExecutedBlock>) {
+        let evicted_blocks = self
+            .0
+            .cache
+            .lock()
+            .insert_block(block, self.0.config.cache_size_bytes);
+        drop(evicted_blocks);
+    }
+
+    /// Checks the stored record of the nonempty block at `height` and returns its size.
+    pub(super) fn verify_payload(&self, height: u64) -> ReadResult<u64> {
+        match self.locate_payload(height)? {
+            BlockSource::Segment(location) => {
+                self.require_intact_payload(height, location.verify_record(&self.0.directory)?)
+            }
+            _ => Ok(0),
+        }
+    }
+}
