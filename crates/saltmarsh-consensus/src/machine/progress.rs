@@ -36,6 +36,12 @@ impl Consensus {
         Some((digest, self.get_valid_header(&digest)?))
     }
 
+    /// Returns the block that this validator would extend as the leader.
+    pub fn get_tip_digest(&self) -> Digest {
+        self.get_complete_block(self.complete_view)
+            .map_or(self.finalized_digest, |(digest, _)| digest)
+    }
+
     /// Leaves every view that has a newly complete block, and votes to finalize it (V4).
     pub(super) fn complete_views(&mut self) {
         let views = self

@@ -1,0 +1,168 @@
+//! Background disk work: flushing finalized blocks, releasing the WAL, writing snapshots, pruning
+//! and scrubbing.
+//!
+//! A WAL record is released, and a snapshot committed, only after the block store is durable up to
+//! its block.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_ledger::Checkpoint;
+use saltmarsh_storage::{PrunePolicy, StorageError, WalReleaser};
+use saltmarsh_types::{Encode, ValidatorId};
+
+use crate::{Now, Services, get_retention_key};
+
+/// Validators that share a disk flush at this many different offsets within the interval.
+const FLUSH_PHASE_COUNT: u32 = 61;
+
+#[derive(Debug, Clone, Copy)]
+pub struct ArchiverConfig {
+    /// Time between steps. A step writes at most one snapshot chunk, so that a checkpoint does not
+    /// delay WAL syncs on the same disk.
+    pub step_interval: Duration,
+    pub flush_interval: Duration,
+    /// Unflushed bytes that cause a flush before `flush_interval` has passed.
+    pub flush_threshold_bytes: usize,
+    /// Stored bytes whose checksums are verified after each flush; 0 disables scrubbing.
+    pub scrub_bytes_per_flush: u64,
+    /// Payloads older than this are pruned.
+    pub max_payload_age: Option<Duration>,
+    /// The oldest payloads beyond this total size are pruned.
+    pub max_payload_bytes: Option<u64>,
+}
+
+impl Default for ArchiverConfig {
+    fn default() -> Self {
+        Self {
+            step_interval: Duration::from_millis(330),
+            flush_interval: Duration::from_secs(5),
+            flush_threshold_bytes: 3 << 20,
+            scrub_bytes_per_flush: 256 << 10,
+            max_payload_age: None,
+            max_payload_bytes: None,
+        }
+    }
+}
+
+pub struct Archiver {
+    config: ArchiverConfig,
+    services: Arc<Services>,
+    releaser: WalReleaser,
+    next_flush_at: Duration,
+    /// Computed checkpoints without a snapshot. The first one is being written if it is final.
+    checkpoints: Vec<Checkpoint>,
+    written_chunk_count: usize,
+}
+
+impl Archiver {
+    pub(crate) fn new(
+        config: ArchiverConfig,
+        own_id: ValidatorId,
+        services: Arc<Services>,
+        releaser: WalReleaser,
+        now: Now,
+    ) -> Self {
+        let phase = config.flush_interval * (own_id.0 % FLUSH_PHASE_COUNT) / FLUSH_PHASE_COUNT;
+        Self {
+            config,
+            services,
+            releaser,
+            next_flush_at: now.monotonic + phase,
+            checkpoints: Vec::new(),
+            written_chunk_count: 0,
+        }
+    }
+
+    /// Takes the result of a checkpoint job. It becomes a snapshot if its block becomes final.
+    pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.checkpoints.push(checkpoint);
+    }
+
+    /// Does the work that is due, and returns the monotonic time of the next step.
+    pub fn step(&mut self, now: Now) -> Result<Duration, StorageError> {
+        let block_store = &self.services.block_store;
+        if now.monotonic >= self.next_flush_at
+            || block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes
+        {
+            self.next_flush_at = now.monotonic + self.config.flush_interval;
+            self.flush()?;
+            self.prune_payloads(now)?;
+            self.services.snapshots.remove_obsolete_snapshots()?;
+            if self.config.scrub_bytes_per_flush > 0 {
+                block_store.scrub(self.config.scrub_bytes_per_flush)?;
+            }
+        }
+        self.write_snapshots()?;
+        self.services.evidence.flush()?;
+        Ok(now.monotonic + self.config.step_interval)
+    }
+
+    /// Makes the finalized blocks durable in the block store, and releases their WAL records.
+    pub fn flush(&self) -> Result<(), StorageError> {
+        let durable_tip = self.services.block_store.flush()?;
+        self.releaser
+            .release(get_retention_key((durable_tip.epoch, durable_tip.view)));
+        Ok(())
+    }
+
+    /// Keeps the payloads that a restart or a peer replays from the older snapshot.
+    fn prune_payloads(&self, now: Now) -> Result<(), StorageError> {
+        let policy = PrunePolicy {
+            min_timestamp_ms: self
+                .config
+                .max_payload_age
+                .map(|age| now.unix_ms.saturating_sub(age.as_millis() as u64)),
+            max_size_bytes: self.config.max_payload_bytes,
+        };
+        if let Some(&oldest_snapshot) = self.services.snapshots.list_heights().first() {
+            self.services
+                .block_store
+                .prune_payloads(policy, oldest_snapshot)?;
+        }
+        Ok(())
+    }
+
+    /// Writes one chunk, or whole snapshots while later checkpoints wait in memory.
+    fn write_snapshots(&mut self) -> Result<(), StorageError> {
+        let Services {
+            block_store,
+            snapshots,
+            ..
+        } = &*self.services;
+        while let Some(checkpoint) = self
+            .checkpoints
+            .first()
+            .filter(|checkpoint| checkpoint.height() <= block_store.get_tip().height)
+        {
+            let height = checkpoint.height();
+            let final_header = block_store.get_header(height)?.into_option();
+            let is_final = final_header.as_ref() == Some(checkpoint.manifest().header());
+            if is_final
+                && snapshots
+                    .list_heights()
+                    .last()
+                    .is_none_or(|&latest| latest < height)
+            {
+                while let Some(chunk) = checkpoint.get_chunk(self.written_chunk_count) {
+                    snapshots.write_chunk(height, self.written_chunk_count as u32, &chunk)?;
+                    self.written_chunk_count += 1;
+                    if self.checkpoints.len() == 1
+                        && self.written_chunk_count < checkpoint.chunk_count()
+                    {
+                        return Ok(());
+                    }
+                }
+                self.flush()?;
+                snapshots.commit_snapshot(
+                    height,
+                    &checkpoint.manifest().to_bytes(),
+                    checkpoint.chunk_count() as u32,
+                )?;
+            }
+            self.checkpoints.remove(0);
+            self.written_chunk_count = 0;
+        }
+        Ok(())
+    }
+}

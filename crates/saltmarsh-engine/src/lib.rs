@@ -1,0 +1,27 @@
+//! A validator as synchronous components: consensus joined to the ledger and to storage.
+//!
+//! No component reads a clock, opens a socket or starts a thread. The node runs each one on its
+//! own thread, and the simulator runs all of them on one.
+
+mod application;
+mod archiver;
+mod config;
+mod error;
+mod services;
+mod validator;
+
+pub use archiver::{Archiver, ArchiverConfig};
+pub use config::{EngineConfig, VotingKeyLookup};
+pub use error::EngineError;
+pub use saltmarsh_consensus::Now;
+pub use services::{PeerPosition, Services};
+pub use validator::{
+    Activity, Destination, Engine, PendingStep, StepOutput, Validator, open_engine,
+};
+
+use saltmarsh_types::{Epoch, View};
+
+/// Returns the WAL retention key of a record of `epoch` and `view`.
+fn get_retention_key((epoch, view): (Epoch, View)) -> u128 {
+    u128::from(epoch.0) << 64 | u128::from(view.0)
+}

@@ -1,0 +1,46 @@
+//! The handles that a validator's threads share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use saltmarsh_ledger::{LedgerReader, Mempool};
+use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
+use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId};
+
+/// What a connected peer claims to have finalized. Only a certificate makes it true.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PeerPosition {
+    pub epoch: Epoch,
+    pub finalized_height: Height,
+}
+
+/// A finalized block enters `block_store` before `ledger` shows its state.
+pub struct Services {
+    pub genesis: Arc<Genesis>,
+    pub ledger: LedgerReader,
+    pub mempool: Mempool,
+    pub block_store: BlockStore,
+    pub snapshots: SnapshotStore,
+    pub evidence: EvidenceStore,
+    pub(crate) is_serving: AtomicBool,
+    pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
+}
+
+impl Services {
+    /// Whether clients may see any height or state. It is false during recovery (R3, R4), and while
+    /// catch-up has stored blocks without a finalization that covers them (D2).
+    pub fn is_serving(&self) -> bool {
+        self.is_serving.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn set_serving(&self, is_serving: bool) {
+        self.is_serving.store(is_serving, Ordering::Release);
+    }
+
+    /// Returns the latest claim of every connected peer, members of other epochs included.
+    pub fn get_peer_positions(&self) -> BTreeMap<ValidatorId, PeerPosition> {
+        self.peer_positions.lock().clone()
+    }
+}

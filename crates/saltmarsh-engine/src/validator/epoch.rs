@@ -1,0 +1,69 @@
+//! Starting the state machine of the current epoch (E2).
+
+use std::mem;
+use std::time::Duration;
+
+use saltmarsh_consensus::{Config, Consensus, InitialState};
+
+use super::{Activity, Validator};
+use crate::{EngineError, Now};
+
+/// A validator that cannot take part in the epoch checks again at this interval.
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Validator {
+    /// Replaces the state machine if its epoch has ended, or starts one if there is none.
+    pub(super) fn update_epoch(&mut self, now: Now) -> Result<(), EngineError> {
+        let has_epoch_changed = self.ledger.get_validator_set().epoch() != self.validators.epoch();
+        if !has_epoch_changed
+            && (self.consensus.is_ok() || now.monotonic < self.next_start_attempt_at)
+        {
+            return Ok(());
+        }
+        self.read_consensus_state()?;
+        self.next_start_attempt_at = now.monotonic + START_RETRY_INTERVAL;
+        let has_replayed_all = self.replay_stored_blocks()?;
+        if self.ledger.get_validator_set().epoch() != self.validators.epoch() {
+            // A restart must never resume an epoch before the one of the WAL's latest votes.
+            self.services.block_store.flush()?;
+            self.validators = self.ledger.get_validator_set().clone();
+            self.output.validator_set = Some(self.validators.clone());
+        }
+        self.consensus = if has_replayed_all {
+            self.start_consensus(now)
+        } else {
+            Err(Activity::AwaitingBlocks)
+        };
+        Ok(())
+    }
+
+    fn start_consensus(&mut self, now: Now) -> Result<Consensus, Activity> {
+        let own_index = self
+            .validators
+            .find_index(self.config.own_id)
+            .ok_or(Activity::NotMember)?;
+        let voting_key = &self.validators.members()[own_index.as_usize()].voting_key;
+        let config = Config {
+            validators: self.validators.clone(),
+            own_index,
+            secret_key: (self.config.find_voting_key)(voting_key)
+                .ok_or(Activity::MissingVotingKey)?,
+            parameters: *self.config.genesis.parameters(),
+            timeout_floor: self.config.timeout_floor,
+            recovery_nonce: self.recovery_nonce,
+        };
+        let header = self.ledger.get_finalized_header().clone();
+        let finalization = self
+            .services
+            .block_store
+            .get_latest_finalization()
+            .filter(|finalization| finalization.header == header);
+        let initial = InitialState {
+            header,
+            finalization: finalization.map(|finalization| finalization.certificate.clone()),
+            records: mem::take(&mut self.unreplayed_records),
+            vote_history: self.vote_history,
+        };
+        Ok(Consensus::new(config, initial, self.counters, now))
+    }
+}

@@ -1,0 +1,144 @@
+//! Adopting finalized blocks and snapshots that did not come through this validator's consensus.
+
+use std::sync::Arc;
+
+use saltmarsh_ledger::{Ledger, SnapshotManifest};
+use saltmarsh_types::{
+    BatchContent, ExecutedBlock, Finalization, Operation, ValidatorSet, apply_validator_change,
+};
+
+use super::Validator;
+use crate::{EngineError, Now};
+
+impl Validator {
+    /// Durably adopts consecutive `blocks` of one epoch that catch-up has authenticated as final.
+    ///
+    /// `finalization` is that of the last block, or of the tip if `blocks` is empty; the last block
+    /// of an epoch must have one. Blocks that are already final are skipped. Nothing is adopted if
+    /// the rest do not start at the next height, or while stored blocks await their replay.
+    pub fn import_blocks(
+        &mut self,
+        now: Now,
+        blocks: &[Arc<ExecutedBlock>],
+        finalization: Option<Arc<Finalization>>,
+    ) -> Result<(), EngineError> {
+        let height = self.services.block_store.get_tip().height;
+        let blocks = &blocks[blocks.partition_point(|block| block.header.height <= height)..];
+        let is_adjacent = match (blocks.first(), &finalization) {
+            (Some(block), _) => block.header.height == height.next(),
+            (None, Some(finalization)) => finalization.header.height == height,
+            (None, None) => false,
+        };
+        if !is_adjacent || self.ledger.get_finalized_header().height != height {
+            return Ok(());
+        }
+        if finalization.is_none() {
+            self.services.set_serving(false);
+        }
+        self.store_blocks(blocks, finalization.clone())?;
+        self.services.block_store.flush()?;
+        for block in blocks {
+            self.replay_block(block)?;
+        }
+        self.output.finalized.extend_from_slice(blocks);
+        self.report_import(now, finalization.as_deref())
+    }
+
+    /// Adopts `ledger`, restored from the authenticated and committed snapshot of `manifest`, unless
+    /// the current state is at least as recent.
+    pub fn install_snapshot(
+        &mut self,
+        now: Now,
+        manifest: &SnapshotManifest,
+        ledger: Ledger,
+    ) -> Result<(), EngineError> {
+        if manifest.header().height <= self.ledger.get_finalized_header().height {
+            return Ok(());
+        }
+        self.services.set_serving(false);
+        super::open::raise_tip_to_snapshot(&self.services.block_store, manifest)?;
+        self.ledger.replace_state(ledger);
+        self.report_import(now, None)
+    }
+
+    fn report_import(
+        &mut self,
+        now: Now,
+        finalization: Option<&Finalization>,
+    ) -> Result<(), EngineError> {
+        let header = self.ledger.get_finalized_header();
+        if let Ok(consensus) = &mut self.consensus
+            && header.epoch == self.validators.epoch()
+        {
+            consensus.handle_imported_block(
+                now,
+                header.clone(),
+                finalization.map(|finalization| finalization.certificate.clone()),
+            );
+        }
+        self.update_epoch(now)
+    }
+
+    /// Appends `blocks`, of the current epoch, to the block store with the set that they announce.
+    pub(super) fn store_blocks(
+        &self,
+        blocks: &[Arc<ExecutedBlock>],
+        finalization: Option<Arc<Finalization>>,
+    ) -> Result<(), EngineError> {
+        if let Some(block) = blocks
+            .last()
+            .filter(|block| block.header.is_epoch_boundary())
+        {
+            self.services
+                .block_store
+                .put_validator_set(self.derive_next_validator_set(block));
+        }
+        Ok(self
+            .services
+            .block_store
+            .append_blocks(blocks, finalization)?)
+    }
+
+    fn derive_next_validator_set(&self, block: &ExecutedBlock) -> ValidatorSet {
+        let next_set = block.batches.iter().find_map(|batch| {
+            let BatchContent::Operation(operation) = batch.content() else {
+                return None;
+            };
+            let Operation::ChangeValidators(change) = &**operation else {
+                return None;
+            };
+            apply_validator_change(
+                &self.validators,
+                change,
+                block.header.height,
+                self.config.genesis.parameters(),
+            )
+            .ok()
+        });
+        next_set
+            .filter(|set| set.digest() == block.header.next_validator_set)
+            .expect("the final last block of an epoch contains its validator change")
+    }
+
+    fn replay_block(&mut self, block: &ExecutedBlock) -> Result<(), EngineError> {
+        self.ledger
+            .replay_block(block)
+            .map_err(|cause| EngineError::ReplayFailed {
+                height: block.header.height,
+                cause,
+            })
+    }
+
+    /// Executes the stored blocks above the ledger's height. Returns whether it reached the tip.
+    pub(super) fn replay_stored_blocks(&mut self) -> Result<bool, EngineError> {
+        let tip_height = self.services.block_store.get_tip().height;
+        while self.ledger.get_finalized_header().height < tip_height {
+            let height = self.ledger.get_finalized_header().height.next();
+            let Some(block) = self.services.block_store.get_block(height)?.into_option() else {
+                return Ok(false);
+            };
+            self.replay_block(&block)?;
+        }
+        Ok(true)
+    }
+}

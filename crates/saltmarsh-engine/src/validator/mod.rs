@@ -1,0 +1,318 @@
+//! The component of the consensus thread: it drives one epoch's state machine after another,
+//! syncs its records, and applies what it finalizes to the block store and the ledger.
+
+mod epoch;
+mod import;
+mod open;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_consensus::{
+    Consensus, Counters, FinalizedChain, Message, PeerSummary, Recipient, Suspension,
+    UnsyncedEffects, VoteHistory,
+};
+use saltmarsh_ledger::{CheckpointJob, Ledger};
+use saltmarsh_storage::Wal;
+use saltmarsh_types::{
+    Decode, Digest, Encode, ExecutedBlock, ValidatorId, ValidatorIndex, ValidatorSet, View,
+};
+
+pub use self::open::{Engine, open_engine};
+use crate::application::LedgerApplication;
+use crate::{EngineConfig, EngineError, Now, PeerPosition, Services, get_retention_key};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    /// Every connected peer.
+    All,
+    Peer(ValidatorId),
+}
+
+/// How a validator currently takes part in consensus.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Activity {
+    Voting,
+    /// It waits for peers' answers, or abstains after the loss of its WAL.
+    Recovering,
+    /// A stored block that the ledger must replay is missing or damaged.
+    AwaitingBlocks,
+    NotMember,
+    MissingVotingKey,
+}
+
+/// What the caller must do after a step.
+#[derive(Default)]
+pub struct StepOutput {
+    pub messages: Vec<(Destination, Message)>,
+    /// Blocks that became final, by consensus or by import, in ascending order.
+    pub finalized: Vec<Arc<ExecutedBlock>>,
+    pub suspensions: Vec<(ValidatorId, Suspension)>,
+    /// Run each job elsewhere; pass its result to [`Validator::handle_state_root`] and then to
+    /// [`Archiver::add_checkpoint`](crate::Archiver::add_checkpoint).
+    pub checkpoint_jobs: Vec<CheckpointJob>,
+    /// The new validator set, if the epoch changed.
+    pub validator_set: Option<ValidatorSet>,
+    /// The upcoming live leaders for the forwarder, if they changed.
+    pub forward_targets: Option<Vec<(View, ValidatorId)>>,
+}
+
+/// A computed step whose records are not yet durable.
+#[must_use]
+pub struct PendingStep {
+    now: Now,
+    effects: Option<UnsyncedEffects>,
+}
+
+/// Pass any number of inputs, then call [`step`](Self::step); call it also at
+/// [`get_deadline`](Self::get_deadline) and when the mempool comes to hold a full block.
+///
+/// After an error the validator must not be used again (D3).
+pub struct Validator {
+    config: EngineConfig,
+    recovery_nonce: u128,
+    services: Arc<Services>,
+    ledger: Ledger,
+    wal: Wal,
+    validators: ValidatorSet,
+    /// The current epoch's state machine, or the reason why there is none.
+    consensus: Result<Consensus, Activity>,
+    next_start_attempt_at: Duration,
+    /// The WAL's records at startup, until a state machine has replayed them.
+    unreplayed_records: Vec<saltmarsh_consensus::Record>,
+    vote_history: VoteHistory,
+    counters: Counters,
+    forward_targets: Vec<(View, ValidatorId)>,
+    output: StepOutput,
+}
+
+impl Validator {
+    pub fn handle_connected(&mut self, peer: ValidatorId) {
+        if let Some((consensus, index)) = self.find_member(peer) {
+            consensus.handle_connected(index);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, peer: ValidatorId) {
+        self.services.peer_positions.lock().remove(&peer);
+        if let Some((consensus, index)) = self.find_member(peer) {
+            consensus.handle_disconnected(index);
+        }
+    }
+
+    /// Handles an encoded [`Message`] from the authenticated connection of `peer`.
+    pub fn handle_message(&mut self, now: Now, peer: ValidatorId, bytes: Bytes) {
+        let message = Message::from_bytes(bytes);
+        if let Ok(Message { status, .. }) = &message {
+            let position = PeerPosition {
+                epoch: status.epoch,
+                finalized_height: status.finalized_height,
+            };
+            self.services.peer_positions.lock().insert(peer, position);
+        }
+        match (self.find_member(peer), message) {
+            (Some((consensus, index)), Ok(message)) => {
+                consensus.handle_message(now, index, message)
+            }
+            (Some((consensus, index)), Err(_)) => consensus.handle_malformed_message(now, index),
+            (None, _) => {}
+        }
+    }
+
+    pub fn handle_state_root(&mut self, block_digest: Digest, state_root: Digest) {
+        self.ledger.set_state_root(block_digest, state_root);
+    }
+
+    fn find_member(&mut self, peer: ValidatorId) -> Option<(&mut Consensus, ValidatorIndex)> {
+        self.consensus
+            .as_mut()
+            .ok()
+            .zip(self.validators.find_index(peer))
+    }
+
+    fn get_id(&self, index: ValidatorIndex) -> ValidatorId {
+        self.validators.members()[index.as_usize()].id
+    }
+
+    /// Runs [`compute_step`](Self::compute_step) and [`commit_step`](Self::commit_step).
+    pub fn step(&mut self, now: Now) -> Result<StepOutput, EngineError> {
+        let pending = self.compute_step(now);
+        self.commit_step(pending)
+    }
+
+    /// Applies the protocol rules without any I/O. The next call must be `commit_step`.
+    pub fn compute_step(&mut self, now: Now) -> PendingStep {
+        let mut application = LedgerApplication {
+            ledger: &mut self.ledger,
+            mempool: &self.services.mempool,
+        };
+        PendingStep {
+            now,
+            effects: self
+                .consensus
+                .as_mut()
+                .ok()
+                .map(|consensus| consensus.step(now, &mut application)),
+        }
+    }
+
+    /// Syncs the step's records, then publishes its finalized blocks and returns its messages.
+    pub fn commit_step(&mut self, pending: PendingStep) -> Result<StepOutput, EngineError> {
+        if let Some(unsynced) = pending.effects {
+            self.apply_effects(unsynced)?;
+        }
+        self.update_epoch(pending.now)?;
+        self.update_forward_targets();
+        let finalized_height = self.ledger.get_finalized_header().height;
+        let certified_height = self
+            .services
+            .block_store
+            .get_latest_finalization()
+            .map(|finalization| finalization.header.height);
+        self.services.set_serving(
+            self.consensus.is_ok()
+                && self.vote_history == VoteHistory::Complete
+                && certified_height.unwrap_or_default() == finalized_height,
+        );
+        self.output.checkpoint_jobs = self.ledger.take_checkpoint_jobs();
+        Ok(mem::take(&mut self.output))
+    }
+
+    fn apply_effects(&mut self, unsynced: UnsyncedEffects) -> Result<(), EngineError> {
+        self.read_consensus_state()?;
+        let effects = unsynced.sync_records(|records| {
+            for record in records {
+                self.wal
+                    .append(get_retention_key(record.get_position()), |output| {
+                        record.encode(output)
+                    });
+            }
+            self.wal.sync()
+        })?;
+        for chain in effects.finalized {
+            self.finalize_chain(chain)?;
+        }
+        if self.vote_history == VoteHistory::Complete && self.wal.is_lost() {
+            // The next start trusts the WAL for every view above the stored tip (R2).
+            self.services.block_store.flush()?;
+            self.wal.clear_lost()?;
+            tracing::info!("recovery from the lost WAL is complete");
+        }
+        for (recipient, message) in effects.messages {
+            let destination = match recipient {
+                Recipient::All => Destination::All,
+                Recipient::Peer(index) => Destination::Peer(self.get_id(index)),
+            };
+            self.output.messages.push((destination, message));
+        }
+        for suspension in effects.suspensions {
+            self.output
+                .suspensions
+                .push((self.get_id(suspension.peer), suspension));
+        }
+        for evidence in effects.evidence {
+            let (validator, view) = (
+                self.get_id(evidence.first.signer).0,
+                evidence.first.vote.view.0,
+            );
+            if self.services.evidence.insert_evidence(evidence) {
+                tracing::warn!(validator, view, "a validator signed conflicting votes");
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies what outlasts the epoch, and makes a detected rollback durable (R4).
+    fn read_consensus_state(&mut self) -> Result<(), EngineError> {
+        if let Ok(consensus) = &self.consensus {
+            self.vote_history = consensus.get_vote_history();
+            self.counters = consensus.counters();
+        }
+        if self.vote_history == VoteHistory::Lost && !self.wal.is_lost() {
+            tracing::warn!(
+                "a peer holds a vote that is absent from the WAL; the disk was rolled back"
+            );
+            self.wal.mark_lost()?;
+        }
+        Ok(())
+    }
+
+    fn finalize_chain(&mut self, chain: FinalizedChain) -> Result<(), EngineError> {
+        let get_block = |digest| {
+            self.ledger
+                .get_block(digest)
+                .expect("a finalized block was validated")
+                .clone()
+        };
+        let blocks: Vec<_> = chain.digests.iter().map(get_block).collect();
+        self.store_blocks(&blocks, Some(Arc::new(chain.finalization)))?;
+        for digest in &chain.digests {
+            self.ledger.finalize_block(digest);
+        }
+        self.output.finalized.extend(blocks);
+        Ok(())
+    }
+
+    fn update_forward_targets(&mut self) {
+        let Ok(consensus) = &self.consensus else {
+            return;
+        };
+        self.services
+            .mempool
+            .set_tip(&self.ledger, &consensus.get_tip_digest(), consensus.view());
+        let leaders = consensus.list_upcoming_leaders(self.config.forward_target_count);
+        let targets: Vec<_> = leaders
+            .into_iter()
+            .map(|(view, leader)| (view, self.get_id(leader)))
+            .collect();
+        if targets != self.forward_targets {
+            self.output.forward_targets = Some(targets.clone());
+            self.forward_targets = targets;
+        }
+    }
+
+    /// Returns the monotonic time of the next step that no input causes.
+    pub fn get_deadline(&self) -> Duration {
+        self.consensus
+            .as_ref()
+            .map_or(self.next_start_attempt_at, Consensus::get_deadline)
+    }
+
+    pub fn get_activity(&self) -> Activity {
+        match &self.consensus {
+            Ok(consensus) if consensus.is_voting() => Activity::Voting,
+            Ok(_) => Activity::Recovering,
+            Err(activity) => *activity,
+        }
+    }
+
+    /// Returns the current view, if this validator takes part in the epoch.
+    pub fn get_view(&self) -> Option<View> {
+        self.consensus.as_ref().ok().map(Consensus::view)
+    }
+
+    pub fn list_peers(&self) -> Vec<(ValidatorId, PeerSummary)> {
+        let ids = self.validators.members().iter().map(|member| member.id);
+        ids.zip(self.consensus.iter().flat_map(Consensus::list_peers))
+            .collect()
+    }
+
+    /// The validator set of the current epoch.
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.validators
+    }
+
+    pub fn vote_history(&self) -> VoteHistory {
+        self.vote_history
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn get_wal_size_bytes(&self) -> u64 {
+        self.wal.get_size_bytes()
+    }
+}

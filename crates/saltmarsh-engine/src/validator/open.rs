@@ -1,0 +1,147 @@
+//! Opening a data directory: the latest snapshot, then the stored blocks, then the WAL.
+
+use std::sync::Arc;
+
+use saltmarsh_consensus::{Counters, Record, VoteHistory};
+use saltmarsh_ledger::{Ledger, Mempool, SnapshotManifest};
+use saltmarsh_storage::{BlockStore, EvidenceStore, FileSystem, SnapshotStore, StorageError, Wal};
+use saltmarsh_types::{Decode, Genesis};
+
+use super::{Activity, StepOutput, Validator};
+use crate::{Archiver, EngineConfig, EngineError, Now, Services, get_retention_key};
+
+/// The components of one validator.
+pub struct Engine {
+    pub validator: Validator,
+    pub archiver: Archiver,
+    pub services: Arc<Services>,
+}
+
+/// Restores a validator from `file_system`. `recovery_nonce` must be random.
+pub fn open_engine(
+    config: EngineConfig,
+    file_system: Arc<dyn FileSystem>,
+    recovery_nonce: u128,
+    now: Now,
+) -> Result<Engine, EngineError> {
+    let network_id = *config.genesis.network_id();
+    let (mut wal, encoded_records) = Wal::open(
+        file_system.clone(),
+        network_id,
+        config.wal_owner,
+        config.wal,
+    )?;
+    let block_store = BlockStore::open(file_system.clone(), &config.genesis, config.block_store)?;
+    let snapshots = SnapshotStore::open(file_system.clone(), network_id)?;
+
+    // R1: released votes are harmless only below the stored tip.
+    let tip = block_store.get_tip();
+    if block_store.is_tip_lowered()
+        || wal.get_discarded_key() > Some(get_retention_key((tip.epoch, tip.view)))
+    {
+        wal.mark_lost()?;
+        block_store.acknowledge_lowered_tip()?;
+    }
+    if wal.is_lost() {
+        tracing::warn!(
+            "the WAL is missing, damaged or rolled back; voting resumes after recovery from a quorum of peers"
+        );
+    }
+
+    let ledger = restore_ledger(&config.genesis, &snapshots, &block_store)?;
+    let services = Arc::new(Services {
+        genesis: config.genesis.clone(),
+        ledger: ledger.get_reader(),
+        mempool: Mempool::new(ledger.get_reader(), config.mempool),
+        block_store,
+        snapshots,
+        evidence: EvidenceStore::open(file_system, network_id)?,
+        is_serving: false.into(),
+        peer_positions: Default::default(),
+    });
+    let archiver = Archiver::new(
+        config.archiver,
+        config.own_id,
+        services.clone(),
+        wal.get_releaser(),
+        now,
+    );
+    let records: Result<_, _> = encoded_records
+        .into_iter()
+        .map(Record::from_bytes)
+        .collect();
+    let mut validator = Validator {
+        recovery_nonce,
+        services: services.clone(),
+        validators: ledger.get_validator_set().clone(),
+        consensus: Err(Activity::AwaitingBlocks),
+        next_start_attempt_at: now.monotonic,
+        unreplayed_records: records.map_err(EngineError::UnreadableRecord)?,
+        vote_history: if wal.is_lost() {
+            VoteHistory::Lost
+        } else {
+            VoteHistory::Unconfirmed
+        },
+        counters: Counters::default(),
+        forward_targets: Vec::new(),
+        output: StepOutput::default(),
+        ledger,
+        wal,
+        config,
+    };
+    validator.update_epoch(now)?;
+    Ok(Engine {
+        validator,
+        archiver,
+        services,
+    })
+}
+
+/// Returns the ledger of the latest undamaged snapshot, or of genesis. Removes damaged snapshots.
+fn restore_ledger(
+    genesis: &Arc<Genesis>,
+    snapshots: &SnapshotStore,
+    block_store: &BlockStore,
+) -> Result<Ledger, StorageError> {
+    for snapshot in snapshots
+        .list_heights()
+        .into_iter()
+        .rev()
+        .filter_map(|height| snapshots.pin_snapshot(height))
+    {
+        let mut read_error = None;
+        let chunks = (0..snapshot.chunk_count()).map_while(|index| {
+            snapshot
+                .read_chunk(index)
+                .map_err(|error| read_error = Some(error))
+                .ok()
+        });
+        if let Ok(manifest) = SnapshotManifest::from_bytes(snapshot.manifest().clone())
+            && let Ok(ledger) = Ledger::from_snapshot(genesis.clone(), &manifest, chunks)
+        {
+            raise_tip_to_snapshot(block_store, &manifest)?;
+            return Ok(ledger);
+        }
+        if let Some(error) = read_error.filter(|error| !error.is_corrupt()) {
+            return Err(error);
+        }
+        tracing::warn!(height = snapshot.height().0, "removing a damaged snapshot");
+        snapshots.remove_snapshot(snapshot.height())?;
+    }
+    Ok(Ledger::from_genesis(genesis.clone()))
+}
+
+/// Moves the tip of `block_store` up to a downloaded snapshot's block.
+pub(super) fn raise_tip_to_snapshot(
+    block_store: &BlockStore,
+    manifest: &SnapshotManifest,
+) -> Result<(), StorageError> {
+    if manifest.header().height <= block_store.get_tip().height {
+        return Ok(());
+    }
+    block_store.install_base(
+        manifest.header(),
+        manifest.history_frontier().clone(),
+        manifest.validator_set().clone(),
+    )
+}
