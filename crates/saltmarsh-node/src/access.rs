@@ -1,0 +1,83 @@
+//! Access tokens of the HTTP API. A node stores only their SHA-256 digests.
+
+use std::path::Path;
+
+use saltmarsh_crypto::{Digest, Zeroizing, hash_bytes};
+use saltmarsh_types::ParticipantId;
+use serde::{Deserialize, Serialize};
+use subtle::{ConditionallySelectable, ConstantTimeEq};
+
+use crate::error::Result;
+use crate::files::{read_toml, write_toml};
+
+/// What the holder of a token may see.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AccessScope {
+    /// Everything. It is for operators and auditors.
+    Operator,
+    /// One participant's accounts, batches and proofs, and data that names no participant.
+    Participant(ParticipantId),
+}
+
+impl AccessScope {
+    /// Whether the scope includes the data of `participant`.
+    pub fn includes_participant(self, participant: ParticipantId) -> bool {
+        self == Self::Operator || self == Self::Participant(participant)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TokenEntry {
+    name: String,
+    sha256: Digest,
+    scope: AccessScope,
+}
+
+/// The content of `api.access_tokens_file`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AccessTokens {
+    #[serde(rename = "token")]
+    entries: Vec<TokenEntry>,
+}
+
+impl AccessTokens {
+    pub fn load(path: &Path) -> Result<Self> {
+        read_toml(path)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, self)
+    }
+
+    /// Adds a random 256-bit token and returns it. It cannot be recovered later.
+    pub fn generate_token(&mut self, name: &str, scope: AccessScope) -> Zeroizing<String> {
+        let token = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()));
+        self.entries.push(TokenEntry {
+            name: name.to_owned(),
+            sha256: hash_bytes(token.as_bytes()),
+            scope,
+        });
+        token
+    }
+
+    /// Returns the scope of the token whose SHA-256 digest is `digest`. The comparisons take the
+    /// same time for every `digest`.
+    pub fn find_scope(&self, digest: &Digest) -> Option<AccessScope> {
+        let words = split_digest(digest);
+        let mut matching_index = u32::MAX;
+        for (index, entry) in (0..).zip(&self.entries) {
+            matching_index.conditional_assign(&index, split_digest(&entry.sha256).ct_eq(&words));
+        }
+        self.entries
+            .get(matching_index as usize)
+            .map(|entry| entry.scope)
+    }
+}
+
+fn split_digest(digest: &Digest) -> [u128; 2] {
+    let (halves, _) = digest.as_bytes().as_chunks();
+    [halves[0], halves[1]].map(u128::from_le_bytes)
+}

@@ -1,0 +1,239 @@
+//! The node's TOML file. Unknown keys are errors, and relative paths start at the file's directory.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use saltmarsh_consensus::DEFAULT_TIMEOUT_FLOOR;
+use saltmarsh_types::ValidatorId;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{IoContext, NodeError, Result};
+use crate::files::{read_toml, write_toml};
+
+const DEFAULT_PEER_PORT: u16 = 7400;
+const DEFAULT_API_PORT: u16 = 7401;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    pub genesis_file: PathBuf,
+    pub key_directory: PathBuf,
+    pub data_directory: PathBuf,
+    /// A transition chain of this network, from which a node that is behind learns current peers.
+    pub transition_chain_file: Option<PathBuf>,
+    /// Needed only if no validator set that the node knows names a key of `key_directory`.
+    pub validator_id: Option<ValidatorId>,
+    pub peer: PeerConfig,
+    pub api: ApiConfig,
+    pub storage: StorageConfig,
+    pub log: LogConfig,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            genesis_file: "genesis.json".into(),
+            key_directory: "keys".into(),
+            data_directory: "data".into(),
+            transition_chain_file: None,
+            validator_id: None,
+            peer: PeerConfig::default(),
+            api: ApiConfig::default(),
+            storage: StorageConfig::default(),
+            log: LogConfig::default(),
+        }
+    }
+}
+
+/// Connections between validators.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeerConfig {
+    pub listen_address: SocketAddr,
+    /// Local address of outgoing connections.
+    pub source_address: Option<IpAddr>,
+    /// Linux TCP congestion control algorithm, such as `cubic`.
+    pub congestion_control: Option<String>,
+    /// The smallest time that a connected leader may be late before its view is nullified.
+    pub timeout_floor_ms: u64,
+}
+
+impl Default for PeerConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            source_address: None,
+            congestion_control: None,
+            timeout_floor_ms: DEFAULT_TIMEOUT_FLOOR.as_millis() as u64,
+        }
+    }
+}
+
+/// The HTTP API.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// An address other than loopback requires the three files below.
+    pub listen_address: SocketAddr,
+    /// PEM certificate chain, starting with the server's certificate.
+    pub tls_certificate_file: Option<PathBuf>,
+    /// PEM private key with mode 0600.
+    pub tls_key_file: Option<PathBuf>,
+    /// See [`crate::AccessTokens`].
+    pub access_tokens_file: Option<PathBuf>,
+    pub worker_threads: usize,
+    /// Threads that build proofs and read the disk.
+    pub blocking_threads: usize,
+    pub max_connections: usize,
+    /// Bound on requests in progress, including those that wait for finality.
+    pub max_concurrent_requests: usize,
+    /// Sustained requests per second of one access token, with a burst of as many.
+    pub max_requests_per_s: u32,
+    /// Time within which a client must complete a TLS handshake, a request head or a request body.
+    pub read_timeout_ms: u64,
+    /// Readiness fails when nothing has become final for this long, or for four block intervals.
+    pub stall_timeout_ms: u64,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
+            tls_certificate_file: None,
+            tls_key_file: None,
+            access_tokens_file: None,
+            worker_threads: 1,
+            blocking_threads: 2,
+            max_connections: 4096,
+            max_concurrent_requests: 16_384,
+            max_requests_per_s: 50_000,
+            read_timeout_ms: 10_000,
+            stall_timeout_ms: 5_000,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Submissions are refused while the data directory's file system has less space available.
+    pub min_free_bytes: u64,
+    /// Deletes the payloads of blocks older than this many. By default all are kept.
+    pub retained_blocks: Option<u64>,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            min_free_bytes: 512 << 20,
+            retained_blocks: None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// One line of `key=value` fields per event.
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    /// A level, optionally followed by levels per module: `info,saltmarsh_net=debug`.
+    pub level: String,
+    pub format: LogFormat,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self {
+            level: "info".to_owned(),
+            format: LogFormat::Text,
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`. Every path in the result is absolute.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        config
+            .validate()
+            .map_err(|error| NodeError::from_invalid_file(path, error))?;
+        let mut base_directory = std::path::absolute(path).add_file_context("resolve", path)?;
+        base_directory.pop();
+        let paths = [
+            Some(&mut config.genesis_file),
+            Some(&mut config.key_directory),
+            Some(&mut config.data_directory),
+            config.transition_chain_file.as_mut(),
+            config.api.tls_certificate_file.as_mut(),
+            config.api.tls_key_file.as_mut(),
+            config.api.access_tokens_file.as_mut(),
+        ];
+        for path in paths.into_iter().flatten() {
+            *path = base_directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Writes the configuration to `path`, replacing any file there.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, self)
+    }
+
+    /// Checks the values' ranges and combinations without reading any file.
+    pub fn validate(&self) -> Result<()> {
+        let api = &self.api;
+        let bounded_values = [
+            ("peer.timeout_floor_ms", self.peer.timeout_floor_ms, 4_000),
+            ("api.worker_threads", api.worker_threads as u64, 256),
+            ("api.blocking_threads", api.blocking_threads as u64, 256),
+            ("api.max_connections", api.max_connections as u64, 1 << 20),
+            (
+                "api.max_concurrent_requests",
+                api.max_concurrent_requests as u64,
+                1 << 20,
+            ),
+            (
+                "api.max_requests_per_s",
+                api.max_requests_per_s.into(),
+                10_000_000,
+            ),
+            ("api.read_timeout_ms", api.read_timeout_ms, 3_600_000),
+            ("api.stall_timeout_ms", api.stall_timeout_ms, 3_600_000),
+        ];
+        for (key, value, maximum) in bounded_values {
+            if !(1..=maximum).contains(&value) {
+                return Err(NodeError::Config(format!(
+                    "{key} is {value}, outside the range 1 to {maximum}"
+                )));
+            }
+        }
+        if self.key_directory.starts_with(&self.data_directory) {
+            return Err(NodeError::Config(format!(
+                "key_directory {} must be outside data_directory {}",
+                self.key_directory.display(),
+                self.data_directory.display()
+            )));
+        }
+        if api.tls_certificate_file.is_some() != api.tls_key_file.is_some() {
+            return Err(NodeError::Config(
+                "api.tls_certificate_file and api.tls_key_file must be set together".to_owned(),
+            ));
+        }
+        let is_protected = api.tls_key_file.is_some() && api.access_tokens_file.is_some();
+        if !is_protected && !api.listen_address.ip().is_loopback() {
+            return Err(NodeError::Config(format!(
+                "api.listen_address {} is not a loopback address, so api.tls_certificate_file, \
+                 api.tls_key_file and api.access_tokens_file are required",
+                api.listen_address
+            )));
+        }
+        Ok(())
+    }
+}

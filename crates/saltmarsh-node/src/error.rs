@@ -1,0 +1,89 @@
+//! The failures that stop a node or a network tool, and their exit codes.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use saltmarsh_api::files::FileError;
+use saltmarsh_net::TransportError;
+use saltmarsh_storage::StorageError;
+use saltmarsh_types::GenesisError;
+
+pub type Result<T, E = NodeError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("{0}")]
+    Config(String),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("cannot {operation}: {cause}")]
+    System { operation: String, cause: io::Error },
+    #[error("thread {thread} panicked: {message}")]
+    Panic { thread: String, message: String },
+    #[error("validator {index} {reason}; the end of {log_file}:\n{log_tail}")]
+    ValidatorProcess {
+        index: usize,
+        reason: String,
+        log_file: PathBuf,
+        log_tail: String,
+    },
+}
+
+impl NodeError {
+    /// Returns the process exit code, with the meanings of `sysexits.h`.
+    pub fn get_exit_code(&self) -> u8 {
+        const DATA_ERROR: u8 = 65;
+        const SOFTWARE_ERROR: u8 = 70;
+        const SYSTEM_ERROR: u8 = 71;
+        const CANNOT_CREATE: u8 = 73;
+        const IO_ERROR: u8 = 74;
+        const CONFIG_ERROR: u8 = 78;
+        match self {
+            Self::File(_)
+            | Self::Config(_)
+            | Self::Genesis(_)
+            | Self::Storage(StorageError::Locked { .. } | StorageError::Mismatch { .. }) => {
+                CONFIG_ERROR
+            }
+            Self::Storage(StorageError::Corrupt { .. }) => DATA_ERROR,
+            Self::Storage(StorageError::DiskFull { .. }) => CANNOT_CREATE,
+            Self::Storage(_) => IO_ERROR,
+            Self::Transport(_) | Self::System { .. } | Self::ValidatorProcess { .. } => {
+                SYSTEM_ERROR
+            }
+            Self::Panic { .. } => SOFTWARE_ERROR,
+        }
+    }
+
+    pub(crate) fn from_invalid_file(path: &Path, reason: impl Display) -> Self {
+        FileError::invalid(path, reason).into()
+    }
+}
+
+pub(crate) trait IoContext<T> {
+    /// Converts an error to [`NodeError::File`].
+    fn add_file_context(self, operation: &'static str, path: &Path) -> Result<T>;
+
+    /// Converts an error to [`NodeError::System`].
+    fn add_context(self, operation: impl Display) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn add_file_context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| FileError::io(operation, path, cause.into()).into())
+    }
+
+    fn add_context(self, operation: impl Display) -> Result<T> {
+        self.map_err(|cause| NodeError::System {
+            operation: operation.to_string(),
+            cause: cause.into(),
+        })
+    }
+}

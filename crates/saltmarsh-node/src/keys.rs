@@ -1,0 +1,172 @@
+//! A validator's key directory: `voting-N.key`, `transport-N.key` and `wal-owner`.
+//!
+//! It may hold several generations of keys, of which the validator set selects one. It never holds
+//! the administration key. `wal-owner` ties the directory to its WAL across key rotations.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use saltmarsh_api::files::{read_secret_key, write_secret_file, write_secret_key};
+use saltmarsh_crypto::{Digest, Scheme, SecretKey, hash_bytes};
+use saltmarsh_storage::{DiskFileSystem, Wal};
+use saltmarsh_types::ValidatorKeys;
+
+use crate::error::{IoContext, NodeError, Result};
+use crate::files::{create_private_directory, read_text};
+
+const VOTING_PREFIX: &str = "voting-";
+const TRANSPORT_PREFIX: &str = "transport-";
+const KEY_SUFFIX: &str = ".key";
+const WAL_OWNER_FILE_NAME: &str = "wal-owner";
+
+/// One generation of the keys that a running validator needs.
+#[derive(Debug, Clone)]
+pub struct NodeKeys {
+    pub voting_key: SecretKey,
+    /// Always of the scheme ML-DSA-44.
+    pub transport_key: SecretKey,
+}
+
+impl NodeKeys {
+    fn generate(scheme: Scheme) -> Self {
+        Self {
+            voting_key: SecretKey::generate(scheme),
+            transport_key: SecretKey::generate(Scheme::ml_dsa44()),
+        }
+    }
+
+    /// Returns the three keys that sign a descriptor.
+    pub fn with_administration_key(self, administration_key: SecretKey) -> ValidatorKeys {
+        ValidatorKeys {
+            administration_key,
+            voting_key: self.voting_key,
+            transport_key: self.transport_key,
+        }
+    }
+}
+
+/// The path of a key directory. Every method reads the directory again.
+#[derive(Debug, Clone)]
+pub struct KeyDirectory(PathBuf);
+
+impl KeyDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Generates a new validator's first keys, and its empty WAL in `data_directory` (R1).
+    ///
+    /// # Errors
+    /// Fails if this directory already has keys, or `data_directory` already has a WAL.
+    pub fn initialize(&self, scheme: Scheme, data_directory: &Path) -> Result<NodeKeys> {
+        create_private_directory(&self.0)?;
+        let owner_file = self.0.join(WAL_OWNER_FILE_NAME);
+        if self.get_next_generation()? > 0 || owner_file.exists() {
+            return Err(NodeError::Config(format!(
+                "key_directory {} already belongs to a validator",
+                self.0.display()
+            )));
+        }
+        let keys = NodeKeys::generate(scheme);
+        let owner = hash_bytes(keys.voting_key.public_key().as_bytes());
+        Wal::create(Arc::new(DiskFileSystem::open(data_directory)?), owner)?;
+        write_secret_file(&owner_file, format!("{owner}\n").as_bytes())?;
+        self.add_keys(&keys)?;
+        Ok(keys)
+    }
+
+    /// Adds a generation of keys for a rotation. A running node uses them from the first epoch
+    /// whose validator set names them.
+    pub fn generate_next_keys(&self, scheme: Scheme) -> Result<NodeKeys> {
+        self.read_wal_owner()?;
+        let keys = NodeKeys::generate(scheme);
+        self.add_keys(&keys)?;
+        Ok(keys)
+    }
+
+    /// Returns the keys of the highest generation.
+    pub fn read_latest_keys(&self) -> Result<NodeKeys> {
+        let read_latest_key = |prefix| {
+            self.read_keys(prefix)?.pop().ok_or_else(|| {
+                NodeError::from_invalid_file(&self.0, format!("it has no {prefix}N{KEY_SUFFIX}"))
+            })
+        };
+        Ok(NodeKeys {
+            voting_key: read_latest_key(VOTING_PREFIX)?,
+            transport_key: read_latest_key(TRANSPORT_PREFIX)?,
+        })
+    }
+
+    /// Returns the voting keys in ascending order of generation.
+    pub fn read_voting_keys(&self) -> Result<Vec<SecretKey>> {
+        self.read_keys(VOTING_PREFIX)
+    }
+
+    /// Returns the transport keys in ascending order of generation.
+    pub fn read_transport_keys(&self) -> Result<Vec<SecretKey>> {
+        self.read_keys(TRANSPORT_PREFIX)
+    }
+
+    /// Returns the `owner` of this validator's WAL: the hash of its first voting public key.
+    pub fn read_wal_owner(&self) -> Result<Digest> {
+        let path = self.0.join(WAL_OWNER_FILE_NAME);
+        let owner = read_text(&path)?.trim().parse();
+        owner.map_err(|error| NodeError::from_invalid_file(&path, error))
+    }
+
+    fn add_keys(&self, keys: &NodeKeys) -> Result<()> {
+        let generation = self.get_next_generation()?;
+        for (prefix, key) in [
+            (VOTING_PREFIX, &keys.voting_key),
+            (TRANSPORT_PREFIX, &keys.transport_key),
+        ] {
+            // A running node must never read a partly written key.
+            let temporary_file = self.0.join(format!("{:016x}.tmp", rand::random::<u64>()));
+            write_secret_key(&temporary_file, key)?;
+            let key_file = self.0.join(format!("{prefix}{generation}{KEY_SUFFIX}"));
+            fs::hard_link(&temporary_file, &key_file).add_file_context("create", &key_file)?;
+            fs::remove_file(&temporary_file).add_file_context("remove", &temporary_file)?;
+        }
+        fs::File::open(&self.0)
+            .and_then(|directory| directory.sync_all())
+            .add_file_context("sync", &self.0)
+    }
+
+    fn get_next_generation(&self) -> Result<u32> {
+        let mut files = self.list_key_files(VOTING_PREFIX)?;
+        files.extend(self.list_key_files(TRANSPORT_PREFIX)?);
+        Ok(files
+            .pop_last()
+            .map_or(0, |(generation, _)| generation.saturating_add(1)))
+    }
+
+    fn read_keys(&self, prefix: &str) -> Result<Vec<SecretKey>> {
+        let files = self.list_key_files(prefix)?;
+        files
+            .values()
+            .map(|path| Ok(read_secret_key(path)?))
+            .collect()
+    }
+
+    /// Returns the key files that start with `prefix`, by generation.
+    fn list_key_files(&self, prefix: &str) -> Result<BTreeMap<u32, PathBuf>> {
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(&self.0).add_file_context("list", &self.0)? {
+            let entry = entry.add_file_context("list", &self.0)?;
+            let generation = entry.file_name().to_str().and_then(|name| {
+                name.strip_prefix(prefix)?
+                    .strip_suffix(KEY_SUFFIX)?
+                    .parse()
+                    .ok()
+            });
+            files.extend(generation.map(|generation: u32| (generation, entry.path())));
+        }
+        Ok(files)
+    }
+}

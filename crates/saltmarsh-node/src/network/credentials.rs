@@ -1,0 +1,97 @@
+//! TLS certificates and access tokens for a generated network whose API is not on loopback.
+
+use std::path::Path;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
+};
+use saltmarsh_api::files::write_secret_file;
+use saltmarsh_types::ParticipantId;
+
+use super::generate::map_in_parallel;
+use super::layout::{KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name};
+use crate::access::{AccessScope, AccessTokens};
+use crate::config::ApiConfig;
+use crate::error::{NodeError, Result};
+use crate::files::write_text;
+
+/// Every generated certificate is also valid for this name, which readiness probes use.
+pub(super) const LOCAL_SERVER_NAME: &str = "localhost";
+
+/// A certificate authority whose key is never written to disk.
+pub(super) struct CertificateAuthority(CertifiedIssuer<'static, KeyPair>);
+
+impl CertificateAuthority {
+    /// Generates the authority and writes its certificate to `certificate_file`.
+    pub fn generate(certificate_file: &Path) -> Result<Self> {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, "Saltmarsh API CA");
+        let issuer = KeyPair::generate()
+            .and_then(|key| CertifiedIssuer::self_signed(parameters, key))
+            .map_err(|error| NodeError::from_invalid_file(certificate_file, error))?;
+        write_text(certificate_file, &issuer.pem())?;
+        Ok(Self(issuer))
+    }
+
+    /// Writes a key and a certificate chain for `host` under `validator_directory`, and sets their
+    /// relative paths in `config`.
+    pub fn issue_certificate(
+        &self,
+        host: &str,
+        validator_directory: &Path,
+        config: &mut ApiConfig,
+    ) -> Result<()> {
+        let (key, chain) = self.sign_certificate(host).map_err(|error| {
+            NodeError::Config(format!(
+                "cannot issue a certificate for api_host {host:?}: {error}"
+            ))
+        })?;
+        let key_file = config
+            .tls_key_file
+            .insert(Path::new(KEY_DIRECTORY_NAME).join("tls-key.pem"));
+        write_secret_file(
+            &validator_directory.join(key_file),
+            key.serialize_pem().as_bytes(),
+        )?;
+        let chain_file = config
+            .tls_certificate_file
+            .insert("tls-certificate.pem".into());
+        write_text(&validator_directory.join(chain_file), &chain)
+    }
+
+    fn sign_certificate(&self, host: &str) -> Result<(KeyPair, String), rcgen::Error> {
+        let key = KeyPair::generate()?;
+        let mut parameters = CertificateParams::new([host, LOCAL_SERVER_NAME].map(str::to_owned))?;
+        parameters.distinguished_name.push(DnType::CommonName, host);
+        parameters.use_authority_key_identifier_extension = true;
+        let chain = parameters.signed_by(&key, &self.0)?.pem() + &self.0.pem();
+        Ok((key, chain))
+    }
+}
+
+/// Writes one token for the operator and one for each of `participants`, and the file of digests.
+pub(super) fn generate_access_tokens(
+    layout: &NetworkLayout,
+    participants: &[ParticipantId],
+) -> Result<()> {
+    let mut access_tokens = AccessTokens::default();
+    let mut token_files = vec![(
+        layout.get_operator_token_file(),
+        access_tokens.generate_token("operator", AccessScope::Operator),
+    )];
+    for &participant in participants {
+        let name = format_participant_name(participant);
+        token_files.push((
+            layout.get_participant_token_file(participant),
+            access_tokens.generate_token(&name, AccessScope::Participant(participant)),
+        ));
+    }
+    map_in_parallel(&token_files, |_, (path, token)| {
+        Ok(write_secret_file(path, token.as_bytes())?)
+    })?;
+    access_tokens.save(&layout.get_access_tokens_file())
+}

@@ -1,0 +1,14 @@
+//! Development and test networks, in which one operator holds every key.
+
+mod cluster;
+mod credentials;
+mod endpoints;
+mod generate;
+mod layout;
+mod probe;
+mod spawn;
+
+pub use cluster::LocalCluster;
+pub use endpoints::{Endpoints, PortReservation};
+pub use generate::{GeneratedNetwork, NetworkSpec, generate_network};
+pub use layout::NetworkLayout;
