@@ -6,8 +6,8 @@ use saltmarsh_crypto::{Digest, hash_bytes};
 use super::certify_header;
 use crate::{
     Batch, ClaimsBuilder, Epoch, ExecutedBlock, Finalization, Genesis, Header, Height, Outcome,
-    PinnedCheckpoint, Proof, Transition, TransitionChain, ValidatorChange, ValidatorSet,
-    encode_payload, hash_history_leaf, hash_receipts,
+    PinnedCheckpoint, Proof, StateSummary, Transition, TransitionChain, ValidatorChange,
+    ValidatorSet, encode_payload, hash_history_leaf, hash_receipts,
 };
 
 #[derive(Debug, Clone)]
@@ -15,6 +15,8 @@ pub struct TestChain {
     /// Indexed by height.
     pub blocks: Vec<ExecutedBlock>,
     pub transitions: TransitionChain,
+    /// The state that the next headers commit to.
+    pub state_summary: Option<StateSummary>,
     history: Frontier,
 }
 
@@ -23,8 +25,26 @@ impl TestChain {
         Self {
             blocks: vec![genesis.build_block()],
             transitions: TransitionChain::new(genesis.clone()),
+            state_summary: None,
             history: Frontier::default(),
         }
+    }
+
+    /// Returns a copy that ends at block `height`.
+    pub fn fork_at(&self, height: u64) -> Self {
+        let mut fork = Self::new(self.transitions.genesis());
+        fork.blocks = self.blocks[..=height as usize].to_vec();
+        for block in &self.blocks[..height as usize] {
+            fork.history.push(hash_history_leaf(&block.digest));
+        }
+        for transition in self.transitions.transitions() {
+            if transition.finalization.header.height.0 <= height {
+                fork.transitions
+                    .push(transition.clone())
+                    .expect("the transition was verified");
+            }
+        }
+        fork
     }
 
     /// The validator set of the next block.
@@ -74,6 +94,10 @@ impl TestChain {
             validator_set: parent.next_validator_set,
             ..parent.clone()
         };
+        if let Some(summary) = &self.state_summary {
+            header.checkpoint_height = summary.checkpoint_height;
+            header.state_root = summary.compute_root();
+        }
         edit_header(&mut header);
         self.blocks.push(ExecutedBlock {
             digest: header.compute_digest(),

@@ -5,6 +5,8 @@
 
 mod chain;
 mod network;
+mod sample;
 
 pub use chain::*;
 pub use network::*;
+pub use sample::*;
