@@ -21,6 +21,8 @@ use crate::{Result, StorageError};
 const TAG: Tag = b"SM1:COMT";
 /// Commit `sequence` is in `PATHS[sequence % 2]`.
 const PATHS: [&str; 2] = ["blocks/commit-0", "blocks/commit-1"];
+/// Space by which a commit can grow before the files are replaced.
+const SPARE_BYTES: usize = 1024;
 /// Beyond this many separate ranges, corruption is reported to readers but not recorded. A later
 /// read or scrub records it.
 const MAX_CORRUPT_RANGES: usize = 1024;
@@ -185,7 +187,8 @@ impl_struct_codec!(CommitRecord {
 
 pub(super) struct CommitFiles {
     next_sequence: u64,
-    sizes_bytes: [u64; 2],
+    /// The size of both files; 0 until they are replaced.
+    file_bytes: usize,
 }
 
 impl CommitFiles {
@@ -214,63 +217,53 @@ impl CommitFiles {
             None if contents.iter().all(Vec::is_empty) => Integrity::Clean,
             _ => Integrity::Damaged,
         };
-        let sizes_bytes = contents.map(|contents| contents.len() as u64);
         Ok((
             Self {
                 next_sequence,
-                sizes_bytes,
+                file_bytes: 0,
             },
             latest.map(|record| record.commit),
             integrity,
         ))
     }
 
-    /// Returns the index of the file for the next commit, and the frame of `commit`.
-    fn encode_next_commit(
-        &mut self,
-        directory: &DataDirectory,
-        commit: &Commit,
-    ) -> (usize, Vec<u8>) {
-        let index = self.next_sequence as usize % 2;
+    /// Returns the path of the file for the next commit, and the frame of `commit`.
+    fn encode_commit(&self, directory: &DataDirectory, commit: &Commit) -> (&'static str, Vec<u8>) {
         let record = CommitRecord {
-            other_file_bytes: self.sizes_bytes[1 - index],
+            other_file_bytes: self.file_bytes as u64,
             commit: commit.clone(),
         };
+        let envelope = directory.encode_envelope(TAG, &record.to_bytes());
         let mut frame = Vec::new();
-        FrameCodec::new(&[TAG]).encode_frame(
-            self.next_sequence,
-            &directory.encode_envelope(TAG, &record.to_bytes()),
-            &[],
-            &mut frame,
-        );
-        self.next_sequence += 1;
-        (index, frame)
+        FrameCodec::new(&[TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
+        (PATHS[self.next_sequence as usize % 2], frame)
     }
 
     /// Replaces both files, which removes the remnants of torn writes and failed syncs.
     pub fn replace_files(&mut self, directory: &DataDirectory, commit: &Commit) -> Result<()> {
-        // The sizes that a killed process left are not necessarily durable.
-        self.sizes_bytes = [0; 2];
         for _ in PATHS {
-            let (index, frame) = self.encode_next_commit(directory, commit);
-            directory.file_system.replace_file(PATHS[index], &frame)?;
-            self.sizes_bytes[index] = frame.len() as u64;
+            let (path, mut frame) = self.encode_commit(directory, commit);
+            frame.resize(frame.len() + SPARE_BYTES, 0);
+            directory.file_system.replace_file(path, &frame)?;
+            self.file_bytes = frame.len();
+            self.next_sequence += 1;
         }
         Ok(())
     }
 
-    /// Makes `commit` durable with one write and one sync.
+    /// Makes `commit` durable, with one write and one sync unless the files must grow.
     pub fn write_commit(&mut self, directory: &DataDirectory, commit: &Commit) -> Result<()> {
-        let (index, frame) = self.encode_next_commit(directory, commit);
-        let file = directory.file_system.open_file(PATHS[index])?;
+        let (path, frame) = self.encode_commit(directory, commit);
+        // If a write extended the file, a later truncation would resemble a torn write.
+        if frame.len() > self.file_bytes {
+            return self.replace_files(directory, commit);
+        }
+        let file = directory.file_system.open_file(path)?;
         let file = file.ok_or_else(|| {
-            StorageError::corrupt(
-                PATHS[index],
-                "it was removed while the block store was open",
-            )
+            StorageError::corrupt(path, "it was removed while the block store was open")
         })?;
         file.write_at(0, &frame)?;
-        self.sizes_bytes[index] = self.sizes_bytes[index].max(frame.len() as u64);
+        self.next_sequence += 1;
         file.sync()
     }
 }

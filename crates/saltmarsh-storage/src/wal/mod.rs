@@ -295,10 +295,16 @@ impl Wal {
     /// Activates the first free file of at least `size_bytes`, or a new one, and returns its
     /// index. Preferring the first lets the files of a past burst become idle.
     fn activate_free_file(&mut self, size_bytes: u64) -> Result<usize> {
-        let free_index = self
-            .files
-            .iter()
-            .position(|file| file.role == FileRole::Free && file.entry.size_bytes >= size_bytes);
+        // Reusing an oversized file for small frames would keep it forever.
+        let max_size_bytes = if size_bytes > self.config.file_size_bytes {
+            u64::MAX
+        } else {
+            self.config.file_size_bytes
+        };
+        let free_index = self.files.iter().position(|file| {
+            file.role == FileRole::Free
+                && (size_bytes..=max_size_bytes).contains(&file.entry.size_bytes)
+        });
         let index = free_index.unwrap_or(self.files.len());
         if free_index.is_none() {
             self.allocate_file(size_bytes)?;

@@ -1,0 +1,12 @@
+//! Tests of the public storage interface, by topic.
+
+mod backfill;
+mod block_store;
+mod block_store_faults;
+mod chain;
+mod evidence;
+mod faults;
+mod file_system;
+mod pruning;
+mod snapshots;
+mod wal;
