@@ -4,7 +4,7 @@
 //! most `WRITE_CHUNK_BYTES` per connection are encrypted ahead of the socket.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
@@ -49,6 +49,10 @@ impl SendQueue {
 pub(crate) struct Connection {
     pub session: Session,
     pub queue: SendQueue,
+    /// Ciphertext that the socket has not taken yet. `queue` is empty when this is.
+    unsent_records: Vec<u8>,
+    /// The received part of an incomplete record.
+    partial_record: Vec<u8>,
     decoder: FrameDecoder,
     max_message_bytes: usize,
     message_bucket: TokenBucket,
@@ -66,12 +70,13 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(mut session: Session, queue: SendQueue, limits: &LaneConfig, now: Instant) -> Self {
-        session.tls.set_buffer_limit(None);
+    pub fn new(session: Session, queue: SendQueue, limits: &LaneConfig, now: Instant) -> Self {
         Self {
             round_trip: get_minimum_round_trip(&session.stream),
             session,
             queue,
+            unsent_records: Vec::new(),
+            partial_record: Vec::new(),
             decoder: FrameDecoder::default(),
             max_message_bytes: limits.max_message_bytes,
             message_bucket: TokenBucket::new(limits.message_rate, now),
@@ -88,41 +93,84 @@ impl Connection {
     pub fn send_frame(
         &mut self,
         frame: &Bytes,
+        buffer: &mut Vec<u8>,
         counters: &LaneCounters,
         now: Instant,
     ) -> io::Result<()> {
         self.last_sent_at = now;
-        let is_blocked = self.queue.byte_count > 0 || self.session.tls.wants_write();
-        let written_bytes = if is_blocked {
-            0
-        } else {
-            write_plaintext(&mut self.session, frame, counters)?
-        };
-        if written_bytes < frame.len() {
-            self.queue.push_frame(frame.slice(written_bytes..));
+        let consumed_bytes = self.write_plaintext(frame, buffer, counters)?;
+        if consumed_bytes < frame.len() {
+            self.queue.push_frame(frame.slice(consumed_bytes..));
         }
         Ok(())
     }
 
     /// Writes queued data until none is left or the socket is full.
-    pub fn flush_queue(&mut self, counters: &LaneCounters, now: Instant) -> io::Result<()> {
-        let Session { stream, tls, .. } = &mut self.session;
-        CountingStream { stream, counters }.flush_records(tls)?;
-        while let Some(frame) = self.queue.frames.front_mut() {
+    pub fn flush_queue(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        counters: &LaneCounters,
+        now: Instant,
+    ) -> io::Result<()> {
+        if !self.unsent_records.is_empty() {
+            let records = std::mem::take(&mut self.unsent_records);
+            self.write_records(&records, counters)?;
+        }
+        while let Some(mut frame) = self.queue.frames.pop_front() {
             self.last_sent_at = now;
-            let written_bytes = write_plaintext(&mut self.session, frame, counters)?;
-            self.queue.byte_count -= written_bytes;
-            if written_bytes < frame.len() {
-                frame.advance(written_bytes);
+            let consumed_bytes = self.write_plaintext(&frame, buffer, counters)?;
+            self.queue.byte_count -= consumed_bytes;
+            if consumed_bytes < frame.len() {
+                frame.advance(consumed_bytes);
+                self.queue.frames.push_front(frame);
                 return Ok(());
             }
-            self.queue.frames.pop_front();
         }
         self.queue.frames.shrink_to_fit();
         Ok(())
     }
 
-    /// Reads the socket once into `buffer` and passes each completed message to `deliver`.
+    /// Encrypts `plaintext` in `buffer` and writes it until the socket is full. Returns the number
+    /// of bytes consumed.
+    fn write_plaintext(
+        &mut self,
+        plaintext: &[u8],
+        buffer: &mut Vec<u8>,
+        counters: &LaneCounters,
+    ) -> io::Result<usize> {
+        let mut consumed_bytes = 0;
+        for chunk in plaintext.chunks(WRITE_CHUNK_BYTES) {
+            if !self.unsent_records.is_empty() {
+                break;
+            }
+            buffer.clear();
+            self.session.sending_key.encrypt_records(chunk, buffer)?;
+            self.write_records(buffer, counters)?;
+            consumed_bytes += chunk.len();
+        }
+        Ok(consumed_bytes)
+    }
+
+    fn write_records(&mut self, mut records: &[u8], counters: &LaneCounters) -> io::Result<()> {
+        let mut stream = CountingStream {
+            stream: &self.session.stream,
+            counters,
+        };
+        while !records.is_empty() {
+            match check_ready(stream.write(records))? {
+                None => {
+                    self.unsent_records = records.to_vec();
+                    break;
+                }
+                Some(0) => return Err(ErrorKind::WriteZero.into()),
+                Some(count) => records.advance(count),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the socket once into `buffer`, which must be longer than a record, and passes each
+    /// completed message to `deliver`.
     pub fn read_messages(
         &mut self,
         buffer: &mut [u8],
@@ -134,30 +182,44 @@ impl Connection {
             stream: &self.session.stream,
             counters,
         };
-        let Some(byte_count) = check_ready(stream.read(buffer))? else {
-            self.is_readable = false;
-            return Ok(());
+        let offset = self.partial_record.len();
+        let byte_count = match check_ready(stream.read(&mut buffer[offset..]))? {
+            None => {
+                self.is_readable = false;
+                return Ok(());
+            }
+            Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Some(count) => count,
         };
-        self.is_readable = byte_count == buffer.len() || self.is_read_closed;
+        self.is_readable = offset + byte_count == buffer.len() || self.is_read_closed;
         self.silence = Duration::ZERO;
 
-        let mut ciphertext = &buffer[..byte_count];
+        buffer[..offset].copy_from_slice(&self.partial_record);
+        let mut records = &mut buffer[..offset + byte_count];
         let mut message_count = 0;
-        loop {
-            if self.session.tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
+        while let Some(mut plaintext) = self.session.receiving_key.decrypt_record(&mut records)? {
+            let minimum_count = message_count + usize::from(plaintext.len() < MIN_FRAGMENT_BYTES);
+            while let Some(frame) = self
+                .decoder
+                .decode_frame(&mut plaintext, self.max_message_bytes)?
+            {
+                message_count += 1;
+                if let Frame::Message(message) = frame {
+                    deliver(message);
+                }
             }
-            self.session
-                .tls
-                .process_new_packets()
-                .map_err(io::Error::other)?;
-            message_count += self.decode_plaintext(deliver)?;
-            if ciphertext.is_empty() {
-                break;
-            }
+            message_count = message_count.max(minimum_count);
         }
+        self.partial_record = records.to_vec();
+        self.apply_rate_limits(
+            message_count.max(usize::from(byte_count < MIN_FRAGMENT_BYTES)),
+            byte_count,
+            now,
+        );
+        Ok(())
+    }
 
-        let message_count = message_count.max(usize::from(byte_count < MIN_FRAGMENT_BYTES));
+    fn apply_rate_limits(&mut self, message_count: usize, byte_count: usize, now: Instant) {
         for (bucket, count) in [
             (&mut self.message_bucket, message_count),
             (&mut self.byte_bucket, byte_count),
@@ -170,50 +232,5 @@ impl Connection {
                     .max(now + MIN_THROTTLE_DURATION);
             }
         }
-        Ok(())
     }
-
-    /// Decodes the decrypted records, and returns the number of messages that they count as.
-    pub fn decode_plaintext(&mut self, deliver: &mut impl FnMut(Bytes)) -> io::Result<usize> {
-        let mut reader = self.session.tls.reader();
-        let mut message_count = 0;
-        while let Some(mut record) = check_ready(reader.fill_buf())? {
-            let record_bytes = record.len();
-            if record_bytes == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let mut frame_count = 0;
-            while let Some(frame) = self
-                .decoder
-                .decode_frame(&mut record, self.max_message_bytes)?
-            {
-                frame_count += 1;
-                if let Frame::Message(message) = frame {
-                    deliver(message);
-                }
-            }
-            reader.consume(record_bytes);
-            message_count += frame_count.max(usize::from(record_bytes < MIN_FRAGMENT_BYTES));
-        }
-        Ok(message_count)
-    }
-}
-
-/// Encrypts and writes `plaintext` until the socket is full. Returns the number of bytes consumed.
-fn write_plaintext(
-    session: &mut Session,
-    plaintext: &[u8],
-    counters: &LaneCounters,
-) -> io::Result<usize> {
-    let Session { stream, tls, .. } = session;
-    let mut consumed_bytes = 0;
-    for chunk in plaintext.chunks(WRITE_CHUNK_BYTES) {
-        if tls.wants_write() {
-            break;
-        }
-        tls.writer().write_all(chunk)?;
-        consumed_bytes += chunk.len();
-        CountingStream { stream, counters }.flush_records(tls)?;
-    }
-    Ok(consumed_bytes)
 }

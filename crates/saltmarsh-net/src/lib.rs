@@ -15,6 +15,7 @@ mod error;
 mod frame;
 mod key;
 mod lane;
+mod record;
 mod shared;
 mod socket;
 mod statistics;

@@ -14,6 +14,7 @@ use mio::{Poll, Token};
 use parking_lot::Mutex;
 
 use crate::config::LaneKind;
+use crate::record::RecordKey;
 use crate::statistics::{Counter, LaneCounters};
 use crate::{Peer, PeerId, TransportKey};
 
@@ -43,7 +44,8 @@ pub(crate) struct Session {
     /// Unique within the transport.
     pub id: Token,
     pub stream: TcpStream,
-    pub tls: rustls::Connection,
+    pub sending_key: RecordKey,
+    pub receiving_key: RecordKey,
     pub protocol_version: u16,
 }
 

@@ -104,20 +104,6 @@ pub(crate) struct CountingStream<'a> {
     pub counters: &'a LaneCounters,
 }
 
-impl CountingStream<'_> {
-    /// Writes the records that `tls` has buffered until none is left or the socket is full.
-    pub fn flush_records(&mut self, tls: &mut rustls::Connection) -> io::Result<()> {
-        while tls.wants_write() {
-            match check_ready(tls.write_tls(self))? {
-                None => break,
-                Some(0) => return Err(ErrorKind::WriteZero.into()),
-                Some(_) => {}
-            }
-        }
-        Ok(())
-    }
-}
-
 impl Read for CountingStream<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.stream
@@ -128,17 +114,15 @@ impl Read for CountingStream<'_> {
 
 impl Write for CountingStream<'_> {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(buffer)])
+        self.stream
+            .write(buffer)
+            .inspect(|&count| self.counters.bytes_sent.add(count))
     }
 
     fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
-        let count = match buffers {
-            // `send` skips the file layer and the vector copy of `writev`.
-            [buffer] => self.stream.write(buffer)?,
-            _ => self.stream.write_vectored(buffers)?,
-        };
-        self.counters.bytes_sent.add(count);
-        Ok(count)
+        self.stream
+            .write_vectored(buffers)
+            .inspect(|&count| self.counters.bytes_sent.add(count))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -12,12 +12,13 @@ use rustls::server::{Accepted, Acceptor};
 
 use super::hello::{Fingerprint, Hello};
 use super::listen::get_source_key;
+use super::stream::HandshakeStream;
 use super::{Connector, tls};
 use crate::PeerId;
 use crate::config::LaneKind;
+use crate::record::extract_keys;
 use crate::shared::Session;
-use crate::socket::{CountingStream, check_connected, check_ready, set_retransmission_limits};
-use crate::statistics::LaneCounters;
+use crate::socket::{check_connected, set_retransmission_limits};
 
 /// An overloaded peer's kernel still acknowledges data, so this ends only handshakes that a
 /// partition interrupted. Slow ones have the whole `handshake_timeout`.
@@ -93,13 +94,11 @@ pub(super) enum Stage {
 }
 
 pub(super) struct Handshake {
-    stream: TcpStream,
+    stream: HandshakeStream,
     address: SocketAddr,
     origin: Origin,
     pub stage: Stage,
     deadline: Instant,
-    /// Added to the lane's counters at the end, since the lane is unknown at first.
-    counters: LaneCounters,
 }
 
 enum Step {
@@ -123,7 +122,7 @@ impl Connector {
             .registry()
             .register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)
             .ok()?;
-        let counters = LaneCounters::default();
+        let stream = HandshakeStream::new(stream);
         self.handshakes.insert(
             token,
             Handshake {
@@ -132,7 +131,6 @@ impl Connector {
                 origin,
                 stage,
                 deadline,
-                counters,
             },
         );
         self.schedule_timers(deadline);
@@ -148,10 +146,10 @@ impl Connector {
         let counters = &self.shared.get_lane(lane).counters;
         counters
             .bytes_sent
-            .add(handshake.counters.bytes_sent.get() as usize);
+            .add(handshake.stream.counters.bytes_sent.get() as usize);
         counters
             .bytes_received
-            .add(handshake.counters.bytes_received.get() as usize);
+            .add(handshake.stream.counters.bytes_received.get() as usize);
         if let Origin::Dialed { peer, .. } = handshake.origin {
             if let Some(link) = self.get_link(peer, lane) {
                 link.attempts.retain(|&other| other != token);
@@ -257,13 +255,10 @@ impl Connector {
     fn run_stage(&mut self, token: Token, stage: Stage) -> Result<Step, Failure> {
         let timeout = self.config.handshake_timeout;
         let handshake = self.get_handshake(token);
-        if handshake.counters.bytes_received.get() > MAX_HANDSHAKE_BYTES {
+        if handshake.stream.counters.bytes_received.get() > MAX_HANDSHAKE_BYTES {
             return Err(Failure::TooLong);
         }
-        let mut stream = CountingStream {
-            stream: &handshake.stream,
-            counters: &handshake.counters,
-        };
+        let stream = &mut handshake.stream;
         match (stage, handshake.origin) {
             (
                 Stage::Connecting,
@@ -272,15 +267,15 @@ impl Connector {
                     lane,
                     address_index,
                 },
-            ) if check_connected(stream.stream)? => {
-                set_retransmission_limits(&handshake.stream, HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT);
+            ) if check_connected(&stream.socket)? => {
+                set_retransmission_limits(&stream.socket, HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT);
                 handshake.deadline = Instant::now() + timeout;
                 let tls = self.start_client_handshake(token, peer, lane, address_index)?;
                 self.schedule_timers(Instant::now() + timeout);
                 Ok(Step::Continue(Stage::Authenticating(Box::new(tls))))
             }
             (Stage::ReadingHello(mut acceptor), _) => {
-                if !check_progress(acceptor.read_tls(&mut stream))? {
+                if !stream.read_record(|input| acceptor.read_tls(input))? {
                     return Ok(Step::Wait(Stage::ReadingHello(acceptor)));
                 }
                 let Some(accepted) = acceptor.accept().map_err(|(error, _)| error)? else {
@@ -294,11 +289,13 @@ impl Connector {
                 self.answer_hello(token, accepted, &hello)
             }
             (Stage::Authenticating(mut tls), _) => {
-                stream.flush_records(&mut tls)?;
+                if !stream.flush_records(&mut tls)? {
+                    return Ok(Step::Wait(Stage::Authenticating(tls)));
+                }
                 if !tls.is_handshaking() {
                     return Ok(Step::Complete(tls));
                 }
-                if !check_progress(tls.read_tls(&mut stream))? {
+                if !stream.read_record(|input| tls.read_tls(input))? {
                     return Ok(Step::Wait(Stage::Authenticating(tls)));
                 }
                 tls.process_new_packets()?;
@@ -332,7 +329,7 @@ impl Connector {
             return Ok(Step::Wait(Stage::AwaitingAdmission(accepted)));
         }
         set_retransmission_limits(
-            &self.get_handshake(token).stream,
+            &self.get_handshake(token).stream.socket,
             HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT,
         );
         let tls = tls::start_server(tls::create_identity(&self.key), *accepted, hello)?;
@@ -371,14 +368,14 @@ impl Connector {
         };
         // The peer list or a suspension may have changed during the handshake.
         self.check_peer(peer, &key, lane, now)?;
+        let (sending_key, receiving_key) = extract_keys(tls)?;
         let Some(Handshake {
-            mut stream,
-            address,
-            ..
+            stream, address, ..
         }) = self.remove_handshake(token)
         else {
             return Ok(());
         };
+        let mut stream = stream.socket;
         self.poll.registry().deregister(&mut stream)?;
         set_retransmission_limits(&stream, SESSION_ACKNOWLEDGEMENT_TIMEOUT);
 
@@ -416,7 +413,8 @@ impl Connector {
         let session = Session {
             id: token,
             stream,
-            tls,
+            sending_key,
+            receiving_key,
             protocol_version: hello.protocol_version,
         };
         self.shared
@@ -424,13 +422,5 @@ impl Connector {
             .publish_update(peer, Some(Box::new(session)));
         self.dial_peer(peer, now);
         Ok(())
-    }
-}
-
-/// Returns whether a read produced bytes. The end of the stream is an error.
-fn check_progress(result: io::Result<usize>) -> io::Result<bool> {
-    match check_ready(result)? {
-        Some(0) => Err(ErrorKind::UnexpectedEof.into()),
-        count => Ok(count.is_some()),
     }
 }

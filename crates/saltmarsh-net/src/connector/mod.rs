@@ -11,7 +11,8 @@ mod handshake;
 mod hello;
 mod listen;
 mod resolver;
-mod tls;
+mod stream;
+pub(crate) mod tls;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};

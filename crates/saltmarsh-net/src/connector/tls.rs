@@ -48,6 +48,7 @@ pub(super) fn start_client(
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
     config.alpn_protocols = hellos.map(|hello| hello.encode()).collect();
     config.resumption = Resumption::disabled();
+    config.enable_secret_extraction = true;
     // The name is neither sent nor verified: the pinned key identifies the listener.
     let name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
     Ok(ClientConnection::new(Arc::new(config), name)?.into())
@@ -66,6 +67,7 @@ pub(super) fn start_server(
     config.alpn_protocols = vec![hello.encode()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
     let connection = accepted
         .into_connection(Arc::new(config))
         .map_err(|(error, _)| error)?;
@@ -215,14 +217,14 @@ impl ClientCertVerifier for PinnedKeys {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use rustls::NamedGroup;
     use rustls::server::Acceptor;
 
     use super::*;
     use crate::connector::hello::tests::create_hello;
 
-    fn take_output(tls: &mut Connection) -> Vec<u8> {
+    pub fn take_output(tls: &mut Connection) -> Vec<u8> {
         let mut output = Vec::new();
         tls.write_tls(&mut output).unwrap();
         output
@@ -238,7 +240,9 @@ mod tests {
     }
 
     /// Runs a handshake after `change` has altered the client's and the server's identity.
-    fn run_handshake(change: impl FnOnce(&mut [CertifiedKey; 2])) -> Result<Connection, Error> {
+    pub fn run_handshake(
+        change: impl FnOnce(&mut [CertifiedKey; 2]),
+    ) -> Result<[Connection; 2], Error> {
         let keys = [TransportKey::generate(), TransportKey::generate()];
         let [client_key, server_key] = keys
             .each_ref()
@@ -259,12 +263,12 @@ mod tests {
             start_server(server_identity, acceptor.accept().unwrap().unwrap(), &hello)?;
         transfer_records(&mut server, &mut client)?;
         transfer_records(&mut client, &mut server)?;
-        Ok(server)
+        Ok([client, server])
     }
 
     #[test]
     fn handshake_completes_in_three_flights_with_hybrid_key_exchange() {
-        let server = run_handshake(|_| {}).unwrap();
+        let [_, server] = run_handshake(|_| {}).unwrap();
         assert!(!server.is_handshaking());
         assert_eq!(
             server.negotiated_key_exchange_group().unwrap().name(),

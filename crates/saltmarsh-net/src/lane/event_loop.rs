@@ -106,7 +106,7 @@ impl Lane {
                 self.readable_peers.push(peer);
             }
             if event.is_writable()
-                && let Err(error) = connection.flush_queue(counters, now)
+                && let Err(error) = connection.flush_queue(&mut self.write_buffer, counters, now)
             {
                 failures.push((peer, error.into()));
             }
@@ -179,11 +179,7 @@ impl Lane {
             Token(peer.0 as usize),
             interest,
         )?;
-        // The connector may have read messages together with the end of the handshake.
-        connection.decode_plaintext(&mut |message| {
-            self.pending_events.push(Event::Message(peer, message))
-        })?;
-        connection.flush_queue(counters, now)
+        connection.flush_queue(&mut self.write_buffer, counters, now)
     }
 
     fn sort_peers(&mut self) {

@@ -71,6 +71,7 @@ pub struct Lane {
     peers_by_distance: Vec<PeerId>,
     pending_events: Vec<Event>,
     read_buffer: Box<[u8]>,
+    write_buffer: Vec<u8>,
     last_tick_at: Instant,
     round_trips_read_at: Instant,
 }
@@ -94,6 +95,7 @@ impl Lane {
             peers_by_distance: Vec::new(),
             pending_events: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            write_buffer: Vec::new(),
             last_tick_at: Instant::now(),
             round_trips_read_at: Instant::now(),
         }
@@ -189,7 +191,7 @@ impl Lane {
         {
             let counters = &self.transport.shared.get_lane(self.kind).counters;
             connection
-                .send_frame(frame, counters, now)
+                .send_frame(frame, &mut self.write_buffer, counters, now)
                 .map_err(CloseReason::Io)
         } else {
             Err(CloseReason::QueueOverflow)
