@@ -16,10 +16,10 @@ use crate::frame::PING_FRAME;
 use crate::shared::{Session, WAKER_TOKEN};
 use crate::socket::get_minimum_round_trip;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The most silence that one tick adds. Time during which this process was paused, starved of CPU
 /// or not polling is therefore not held against peers.
-const MAX_SILENCE_PER_TICK: Duration = Duration::from_millis(200);
+const MAX_SILENCE_PER_TICK: Duration = Duration::from_millis(300);
 const ROUND_TRIP_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// Round trips that round to the same multiple of this count as equal.
 const DISTANCE_RESOLUTION_MS: u128 = 10;
