@@ -80,6 +80,11 @@ impl LocalCluster {
 
     /// Starts validator `index` unless it is running.
     pub fn start_validator(&mut self, index: usize) -> Result<()> {
+        self.start_validator_with_stdin(index, Stdio::null())
+    }
+
+    /// Like [`Self::start_validator`], with `stdin` as the process's standard input.
+    pub fn start_validator_with_stdin(&mut self, index: usize, stdin: Stdio) -> Result<()> {
         if self.is_running(index) {
             return Ok(());
         }
@@ -94,7 +99,7 @@ impl LocalCluster {
             .args(["node", "--config"])
             .arg(self.layout.get_node_config_file(index))
             .args(&process.extra_arguments)
-            .stdin(Stdio::null())
+            .stdin(stdin)
             .stdout(open_log()?)
             .stderr(open_log()?);
         process.child = Some(spawn_child(command).add_file_context("run", &process.program)?);
