@@ -119,6 +119,8 @@ pub struct ClientFile {
     pub key_file: Option<PathBuf>,
     /// PEM certificates that replace the system's trusted roots for `https` endpoints.
     pub ca_file: Option<PathBuf>,
+    /// How many validators must report a batch as expired or invalid; by default f + 1.
+    pub confirmation_count: Option<std::num::NonZeroUsize>,
     /// If not empty, the only validators to contact; otherwise all those in the validator set.
     #[serde(default, rename = "endpoint", skip_serializing_if = "Vec::is_empty")]
     pub endpoints: Vec<EndpointEntry>,

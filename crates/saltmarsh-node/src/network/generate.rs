@@ -189,6 +189,7 @@ fn build_client_file(
     token_files: Vec<PathBuf>,
 ) -> ClientFile {
     ClientFile {
+        confirmation_count: None,
         genesis_file: root.get_genesis_file(),
         participant: (signer != ParticipantId::AUTHORITY).then_some(signer),
         key_file: Some(root.get_participant_key_file(signer)),

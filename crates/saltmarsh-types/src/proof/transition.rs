@@ -98,7 +98,7 @@ impl TransitionChain {
 
     /// Checks that `header` follows the previous epoch's last block and, if its own epoch has
     /// ended, is that epoch's last block or an ordinary block before it.
-    pub(super) fn check_epoch_range(&self, header: &Header) -> Result<(), ProofError> {
+    pub fn check_epoch_range(&self, header: &Header) -> Result<(), ProofError> {
         let (height, epoch) = (header.height, header.epoch);
         let get_last_header = |epoch| Some(&self.get_transition(epoch)?.finalization.header);
         let previous_height = match epoch {

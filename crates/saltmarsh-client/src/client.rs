@@ -1,0 +1,116 @@
+//! The client handle and the state that its requests share.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures_util::future::join_all;
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_types::{Genesis, Height, ValidatorId, ValidatorSet};
+
+use crate::finality::Finality;
+use crate::pool::Pool;
+use crate::submit::HedgeState;
+use crate::{ClientOptions, ConfigError, read_genesis};
+
+/// A connection to a network. Clones share connections, validator health and verified
+/// certificates, so a process needs one client.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<SharedState>,
+    pub(crate) pinned_validator: Option<ValidatorId>,
+}
+
+pub(crate) struct SharedState {
+    pub genesis: Genesis,
+    pub options: ClientOptions,
+    pub pool: Arc<Pool>,
+    pub finality: Finality,
+    pub hedge_state: parking_lot::Mutex<HedgeState>,
+    /// The highest height of any result returned so far.
+    min_height: AtomicU64,
+}
+
+impl Client {
+    /// Returns a client that trusts `genesis`. It connects to validators on demand.
+    pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ConfigError> {
+        let shared = SharedState {
+            pool: Pool::new(genesis.validator_set(), &options)?,
+            finality: Finality::new(genesis.clone()),
+            genesis,
+            options,
+            hedge_state: HedgeState::new(std::time::Instant::now()).into(),
+            min_height: AtomicU64::new(0),
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+            pinned_validator: None,
+        })
+    }
+
+    /// Returns the client that the TOML file at `path` describes.
+    pub fn from_config_file(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        Self::from_config(&ClientFile::read(path.as_ref())?)
+    }
+
+    pub fn from_config(file: &ClientFile) -> Result<Self, ConfigError> {
+        Self::new(
+            read_genesis(&file.genesis_file)?,
+            ClientOptions::from_file(file)?,
+        )
+    }
+
+    /// Returns a handle for inspecting one validator. Each of its reads is a single attempt that
+    /// neither uses nor raises [`Self::min_height`]. Its submissions try `validator` first.
+    #[must_use]
+    pub fn pin_validator(&self, validator: ValidatorId) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            pinned_validator: Some(validator),
+        }
+    }
+
+    pub(crate) fn unpin_validator(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            pinned_validator: None,
+        }
+    }
+
+    /// Connects to every validator and measures its round trip, which otherwise happens gradually
+    /// in the background. It takes at most 5 s.
+    pub async fn connect_all(&self) {
+        let endpoints = self.shared.pool.list_endpoints();
+        join_all(endpoints.iter().map(|endpoint| endpoint.probe_readiness())).await;
+        self.shared.pool.start_prober();
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.shared.genesis
+    }
+
+    /// The latest validator set that this client has derived from genesis.
+    pub fn validator_set(&self) -> ValidatorSet {
+        self.shared.finality.get_validator_set()
+    }
+
+    /// The height below which no later read is answered.
+    pub fn min_height(&self) -> Height {
+        Height(self.shared.min_height.load(Ordering::Relaxed))
+    }
+
+    /// Raises [`Self::min_height`], for example to the value saved before a restart.
+    pub fn raise_min_height(&self, height: Height) {
+        self.shared
+            .min_height
+            .fetch_max(height.0, Ordering::Relaxed);
+    }
+
+    /// Returns how many validators must agree on a result that has no proof.
+    pub fn get_confirmation_count(&self) -> usize {
+        self.shared
+            .options
+            .confirmation_count
+            .map_or_else(|| self.validator_set().max_faulty() + 1, usize::from)
+    }
+}

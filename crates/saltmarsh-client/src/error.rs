@@ -1,0 +1,109 @@
+//! Errors of configuration, transport, reads and submissions.
+
+use std::time::Duration;
+
+use saltmarsh_api::files::FileError;
+use saltmarsh_api::{ErrorCode, ErrorResponse, Execution};
+use saltmarsh_types::{BatchKey, DecodeError, Outcome, ValidatorId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("the endpoint of validator {validator} is invalid: {reason}")]
+    Endpoint {
+        validator: ValidatorId,
+        reason: String,
+    },
+    #[error("the CA certificates are invalid: {0}")]
+    Certificates(String),
+}
+
+/// The reason why a request has no complete response.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    #[error("cannot connect to {url:?}: {reason}")]
+    Connect { url: String, reason: String },
+    #[error("the HTTP/2 stream failed: {0}")]
+    Stream(String),
+    #[error("the response body exceeds the limit of {0} bytes")]
+    ResponseTooLarge(usize),
+    /// Reported only to an [`Observer`](crate::Observer): the client no longer needs the response.
+    #[error("the request was cancelled")]
+    Cancelled,
+}
+
+impl From<h2::Error> for TransportError {
+    fn from(error: h2::Error) -> Self {
+        Self::Stream(error.to_string())
+    }
+}
+
+/// The reason why a read, or one attempt of a submission, failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error("validator {validator}: {cause}")]
+    Transport {
+        validator: ValidatorId,
+        cause: TransportError,
+    },
+    #[error("validator {validator} answered {response}")]
+    Api {
+        validator: ValidatorId,
+        response: ErrorResponse,
+    },
+    #[error("validator {validator} sent an invalid response: {}", reason.replace(char::is_control, " "))]
+    InvalidResponse {
+        validator: ValidatorId,
+        reason: String,
+    },
+    #[error("the client has no endpoint for validator {0}")]
+    UnknownValidator(ValidatorId),
+    #[error("no result within the timeout of {timeout:?}{}", last_error.as_ref().map(|error| format!("; last error: {error}")).unwrap_or_default())]
+    Timeout {
+        timeout: Duration,
+        last_error: Option<Box<ClientError>>,
+    },
+    #[error("{actual} validators can confirm the result, but confirmation_count is {required}")]
+    Unconfirmed { actual: usize, required: usize },
+}
+
+impl ClientError {
+    /// The API error code, if a validator answered with one.
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api { response, .. } => Some(response.code),
+            _ => None,
+        }
+    }
+}
+
+/// The reason why a batch is not acknowledged.
+///
+/// Submitting the same batch again is always safe. Signing its transfers under a new batch ID is
+/// safe only after [`Self::Expired`], [`Self::Malformed`] and [`Self::NotSent`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// Terminal: the batch did not execute and never will.
+    #[error("batch {} expired without executing", .0.id)]
+    Expired(BatchKey),
+    /// Terminal: other content executed under the batch's participant and ID.
+    #[error("batch ID {} conflicts with a different batch that executed at height {}", key.id, execution.height)]
+    Conflict { key: BatchKey, execution: Execution },
+    /// Enough validators refuse the batch in the current ledger state. A later change of the
+    /// signer's key can make it valid before it expires, so correct it under the same ID.
+    #[error("batch {} was refused: {cause}", key.id)]
+    Refused { key: BatchKey, cause: ClientError },
+    /// The batch may have executed, or may execute later.
+    #[error("the outcome of batch {} is unknown, and it may have executed or may still execute; retry with the same batch ID: {cause}", key.id)]
+    Unresolved { key: BatchKey, cause: ClientError },
+    /// The content violates a limit of the batch format. Nothing was sent.
+    #[error("the batch is malformed: {0}")]
+    Malformed(DecodeError),
+    /// A read that precedes signing failed. Nothing was sent.
+    #[error("no batch was sent: {0}")]
+    NotSent(ClientError),
+    /// Terminal: an operation of [`Participant`](crate::Participant) is final and changed nothing.
+    #[error("the operation in batch {} is final but was rejected: {outcome}", key.id)]
+    OperationRejected { key: BatchKey, outcome: Outcome },
+}

@@ -1,0 +1,243 @@
+//! The feed of finalized transfers. It resumes on any validator, and yields each entry once, in
+//! ledger order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use saltmarsh_api::{
+    ClaimRequest, Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, FeedPage, FeedQuery, paths,
+};
+use saltmarsh_types::{AccountId, ParticipantId, VerifiedReceipt};
+
+use crate::hedge::ReadPolicy;
+use crate::reads::MAX_BULK_RESPONSE_BYTES;
+use crate::{Client, ClientError, Request, Response};
+
+/// Also bounds the delay that a validator causes by failing silently during a long poll.
+const LONG_POLL_TIME: Duration = Duration::from_secs(2);
+/// The pause after a page that does not advance the cursor.
+const IDLE_DELAY: Duration = Duration::from_millis(50);
+
+/// An entry must match all the given filters.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct FeedOptions {
+    /// The first position to return, inclusive.
+    pub cursor: Cursor,
+    /// Matches transfers that this participant signed, or whose payer or payee it owns.
+    pub participant: Option<ParticipantId>,
+    /// Matches transfers with this payer or payee.
+    pub account: Option<AccountId>,
+    pub include_rejected: bool,
+    /// Proofs exclude invented entries, but not omitted ones. This option merges the pages of
+    /// `confirmation_count` validators, so that one honest validator supplies every entry. It is
+    /// off because it multiplies the traffic by that count; turn it on when reading from
+    /// validators that you do not operate. See `journal/client-trust.md`.
+    pub confirm_completeness: bool,
+}
+
+/// Cancelling a call, or an error, loses no entry: the next call continues at [`Self::cursor`].
+pub struct Feed {
+    client: Client,
+    /// Its cursor is the first position that has not been scanned.
+    options: FeedOptions,
+    buffer: VecDeque<FeedEntry>,
+}
+
+impl Client {
+    pub fn open_feed(&self, options: FeedOptions) -> Feed {
+        Feed {
+            client: self.clone(),
+            options,
+            buffer: VecDeque::new(),
+        }
+    }
+}
+
+impl Feed {
+    /// The position at which a new feed continues after the entries returned so far.
+    pub fn cursor(&self) -> Cursor {
+        self.buffer
+            .front()
+            .map_or(self.options.cursor, |entry| entry.cursor)
+    }
+
+    /// Waits for the next matching entry.
+    pub async fn next_entry(&mut self) -> Result<FeedEntry, ClientError> {
+        loop {
+            if let Some(entry) = self.buffer.pop_front() {
+                return Ok(entry);
+            }
+            self.fill_buffer(true).await?;
+        }
+    }
+
+    /// Returns the next entries, possibly none. With `should_wait`, an exhausted feed waits for at
+    /// most 2 s.
+    pub async fn next_page(&mut self, should_wait: bool) -> Result<Vec<FeedEntry>, ClientError> {
+        if self.buffer.is_empty() {
+            self.fill_buffer(should_wait).await?;
+        }
+        Ok(std::mem::take(&mut self.buffer).into())
+    }
+
+    async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
+        let (client, options) = (&self.client, &self.options);
+        let query = FeedQuery {
+            cursor: Some(options.cursor),
+            participant: options.participant,
+            account: options.account,
+            include_rejected: options.include_rejected.then_some(true),
+            limit: Some(DEFAULT_PAGE_ENTRIES),
+            wait_ms: should_wait.then_some(LONG_POLL_TIME.as_millis() as u64),
+            min_height: client.get_read_height(),
+        };
+        let request = Request::new(paths::FEED, &[], query)
+            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+            .with_service_time(LONG_POLL_TIME);
+        let response_count = if options.confirm_completeness {
+            client.get_confirmation_count()
+        } else {
+            1
+        };
+        let endpoint_count = client
+            .pinned_validator
+            .map_or_else(|| client.shared.pool.list_endpoints().len(), |_| 1);
+        if endpoint_count < response_count {
+            return Err(ClientError::Unconfirmed {
+                actual: endpoint_count,
+                required: response_count,
+            });
+        }
+        let policy = ReadPolicy {
+            response_count,
+            ..ReadPolicy::default()
+        };
+        let check_response = |response: Response| async move {
+            let page: FeedPage = response.parse_json()?;
+            check_page(options, &page).map_err(|reason| response.build_error(reason))?;
+            client
+                .accept_height(page.finalized_height, query.min_height, &response)
+                .await?;
+            if client.shared.options.verify_proofs && !page.entries.is_empty() {
+                verify_entries(client, &page, &response).await?;
+            }
+            // Idle networks finalize empty blocks, so a cursor that does not advance means lag.
+            if should_wait
+                && page.next_cursor == options.cursor
+                && let Some(endpoint) = client.shared.pool.find_endpoint(response.validator)
+            {
+                endpoint.health().mark_slow(Instant::now());
+            }
+            Ok(page)
+        };
+        let pages = client
+            .collect_responses(&request, policy, check_response)
+            .await?;
+        let next_cursor = pages
+            .iter()
+            .map(|page| page.next_cursor)
+            .min()
+            .unwrap_or(options.cursor);
+        if next_cursor == options.cursor {
+            tokio::time::sleep(IDLE_DELAY).await;
+        }
+        let entries = pages
+            .into_iter()
+            .flat_map(|page| page.entries)
+            .filter(|entry| entry.cursor < next_cursor);
+        let merged: BTreeMap<_, _> = entries.map(|entry| (entry.cursor, entry)).collect();
+        self.buffer.extend(merged.into_values());
+        self.options.cursor = next_cursor;
+        Ok(())
+    }
+}
+
+fn check_page(options: &FeedOptions, page: &FeedPage) -> Result<(), String> {
+    let mut min_cursor = options.cursor;
+    for entry in &page.entries {
+        if entry.cursor < min_cursor {
+            return Err(format!(
+                "entry {} precedes cursor {min_cursor}",
+                entry.cursor
+            ));
+        }
+        let matches_account = options
+            .account
+            .is_none_or(|account| [entry.payer, entry.payee].contains(&account));
+        if !matches_account || !(options.include_rejected || entry.outcome.is_settled()) {
+            return Err(format!("entry {} does not match the filter", entry.cursor));
+        }
+        min_cursor = entry.cursor.next();
+    }
+    let max_cursor = Cursor::from_height(page.finalized_height.next()).max(options.cursor);
+    if !(min_cursor..=max_cursor).contains(&page.next_cursor) {
+        return Err(format!(
+            "next_cursor {} is outside the range {min_cursor} to {max_cursor}",
+            page.next_cursor
+        ));
+    }
+    if page.next_cursor == options.cursor && options.cursor < max_cursor {
+        return Err(format!(
+            "next_cursor {} does not advance at finalized_height {}",
+            page.next_cursor, page.finalized_height
+        ));
+    }
+    Ok(())
+}
+
+async fn verify_entries(
+    client: &Client,
+    page: &FeedPage,
+    response: &Response,
+) -> Result<(), ClientError> {
+    let claims: Vec<_> = page
+        .entries
+        .iter()
+        .map(|entry| ClaimRequest::Transfer {
+            participant: entry.participant,
+            batch_id: entry.batch_id,
+            index: entry.transfer_index,
+        })
+        .collect();
+    let finalization = client
+        .verify_height(page.finalized_height, response)
+        .await?;
+    let proof = client
+        .prove_claims(&claims, &finalization, response)
+        .await?;
+    let proven: BTreeMap<_, _> = proof
+        .list_receipts()
+        .filter_map(build_entry)
+        .map(|entry| (entry.cursor, entry))
+        .collect();
+    match page
+        .entries
+        .iter()
+        .find(|entry| proven.get(&entry.cursor) != Some(entry))
+    {
+        Some(entry) => {
+            Err(response.build_error(format!("entry {} differs from its proof", entry.cursor)))
+        }
+        None => Ok(()),
+    }
+}
+
+fn build_entry(verified: VerifiedReceipt<'_>) -> Option<FeedEntry> {
+    let receipt = verified.receipt();
+    let transfer = receipt.transfer?;
+    Some(FeedEntry {
+        cursor: Cursor {
+            height: verified.block().height(),
+            index: verified.position() as u16,
+        },
+        timestamp_ms: verified.block().timestamp_ms(),
+        participant: receipt.batch_key.participant,
+        batch_id: receipt.batch_key.id,
+        transfer_index: receipt.index,
+        payer: transfer.payer,
+        payee: transfer.payee,
+        amount: transfer.amount,
+        reference: transfer.reference,
+        outcome: receipt.outcome,
+    })
+}

@@ -1,0 +1,171 @@
+//! What the client has observed about one validator. It affects latency, never correctness.
+
+use std::time::{Duration, Instant};
+
+use saltmarsh_api::Readiness;
+
+/// The round trip assumed for a validator that has not answered yet.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(150);
+/// The response timeout without samples, and its upper bound for a nearby validator.
+const DEFAULT_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle validator is probed this often, which also keeps its connection open.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// How long a validator ranks lower after it was slow or suspected.
+const PENALTY_DURATION: Duration = Duration::from_secs(30);
+/// Each consecutive suspicion doubles [`PENALTY_DURATION`], at most this many times.
+const MAX_SUSPICION_DOUBLINGS: u32 = 4;
+const SLOW_COST: Duration = Duration::from_millis(300);
+const DEGRADED_COST: Duration = Duration::from_secs(2);
+const SUSPECTED_COST: Duration = Duration::from_secs(4);
+
+/// The estimator of RFC 6298.
+#[derive(Debug, Clone, Copy)]
+struct RoundTrip {
+    mean: Duration,
+    deviation: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    round_trip: Option<RoundTrip>,
+    last_response_at: Option<Instant>,
+    /// While set, the validator gets only probes.
+    down_since: Option<Instant>,
+    /// It answers, but reports that it is not ready.
+    is_degraded: bool,
+    throttled_until: Option<Instant>,
+    slow_until: Option<Instant>,
+    suspected_until: Option<Instant>,
+    suspicion_count: u32,
+    /// The latest acceptance of a batch that became final through this validator alone.
+    last_delivery_at: Option<Instant>,
+    is_probing: bool,
+    last_probe_at: Option<Instant>,
+}
+
+impl Health {
+    pub fn record_response(&mut self, now: Instant, round_trip: Option<Duration>) {
+        self.last_response_at = Some(now);
+        if let Some(sample) = round_trip {
+            self.round_trip = Some(match self.round_trip {
+                None => RoundTrip {
+                    mean: sample,
+                    deviation: sample / 2,
+                },
+                Some(RoundTrip { mean, deviation }) => RoundTrip {
+                    mean: (mean * 7 + sample) / 8,
+                    deviation: (deviation * 3 + mean.abs_diff(sample)) / 4,
+                },
+            });
+        }
+    }
+
+    pub fn record_delivery(&mut self, accepted_at: Instant) {
+        self.last_delivery_at = self.last_delivery_at.max(Some(accepted_at));
+        if self.suspected_until < Some(accepted_at) {
+            self.suspicion_count = 0;
+        }
+    }
+
+    pub fn has_responded_since(&self, time: Instant) -> bool {
+        self.last_response_at >= Some(time)
+    }
+
+    pub fn has_delivered_since(&self, time: Instant) -> bool {
+        self.last_delivery_at >= Some(time)
+    }
+
+    /// Returns whether the validator was up.
+    pub fn mark_down(&mut self, now: Instant) -> bool {
+        let was_up = self.down_since.is_none();
+        self.down_since.get_or_insert(now);
+        was_up
+    }
+
+    pub fn mark_throttled(&mut self, until: Instant) {
+        self.throttled_until = Some(until);
+    }
+
+    pub fn mark_slow(&mut self, now: Instant) {
+        self.slow_until = Some(now + PENALTY_DURATION);
+    }
+
+    /// Records a sign that the validator lies or drops batches. Returns whether it is a new one.
+    pub fn mark_suspected(&mut self, now: Instant) -> bool {
+        if self.is_suspected(now) {
+            return false;
+        }
+        self.suspected_until = Some(now + PENALTY_DURATION * (1 << self.suspicion_count));
+        self.suspicion_count = (self.suspicion_count + 1).min(MAX_SUSPICION_DOUBLINGS);
+        true
+    }
+
+    pub fn is_suspected(&self, now: Instant) -> bool {
+        self.suspected_until > Some(now)
+    }
+
+    /// Whether the validator may get requests other than probes.
+    pub fn is_available(&self, now: Instant) -> bool {
+        self.down_since.is_none() && self.throttled_until <= Some(now)
+    }
+
+    /// Returns the cost that applies even to the validator that the caller prefers.
+    pub fn get_penalty(&self, now: Instant) -> Duration {
+        DEGRADED_COST * self.is_degraded.into() + SUSPECTED_COST * self.is_suspected(now).into()
+    }
+
+    /// Returns the delay by which validators with equal penalties are ranked.
+    pub fn get_expected_delay(&self, now: Instant) -> Duration {
+        self.round_trip
+            .map_or(DEFAULT_ROUND_TRIP, |round_trip| round_trip.mean)
+            + SLOW_COST * (self.slow_until > Some(now)).into()
+    }
+
+    /// Returns how long to wait for a response head before also asking another validator.
+    pub fn get_response_timeout(&self) -> Duration {
+        self.round_trip
+            .map_or(DEFAULT_RESPONSE_TIMEOUT, |RoundTrip { mean, deviation }| {
+                let upper_bound = (mean * 2).clamp(DEFAULT_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
+                (mean * 5 / 4 + deviation * 4).clamp(MIN_RESPONSE_TIMEOUT, upper_bound)
+            })
+    }
+
+    pub fn is_unhealthy(&self) -> bool {
+        self.down_since.is_some() || self.is_degraded
+    }
+
+    /// Returns whether a probe is due, and if so, expects [`Self::finish_probe`].
+    pub fn start_probe(&mut self, now: Instant) -> bool {
+        let (last_contact_at, interval) = match self.down_since {
+            Some(since) => (
+                self.last_probe_at,
+                ((now - since) / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
+            ),
+            None if self.is_degraded => (self.last_probe_at, MAX_PROBE_INTERVAL),
+            None => (self.last_response_at, IDLE_PROBE_INTERVAL),
+        };
+        let is_due = !self.is_probing && last_contact_at.is_none_or(|time| now - time >= interval);
+        self.is_probing |= is_due;
+        is_due
+    }
+
+    /// Records the end of a probe. `readiness` is `None` if the validator did not answer.
+    /// Returns whether the validator serves requests; if not, the caller marks it down.
+    pub fn finish_probe(&mut self, now: Instant, readiness: Option<Readiness>) -> bool {
+        self.is_probing = false;
+        self.last_probe_at = Some(now);
+        let is_up = !matches!(
+            readiness,
+            None | Some(Readiness::Recovering | Readiness::CatchingUp | Readiness::ShuttingDown)
+        );
+        if is_up {
+            self.down_since = None;
+            self.is_degraded = readiness != Some(Readiness::Ready);
+        }
+        is_up
+    }
+}

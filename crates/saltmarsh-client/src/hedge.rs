@@ -1,0 +1,236 @@
+//! Runs one read across validators: failover on errors, and a hedged request when one is overdue.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use saltmarsh_api::ErrorCode;
+use saltmarsh_types::ValidatorId;
+
+use crate::endpoint::Endpoint;
+use crate::retry::RetryState;
+use crate::{Client, ClientError, Request, Response};
+
+/// Equal errors that end a read whose successful response would be unauthenticated anyway.
+const DEFAULT_ERROR_CONFIRMATIONS: usize = 3;
+/// Each hedged request of a read waits this much longer than the previous one.
+const HEDGE_DELAY_INCREMENT: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ReadPolicy {
+    /// A validator that claims to have the result. It is asked first.
+    pub preferred: Option<ValidatorId>,
+    /// The number of validators from which to obtain a valid response.
+    pub response_count: usize,
+    /// The number of validators that must return the same non-retryable error.
+    pub error_confirmations: usize,
+    /// No attempt starts after this many have failed.
+    pub max_failures: usize,
+}
+
+impl Default for ReadPolicy {
+    fn default() -> Self {
+        Self {
+            preferred: None,
+            response_count: 1,
+            error_confirmations: DEFAULT_ERROR_CONFIRMATIONS,
+            max_failures: usize::MAX,
+        }
+    }
+}
+
+impl ReadPolicy {
+    /// Returns the policy for data that `source` claims to exist. The claim may be false, so few
+    /// other validators are asked.
+    pub fn for_source(source: ValidatorId) -> Self {
+        Self {
+            preferred: Some(source),
+            max_failures: DEFAULT_ERROR_CONFIRMATIONS,
+            ..Self::default()
+        }
+    }
+}
+
+/// Whether `code` depends on one validator's configuration, so that it says nothing about others.
+pub(crate) fn is_validator_specific(code: ErrorCode) -> bool {
+    matches!(
+        code,
+        ErrorCode::Unauthenticated | ErrorCode::Forbidden | ErrorCode::HistoryPruned
+    )
+}
+
+impl Client {
+    /// Returns the first result of `check_response` that is `Ok`.
+    pub(crate) async fn execute_read<T, F>(
+        &self,
+        request: &Request,
+        policy: ReadPolicy,
+        check_response: impl Fn(Response) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        Ok(self
+            .collect_responses(request, policy, check_response)
+            .await?
+            .swap_remove(0))
+    }
+
+    /// Returns `policy.response_count` results from different validators; one if the client is pinned.
+    pub(crate) async fn collect_responses<T, F>(
+        &self,
+        request: &Request,
+        policy: ReadPolicy,
+        check_response: impl Fn(Response) -> F,
+    ) -> Result<Vec<T>, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let pool = &self.shared.pool;
+        let mut retry = RetryState::new(pool, policy.preferred);
+        let read = async {
+            let Some(validator) = self.pinned_validator else {
+                return self
+                    .race_attempts(request, policy, &mut retry, &check_response)
+                    .await;
+            };
+            let endpoint = pool
+                .find_endpoint(validator)
+                .ok_or(ClientError::UnknownValidator(validator))?;
+            Ok(vec![
+                check_response(endpoint.send_request(request).await?).await?,
+            ])
+        };
+        let timeout = self
+            .shared
+            .options
+            .read_timeout
+            .saturating_add(request.service_time);
+        let result = tokio::time::timeout(timeout, read).await;
+        result.unwrap_or_else(|_| Err(retry.build_timeout_error(timeout)))
+    }
+
+    async fn race_attempts<T, F>(
+        &self,
+        request: &Request,
+        policy: ReadPolicy,
+        retry: &mut RetryState<'_>,
+        check_response: &impl Fn(Response) -> F,
+    ) -> Result<Vec<T>, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let error_confirmations = policy
+            .error_confirmations
+            .min(self.get_confirmation_count());
+        let mut attempts = FuturesUnordered::new();
+        // The attempts that are not yet overdue: endpoint, start time and deadline.
+        let mut timely: Vec<(Arc<Endpoint>, Instant, Instant)> = Vec::new();
+        let mut results = Vec::new();
+        let mut definitive_errors: Vec<ClientError> = Vec::new();
+        let (mut hedge_count, mut failure_count) = (0, 0);
+        let mut next_attempt_at = Instant::now();
+        loop {
+            // Parallelism doubles while an error awaits confirmation.
+            let missing_confirmations = error_confirmations.saturating_sub(definitive_errors.len());
+            let parallelism = (policy.response_count - results.len())
+                .max(definitive_errors.len().min(missing_confirmations))
+                .min(policy.max_failures.saturating_sub(failure_count));
+            let now = Instant::now();
+            while timely.len() < parallelism && next_attempt_at <= now {
+                let Some(endpoint) = retry.select_endpoint() else {
+                    // Unless enough validators have refused, an unavailable one may still answer.
+                    let spare_count = self
+                        .shared
+                        .pool
+                        .list_endpoints()
+                        .len()
+                        .saturating_sub(policy.response_count);
+                    if definitive_errors.len() >= self.get_confirmation_count().min(spare_count + 1)
+                        && attempts.is_empty()
+                        && let Some(error) = find_most_common(&definitive_errors)
+                    {
+                        return Err(error.clone());
+                    }
+                    next_attempt_at = retry.defer_selection();
+                    break;
+                };
+                let delay = endpoint.health().get_response_timeout()
+                    + request.service_time
+                    + HEDGE_DELAY_INCREMENT * hedge_count;
+                timely.push((endpoint.clone(), now, now + delay));
+                attempts.push(async move {
+                    let result =
+                        async { check_response(endpoint.send_request(request).await?).await }.await;
+                    (endpoint, result)
+                });
+            }
+            let deadlines = timely.iter().map(|(_, _, deadline)| *deadline);
+            let wake_at = deadlines
+                .chain((timely.len() < parallelism).then_some(next_attempt_at))
+                .min();
+            let has_deadline = wake_at.is_some();
+            let wake_at = wake_at.unwrap_or(now);
+            let (endpoint, result) = tokio::select! {
+                biased;
+                Some(completed) = attempts.next() => completed,
+                () = tokio::time::sleep_until(wake_at.into()), if has_deadline => {
+                    for (endpoint, started_at, _) in timely.extract_if(.., |(_, _, deadline)| *deadline <= wake_at) {
+                        // A healthy validator may be waiting for `min_height`, so it is not marked down.
+                        let mut health = endpoint.health();
+                        if !health.has_responded_since(started_at) {
+                            health.mark_slow(wake_at);
+                        }
+                        hedge_count += 1;
+                    }
+                    continue;
+                }
+            };
+            timely.retain(|(other, _, _)| other.validator != endpoint.validator);
+            let error = match result {
+                Ok(value) => {
+                    results.push(value);
+                    if results.len() == policy.response_count {
+                        return Ok(results);
+                    }
+                    continue;
+                }
+                Err(error) => error,
+            };
+            failure_count += 1;
+            match error.code().filter(|code| !code.is_retryable()) {
+                None => next_attempt_at = retry.record_failure(&endpoint, error.clone()),
+                Some(code) => {
+                    endpoint.record_error(&error);
+                    retry.set_last_error(error.clone());
+                    definitive_errors.push(error.clone());
+                    // The preferred validator claimed to have the result, and the others may lag.
+                    let is_conclusive = !is_validator_specific(code) && policy.preferred.is_none();
+                    if is_conclusive
+                        && count_matches(&definitive_errors, &error) >= error_confirmations
+                    {
+                        return Err(error);
+                    }
+                }
+            }
+            if failure_count >= policy.max_failures && attempts.is_empty() {
+                return Err(error);
+            }
+        }
+    }
+}
+
+fn count_matches(errors: &[ClientError], error: &ClientError) -> usize {
+    errors
+        .iter()
+        .filter(|other| other.code() == error.code())
+        .count()
+}
+
+/// Returns one of `errors` with the most frequent code.
+pub(crate) fn find_most_common(errors: &[ClientError]) -> Option<&ClientError> {
+    errors
+        .iter()
+        .max_by_key(|error| count_matches(errors, error))
+}

@@ -1,0 +1,52 @@
+//! The client SDK: signs batches, retries across validators and verifies acknowledgements.
+//!
+//! ```no_run
+//! use saltmarsh_client::{AccountId, Participant, Transfer};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let bank = Participant::from_config_file("devnet/client.toml")?;
+//! let (payer, payee) = (AccountId(0), AccountId(700));
+//! let transfer = Transfer { payer, payee, amount: 12_50, reference: None };
+//! let receipt = bank.send_transfer(transfer).await?;
+//! println!("{} at height {}", receipt.outcome, receipt.cursor.height);
+//! println!("balance {}", bank.client().get_account(payee).await?.balance);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping
+//! a future cancels its requests, but a batch that was already sent may still execute.
+
+mod client;
+mod connection;
+mod endpoint;
+mod error;
+mod feed;
+mod finality;
+mod health;
+mod hedge;
+mod message;
+mod observer;
+mod options;
+mod participant;
+mod pool;
+mod proofs;
+mod reads;
+mod retry;
+mod submit;
+
+pub use client::Client;
+pub use error::{ClientError, ConfigError, SubmitError, TransportError};
+pub use feed::{Feed, FeedOptions};
+pub use message::{Request, Response};
+pub use observer::{Exchange, Observer};
+pub use options::{ClientOptions, EndpointOptions, read_genesis};
+pub use participant::{Participant, TransferReceipt, generate_batch_id};
+pub use proofs::CheckedProof;
+pub use saltmarsh_api::{self as api, Cursor, Execution};
+pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
+pub use saltmarsh_types::{
+    self as types, AccountId, Batch, BatchId, BatchKey, Height, Outcome, ParticipantId, Reference,
+    Transfer, ValidatorId,
+};
+pub use submit::SubmitOptions;

@@ -1,0 +1,137 @@
+//! HTTP requests that are independent of the validator, and complete responses.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_api::paths::build_path;
+use saltmarsh_api::{ErrorCode, ErrorResponse};
+use saltmarsh_types::{BatchKey, Decode, Height, ValidatorId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::ClientError;
+
+/// Holds the claims of the largest batch, a validator set change, in hexadecimal.
+const MAX_INTERACTIVE_RESPONSE_BYTES: usize = 32 << 20;
+
+/// Each lane has its own TCP connection, so that a download never delays an acknowledgement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Interactive,
+    Bulk,
+}
+
+#[derive(Debug, Clone)]
+pub struct Request {
+    /// The route template, one of [`saltmarsh_api::paths`].
+    pub route: &'static str,
+    /// The path and query.
+    pub target: String,
+    /// The content type and body of a POST; `None` for a GET.
+    pub body: Option<(&'static str, Bytes)>,
+    /// The batch that is submitted or whose status is requested.
+    pub batch_key: Option<BatchKey>,
+    pub(crate) lane: Lane,
+    pub(crate) max_response_bytes: usize,
+    /// How long a healthy validator may wait or work before it answers.
+    pub(crate) service_time: Duration,
+}
+
+impl Request {
+    pub(crate) fn new(
+        route: &'static str,
+        parameters: &[&dyn Display],
+        query: impl Serialize,
+    ) -> Self {
+        let mut target = build_path(route, parameters);
+        let query = serde_urlencoded::to_string(query).expect("queries have scalar fields only");
+        if !query.is_empty() {
+            target.extend(["?", &query]);
+        }
+        Self {
+            route,
+            target,
+            body: None,
+            batch_key: None,
+            lane: Lane::Interactive,
+            max_response_bytes: MAX_INTERACTIVE_RESPONSE_BYTES,
+            service_time: Duration::ZERO,
+        }
+    }
+
+    /// Returns the `min_height` query parameter.
+    pub fn get_min_height(&self) -> Option<Height> {
+        self.target
+            .split(['?', '&'])
+            .find_map(|parameter| parameter.strip_prefix("min_height=")?.parse().ok())
+    }
+
+    pub(crate) fn with_bulk_lane(self, max_response_bytes: usize) -> Self {
+        Self {
+            lane: Lane::Bulk,
+            max_response_bytes,
+            ..self
+        }
+    }
+
+    pub(crate) fn with_body(self, content_type: &'static str, body: Bytes) -> Self {
+        // Allows for an upload rate of 1 MB/s.
+        let upload_time = Duration::from_micros(body.len() as u64);
+        Self {
+            body: Some((content_type, body)),
+            ..self
+        }
+        .with_service_time(upload_time)
+    }
+
+    pub(crate) fn with_service_time(mut self, service_time: Duration) -> Self {
+        self.service_time += service_time;
+        self
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Response {
+    pub validator: ValidatorId,
+    pub status: u16,
+    /// The value of the finalized height header; 0 if it is absent.
+    pub finalized_height: Height,
+    pub body: Bytes,
+}
+
+impl Response {
+    /// Converts a status other than 2xx to an error.
+    pub(crate) fn check_status(self) -> Result<Self, ClientError> {
+        if (200..300).contains(&self.status) {
+            return Ok(self);
+        }
+        // A proxy in front of the validator answers in its own format.
+        let response = self.parse_json().unwrap_or_else(|_| {
+            ErrorResponse::new(
+                ErrorCode::Unrecognized,
+                format!("HTTP status {}", self.status),
+            )
+        });
+        Err(ClientError::Api {
+            validator: self.validator,
+            response,
+        })
+    }
+
+    pub(crate) fn parse_json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+        serde_json::from_slice(&self.body).map_err(|error| self.build_error(error))
+    }
+
+    pub(crate) fn decode_body<T: Decode>(&self) -> Result<T, ClientError> {
+        T::from_bytes(self.body.clone()).map_err(|error| self.build_error(error))
+    }
+
+    /// Returns the error that rejects this response for `reason`.
+    pub(crate) fn build_error(&self, reason: impl ToString) -> ClientError {
+        ClientError::InvalidResponse {
+            validator: self.validator,
+            reason: reason.to_string(),
+        }
+    }
+}

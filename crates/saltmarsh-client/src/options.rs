@@ -1,0 +1,88 @@
+//! Client settings, and their construction from a configuration file.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_api::files::{ClientFile, FileError, read_secret_file};
+use saltmarsh_types::{Genesis, ValidatorId};
+
+use crate::Observer;
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// Whether to verify acknowledgements, feed entries and finalized heights; by default true.
+    /// Without it, the client trusts whichever validator answers, and follows validator set changes
+    /// only in [`Client::sync_transitions`](crate::Client::sync_transitions).
+    pub verify_proofs: bool,
+    /// If not empty, the only validators to contact; otherwise all those in the validator set.
+    pub endpoints: Vec<EndpointOptions>,
+    /// PEM certificates that replace the system's trusted roots for `https` endpoints.
+    pub ca_certificates: Option<Vec<u8>>,
+    /// How many validators must report a batch as expired or invalid; by default f + 1. A lower
+    /// value assumes that fewer than this many of the endpoints are faulty.
+    pub confirmation_count: Option<NonZeroUsize>,
+    /// The limit for one read with its retries, in addition to any `wait_ms`; by default 15 s.
+    pub read_timeout: Duration,
+    /// The limit for one submission with its retries; by default 120 s.
+    pub submit_timeout: Duration,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            verify_proofs: true,
+            endpoints: Vec::new(),
+            ca_certificates: None,
+            confirmation_count: None,
+            read_timeout: Duration::from_secs(15),
+            submit_timeout: Duration::from_secs(120),
+            observer: None,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct EndpointOptions {
+    pub validator: ValidatorId,
+    /// By default, the validator's `api_url` in the current validator set.
+    pub url: Option<String>,
+    /// The bearer token. It is sent to this validator only, and only over TLS or to loopback.
+    pub token: Option<String>,
+}
+
+impl ClientOptions {
+    /// Returns the settings of `file`, reading the token and CA files that it names.
+    pub fn from_file(file: &ClientFile) -> Result<Self, FileError> {
+        let mut endpoints = Vec::new();
+        for entry in &file.endpoints {
+            let token = entry
+                .token_file
+                .as_deref()
+                .map(read_secret_file)
+                .transpose()?;
+            endpoints.push(EndpointOptions {
+                validator: entry.validator,
+                url: entry.url.clone(),
+                token: token.map(|token| token.trim().to_owned()),
+            });
+        }
+        Ok(Self {
+            endpoints,
+            ca_certificates: file.ca_file.as_deref().map(read_file).transpose()?,
+            confirmation_count: file.confirmation_count,
+            ..Self::default()
+        })
+    }
+}
+
+/// Reads a genesis file in its JSON form.
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    serde_json::from_slice(&read_file(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
+    std::fs::read(path).map_err(|cause| FileError::io("read", path, cause))
+}

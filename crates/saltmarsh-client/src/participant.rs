@@ -1,0 +1,290 @@
+//! The high-level interface of a participant or the authority: batching, signing and submitting.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use futures_util::{StreamExt, stream};
+use saltmarsh_api::files::{ClientFile, FileError, read_secret_key};
+use saltmarsh_api::{Cursor, Execution, SupplyResponse};
+use saltmarsh_crypto::{PublicKey, SecretKey};
+use saltmarsh_types::{
+    AccountId, Batch, BatchContent, BatchId, BatchKey, Operation, Outcome, ParticipantId,
+    Reference, Transfer,
+};
+
+use crate::{Client, ConfigError, SubmitError};
+
+/// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
+const TRANSFERS_PER_BATCH: usize = 1000;
+const MAX_BATCHES_IN_FLIGHT: usize = 8;
+/// How often an operation is signed again after another one took the next unused number.
+const MAX_NUMBERING_RETRIES: usize = 16;
+
+/// Returns a new random batch ID with the current time. The batch must execute within
+/// `batch_ttl_ms` of that time.
+pub fn generate_batch_id() -> BatchId {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    BatchId::new(unix_time.as_millis() as u64, rand::random())
+}
+
+/// The final result of one transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use = "a final transfer moved funds only if its outcome is `Settled`"]
+pub struct TransferReceipt {
+    pub batch_key: BatchKey,
+    /// The transfer's index in its batch.
+    pub index: u16,
+    pub cursor: Cursor,
+    pub timestamp_ms: u64,
+    pub outcome: Outcome,
+}
+
+impl TransferReceipt {
+    /// Returns the receipt of the transfer with `index`, which is below the batch's transfer count.
+    fn new(batch_key: BatchKey, execution: &Execution, index: usize) -> Self {
+        Self {
+            batch_key,
+            index: index as u16,
+            cursor: Cursor {
+                height: execution.height,
+                index: execution.first_index.saturating_add(index as u16),
+            },
+            timestamp_ms: execution.timestamp_ms,
+            outcome: execution.outcomes[index],
+        }
+    }
+}
+
+/// A client with a signing key.
+///
+/// Each method that submits uses new batch IDs, so calling it twice pays twice. To survive a crash,
+/// store the ID with the transfers, then use [`Self::sign_transfers`] and [`Client::submit_batch`].
+#[derive(Clone)]
+pub struct Participant {
+    client: Client,
+    id: ParticipantId,
+    secret_key: SecretKey,
+}
+
+impl Participant {
+    pub fn new(client: Client, id: ParticipantId, secret_key: SecretKey) -> Self {
+        Self {
+            client,
+            id,
+            secret_key,
+        }
+    }
+
+    /// Returns the participant that the TOML file at `path` describes.
+    pub fn from_config_file(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        Self::from_client(Client::from_config_file(&path)?, path.as_ref())
+    }
+
+    /// Uses `client` with the identity and key in the TOML file at `config_path`.
+    pub fn from_client(client: Client, config_path: &Path) -> Result<Self, ConfigError> {
+        let file = ClientFile::read(config_path)?;
+        let key_file = file
+            .key_file
+            .ok_or_else(|| FileError::invalid(config_path, "signing requires key_file"))?;
+        Ok(Self::new(
+            client,
+            file.participant.unwrap_or(ParticipantId::AUTHORITY),
+            read_secret_key(&key_file)?,
+        ))
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn id(&self) -> ParticipantId {
+        self.id
+    }
+
+    /// Signs `content`. Signing equal content under an equal `id` again gives the same batch
+    /// identity, which executes at most once.
+    pub fn sign_batch(&self, id: BatchId, content: &BatchContent) -> Result<Batch, SubmitError> {
+        let key = BatchKey {
+            id,
+            participant: self.id,
+        };
+        Batch::sign(
+            self.client.genesis().network_id(),
+            key,
+            content,
+            &self.secret_key,
+        )
+        .map_err(SubmitError::Malformed)
+    }
+
+    /// Signs 1 to 4,000 `transfers`, which execute in order.
+    pub fn sign_transfers(
+        &self,
+        id: BatchId,
+        transfers: &[Transfer],
+    ) -> Result<Batch, SubmitError> {
+        self.sign_batch(id, &BatchContent::Transfers(transfers.to_vec()))
+    }
+
+    /// Submits one transfer and waits until it is final.
+    pub async fn send_transfer(&self, transfer: Transfer) -> Result<TransferReceipt, SubmitError> {
+        let (key, execution) = self
+            .send_content(BatchContent::Transfers(vec![transfer]))
+            .await?;
+        Ok(TransferReceipt::new(key, &execution, 0))
+    }
+
+    /// Submits any number of `transfers` in batches of 1,000, and returns one result per transfer
+    /// in the same order. Batches execute in any order.
+    pub async fn send_transfers(
+        &self,
+        transfers: &[Transfer],
+    ) -> Vec<Result<TransferReceipt, SubmitError>> {
+        let sends: Vec<_> = transfers
+            .chunks(TRANSFERS_PER_BATCH)
+            .map(|chunk| self.send_chunk(chunk))
+            .collect();
+        stream::iter(sends)
+            .buffered(MAX_BATCHES_IN_FLIGHT)
+            .concat()
+            .await
+    }
+
+    async fn send_chunk(&self, chunk: &[Transfer]) -> Vec<Result<TransferReceipt, SubmitError>> {
+        match self
+            .send_content(BatchContent::Transfers(chunk.to_vec()))
+            .await
+        {
+            Ok((key, execution)) => (0..chunk.len())
+                .map(|index| Ok(TransferReceipt::new(key, &execution, index)))
+                .collect(),
+            Err(error) => vec![Err(error); chunk.len()],
+        }
+    }
+
+    /// Creates `amount` minor units in `account`. Only the authority may do this.
+    pub async fn issue_funds(
+        &self,
+        account: AccountId,
+        amount: u64,
+        reference: Option<Reference>,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_transfer(Transfer {
+            payer: AccountId::ISSUANCE,
+            payee: account,
+            amount,
+            reference,
+        })
+        .await
+    }
+
+    /// Destroys `amount` minor units of `account`. Only the authority may do this.
+    pub async fn redeem_funds(
+        &self,
+        account: AccountId,
+        amount: u64,
+        reference: Option<Reference>,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_transfer(Transfer {
+            payer: account,
+            payee: AccountId::ISSUANCE,
+            amount,
+            reference,
+        })
+        .await
+    }
+
+    /// Registers a participant and returns its number. Only the authority may do this.
+    pub async fn register_participant(
+        &self,
+        name: &str,
+        public_key: &PublicKey,
+    ) -> Result<(ParticipantId, TransferReceipt), SubmitError> {
+        self.send_numbered_operation(|supply| {
+            let participant = ParticipantId(supply.participant_count);
+            (
+                participant,
+                Operation::RegisterParticipant {
+                    participant,
+                    name: name.to_owned(),
+                    public_key: public_key.clone(),
+                },
+            )
+        })
+        .await
+    }
+
+    /// Opens consecutive accounts and returns the first one. Only the authority may do this.
+    pub async fn open_accounts(
+        &self,
+        owner: ParticipantId,
+        account_count: u32,
+    ) -> Result<(AccountId, TransferReceipt), SubmitError> {
+        self.send_numbered_operation(|supply| {
+            let first_account = AccountId(supply.account_count);
+            (
+                first_account,
+                Operation::OpenAccounts {
+                    owner,
+                    first_account,
+                    account_count,
+                },
+            )
+        })
+        .await
+    }
+
+    /// Replaces the key of `participant`, which is this one unless the authority signs. Pending
+    /// batches signed with the old key can no longer execute.
+    pub async fn rotate_key(
+        &self,
+        participant: ParticipantId,
+        public_key: &PublicKey,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::RotateParticipantKey {
+            participant,
+            public_key: public_key.clone(),
+        })
+        .await
+    }
+
+    async fn send_numbered_operation<Number>(
+        &self,
+        build_operation: impl Fn(&SupplyResponse) -> (Number, Operation),
+    ) -> Result<(Number, TransferReceipt), SubmitError> {
+        let mut retry_count = 0;
+        loop {
+            let supply = self
+                .client
+                .get_supply()
+                .await
+                .map_err(SubmitError::NotSent)?;
+            let (number, operation) = build_operation(&supply);
+            match self.send_operation(operation).await {
+                Err(SubmitError::OperationRejected {
+                    outcome: Outcome::NumberMismatch,
+                    ..
+                }) if retry_count < MAX_NUMBERING_RETRIES => retry_count += 1,
+                result => return result.map(|receipt| (number, receipt)),
+            }
+        }
+    }
+
+    async fn send_operation(&self, operation: Operation) -> Result<TransferReceipt, SubmitError> {
+        let (key, execution) = self
+            .send_content(BatchContent::Operation(Box::new(operation)))
+            .await?;
+        match execution.outcomes[0] {
+            Outcome::Settled => Ok(TransferReceipt::new(key, &execution, 0)),
+            outcome => Err(SubmitError::OperationRejected { key, outcome }),
+        }
+    }
+
+    async fn send_content(
+        &self,
+        content: BatchContent,
+    ) -> Result<(BatchKey, Execution), SubmitError> {
+        let batch = self.sign_batch(generate_batch_id(), &content)?;
+        Ok((batch.key(), self.client.submit_batch(&batch).await?))
+    }
+}

@@ -1,0 +1,212 @@
+//! The endpoints of all validators: selection by health and distance, and background probes.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use rand::Rng;
+use saltmarsh_types::{ValidatorId, ValidatorSet};
+use tokio::task::AbortHandle;
+
+use crate::connection::TlsSettings;
+use crate::endpoint::{Endpoint, parse_destination};
+use crate::{ClientError, ClientOptions, ConfigError, EndpointOptions, Observer};
+
+const PROBE_TICK: Duration = Duration::from_millis(50);
+/// Limits the connections that a short-lived client opens to validators that it never uses.
+const MAX_IDLE_PROBES_PER_TICK: usize = 4;
+/// A random cost of up to this much spreads load over validators at a similar distance.
+const SELECTION_JITTER_US: u32 = 20_000;
+
+pub(crate) struct Pool {
+    configured: Vec<EndpointOptions>,
+    tls: Arc<TlsSettings>,
+    observer: Option<Arc<dyn Observer>>,
+    /// In ascending order of validator ID.
+    endpoints: RwLock<Arc<[Arc<Endpoint>]>>,
+    prober: Mutex<Option<AbortHandle>>,
+}
+
+impl Pool {
+    pub fn new(
+        validators: &ValidatorSet,
+        options: &ClientOptions,
+    ) -> Result<Arc<Self>, ConfigError> {
+        check_endpoints(&options.endpoints)?;
+        let tls = options
+            .ca_certificates
+            .as_deref()
+            .map(TlsSettings::from_pem)
+            .transpose()?;
+        let pool = Self {
+            configured: options.endpoints.clone(),
+            tls: Arc::new(tls.unwrap_or_default()),
+            observer: options.observer.clone(),
+            endpoints: RwLock::default(),
+            prober: Mutex::default(),
+        };
+        pool.set_validators(validators);
+        if pool.list_endpoints().is_empty() {
+            let reason = "it is not in the genesis validator set, so it requires a url".into();
+            return Err(ConfigError::Endpoint {
+                validator: options.endpoints[0].validator,
+                reason,
+            });
+        }
+        Ok(Arc::new(pool))
+    }
+
+    /// Adopts the members and URLs of `validators`. Unchanged endpoints keep their state.
+    pub fn set_validators(&self, validators: &ValidatorSet) {
+        let build_endpoint = |validator, url: &str, token| {
+            self.find_endpoint(validator)
+                .filter(|endpoint| endpoint.url == url)
+                .unwrap_or_else(|| {
+                    Arc::new(Endpoint::new(
+                        validator,
+                        url,
+                        token,
+                        self.tls.clone(),
+                        self.observer.clone(),
+                    ))
+                })
+        };
+        let mut endpoints = Vec::new();
+        for options in &self.configured {
+            let published_url = validators
+                .find_member(options.validator)
+                .map(|member| &member.api_url);
+            if let Some(url) = options.url.as_ref().or(published_url) {
+                endpoints.push(build_endpoint(
+                    options.validator,
+                    url,
+                    options.token.as_deref(),
+                ));
+            }
+        }
+        if self.configured.is_empty() {
+            endpoints.extend(
+                validators
+                    .members()
+                    .iter()
+                    .map(|member| build_endpoint(member.id, &member.api_url, None)),
+            );
+        }
+        endpoints.sort_by_key(|endpoint| endpoint.validator);
+        *self.endpoints.write() = endpoints.into();
+    }
+
+    pub fn list_endpoints(&self) -> Arc<[Arc<Endpoint>]> {
+        self.endpoints.read().clone()
+    }
+
+    pub fn find_endpoint(&self, validator: ValidatorId) -> Option<Arc<Endpoint>> {
+        let endpoints = self.endpoints.read();
+        let index = endpoints
+            .binary_search_by_key(&validator, |endpoint| endpoint.validator)
+            .ok()?;
+        Some(endpoints[index].clone())
+    }
+
+    /// Returns the available endpoint with the lowest cost. `preferred` counts as the nearest one.
+    /// `get_extra_cost` returns `None` for a validator to exclude.
+    pub fn select_endpoint(
+        &self,
+        preferred: Option<ValidatorId>,
+        get_extra_cost: impl Fn(ValidatorId) -> Option<Duration>,
+    ) -> Option<Arc<Endpoint>> {
+        let now = Instant::now();
+        let mut random = rand::rng();
+        let mut get_cost = |endpoint: &Endpoint| {
+            let health = endpoint.health();
+            if !health.is_available(now) {
+                return None;
+            }
+            let mut cost = health.get_penalty(now) + get_extra_cost(endpoint.validator)?;
+            if preferred != Some(endpoint.validator) {
+                let jitter_us = random.random_range(0..SELECTION_JITTER_US);
+                cost += health.get_expected_delay(now) + Duration::from_micros(jitter_us.into());
+            }
+            Some(cost)
+        };
+        if let Some(endpoint) = preferred.and_then(|validator| self.find_endpoint(validator))
+            && get_cost(&endpoint) == Some(Duration::ZERO)
+        {
+            return Some(endpoint);
+        }
+        self.list_endpoints()
+            .iter()
+            .filter_map(|endpoint| Some((get_cost(endpoint)?, endpoint)))
+            .min_by_key(|(cost, _)| *cost)
+            .map(|(_, endpoint)| endpoint.clone())
+    }
+
+    /// Returns why a validator is down, if none is available.
+    pub fn find_down_cause(&self) -> Option<ClientError> {
+        let (now, endpoints) = (Instant::now(), self.list_endpoints());
+        if endpoints
+            .iter()
+            .any(|endpoint| endpoint.health().is_available(now))
+        {
+            return None;
+        }
+        endpoints
+            .iter()
+            .find_map(|endpoint| endpoint.get_down_cause())
+    }
+
+    /// Starts the probe task unless it runs. It ends with the pool or with its runtime.
+    pub fn start_prober(self: &Arc<Self>) {
+        let mut prober = self.prober.lock();
+        if prober.as_ref().is_none_or(AbortHandle::is_finished) {
+            *prober = Some(tokio::spawn(run_prober(Arc::downgrade(self))).abort_handle());
+        }
+    }
+}
+
+/// Rejects a repeated URL as well, which would count one validator twice in a confirmation.
+fn check_endpoints(endpoints: &[EndpointOptions]) -> Result<(), ConfigError> {
+    let (mut validators, mut urls) = (BTreeSet::new(), BTreeSet::new());
+    for options in endpoints {
+        let build_error = |reason| ConfigError::Endpoint {
+            validator: options.validator,
+            reason,
+        };
+        if !validators.insert(options.validator) {
+            return Err(build_error("the validator is listed twice".into()));
+        }
+        if let Some(url) = &options.url {
+            let (address, _) =
+                parse_destination(url, options.token.as_deref()).map_err(build_error)?;
+            if !urls.insert(address.base_url) {
+                return Err(build_error(format!(
+                    "another validator also has URL {url:?}"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn run_prober(pool: Weak<Pool>) {
+    loop {
+        tokio::time::sleep(PROBE_TICK).await;
+        let Some(endpoints) = pool.upgrade().map(|pool| pool.list_endpoints()) else {
+            return;
+        };
+        let now = Instant::now();
+        let mut idle_probe_count = 0;
+        for endpoint in endpoints.iter() {
+            let mut health = endpoint.health();
+            let is_idle_probe = !health.is_unhealthy();
+            if (!is_idle_probe || idle_probe_count < MAX_IDLE_PROBES_PER_TICK)
+                && health.start_probe(now)
+            {
+                idle_probe_count += usize::from(is_idle_probe);
+                let endpoint = endpoint.clone();
+                tokio::spawn(async move { endpoint.probe_readiness().await });
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Requests for proofs. A proof is accepted only if it is valid and proves what was requested.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use saltmarsh_api::{BundleRequest, ClaimRequest, JSON_CONTENT_TYPE, ProofQuery, paths};
+use saltmarsh_types::{MAX_PROOF_FILE_BYTES, Proof, VerifiedFinalization, VerifiedProof};
+
+use crate::hedge::ReadPolicy;
+use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
+use crate::{Client, ClientError, Request, Response};
+
+/// A proof file and its authenticated contents.
+#[derive(Debug, Clone)]
+pub struct CheckedProof {
+    pub file: Bytes,
+    pub contents: VerifiedProof,
+}
+
+impl Client {
+    /// Returns one verified proof of all `claims`, whatever the value of `verify_proofs`.
+    pub async fn get_proof(&self, claims: &[ClaimRequest]) -> Result<CheckedProof, ClientError> {
+        let policy = ReadPolicy {
+            error_confirmations: self.get_confirmation_count(),
+            ..ReadPolicy::default()
+        };
+        self.execute_read(
+            &self.build_file_request(claims),
+            policy,
+            |response| async move {
+                let proof: Proof = response.decode_body()?;
+                let finalization = self
+                    .verify_finalization(&proof.finalization, &response)
+                    .await?;
+                let contents = finalization
+                    .verify_claims(&proof.claims)
+                    .map_err(|error| response.build_error(error))?;
+                check_coverage(&contents, claims, &response)?;
+                Ok(CheckedProof {
+                    file: response.body,
+                    contents,
+                })
+            },
+        )
+        .await
+    }
+
+    /// Returns the proof file of `claims` without checking it.
+    pub async fn get_unverified_proof(
+        &self,
+        claims: &[ClaimRequest],
+    ) -> Result<Bytes, ClientError> {
+        self.execute_read(
+            &self.build_file_request(claims),
+            ReadPolicy::default(),
+            |response| async move { Ok(response.body) },
+        )
+        .await
+    }
+
+    /// Proves `claims`, which `source` states, under `finalization`, without another certificate.
+    pub(crate) async fn prove_claims(
+        &self,
+        claims: &[ClaimRequest],
+        finalization: &VerifiedFinalization,
+        source: &Response,
+    ) -> Result<VerifiedProof, ClientError> {
+        let query = ProofQuery {
+            certified_height: Some(finalization.header().height),
+            ..ProofQuery::default()
+        };
+        let request = build_proof_request(claims, query);
+        let check_response = |response: Response| async move {
+            let contents = finalization
+                .verify_claims(&response.decode_body()?)
+                .map_err(|error| response.build_error(error))?;
+            check_coverage(&contents, claims, &response)?;
+            Ok(contents)
+        };
+        self.execute_read(
+            &request,
+            ReadPolicy::for_source(source.validator),
+            check_response,
+        )
+        .await
+        .map_err(|error| source.build_error(format!("no proof confirms it ({error})")))
+    }
+
+    fn build_file_request(&self, claims: &[ClaimRequest]) -> Request {
+        build_proof_request(
+            claims,
+            ProofQuery {
+                min_height: self.get_read_height(),
+                ..ProofQuery::default()
+            },
+        )
+    }
+}
+
+fn build_proof_request(claims: &[ClaimRequest], query: ProofQuery) -> Request {
+    match claims {
+        [
+            ClaimRequest::Transfer {
+                participant,
+                batch_id,
+                index,
+            },
+        ] => Request::new(
+            paths::TRANSFER_PROOF,
+            &[participant, batch_id, index],
+            query,
+        ),
+        [
+            ClaimRequest::Batch {
+                participant,
+                batch_id,
+            },
+        ] => Request::new(paths::BATCH_PROOF, &[participant, batch_id], query),
+        [ClaimRequest::Block { height }] => Request::new(paths::BLOCK_PROOF, &[height], query),
+        [ClaimRequest::Balance { account }] => {
+            Request::new(paths::BALANCE_PROOF, &[account], query)
+        }
+        _ => {
+            let body = serde_json::to_vec(&BundleRequest {
+                claims: claims.to_vec(),
+            })
+            .expect("claims are serializable");
+            return Request::new(paths::BUNDLE_PROOF, &[], query)
+                .with_body(JSON_CONTENT_TYPE, body.into())
+                .with_bulk_lane(MAX_PROOF_FILE_BYTES)
+                .with_service_time(SCAN_SERVICE_TIME);
+        }
+    }
+    .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+}
+
+fn check_coverage(
+    proof: &VerifiedProof,
+    claims: &[ClaimRequest],
+    response: &Response,
+) -> Result<(), ClientError> {
+    let transfers = proof.list_receipts().map(|verified| {
+        ClaimRequest::for_transfer(verified.receipt().batch_key, verified.receipt().index)
+    });
+    let batches = proof
+        .list_batches()
+        .map(|batch| ClaimRequest::for_batch(batch.key()));
+    let blocks = proof.blocks().iter().filter_map(|block| {
+        Some(ClaimRequest::Block {
+            height: block.header()?.height,
+        })
+    });
+    let balances = proof.list_balances().map(|balance| ClaimRequest::Balance {
+        account: balance.record().account,
+    });
+    let proven: HashSet<_> = transfers
+        .chain(batches)
+        .chain(blocks)
+        .chain(balances)
+        .collect();
+    match claims.iter().find(|claim| !proven.contains(claim)) {
+        Some(claim) => Err(response.build_error(format!(
+            "the proof does not contain the requested claim {claim:?}"
+        ))),
+        None => Ok(()),
+    }
+}

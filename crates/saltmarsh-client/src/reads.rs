@@ -1,0 +1,265 @@
+//! Reads of ledger state, blocks and validator status.
+//!
+//! Reads are monotonic: each sends the highest height returned so far as `min_height`. A height
+//! counts only once a certificate confirms it, so a false one cannot block later reads. The
+//! contents of these responses are one validator's statement; proofs authenticate them.
+
+use std::time::Duration;
+
+use saltmarsh_api::{
+    AccountResponse, BINARY_CONTENT_TYPE, BatchQuery, BatchResponse, BlockFormat, BlockQuery,
+    BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse, MAX_WAIT_MS,
+    NetworkResponse, ParticipantResponse, ReadQuery, StatementQuery, StatementResponse,
+    StatusResponse, SubmitQuery, SupplyResponse, paths,
+};
+use saltmarsh_types::{
+    AccountId, Batch, BatchKey, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
+};
+use serde::de::DeserializeOwned;
+
+use crate::hedge::ReadPolicy;
+use crate::{Client, ClientError, Request, Response};
+
+/// Holds the largest payload in hexadecimal.
+pub(crate) const MAX_BULK_RESPONSE_BYTES: usize = 4 * MAX_PAYLOAD_BYTES;
+/// The time allowed for reading many blocks from disk before another validator is asked too.
+pub(crate) const SCAN_SERVICE_TIME: Duration = Duration::from_secs(2);
+const BLOCK_SERVICE_TIME: Duration = Duration::from_millis(500);
+
+pub(crate) fn build_submit_request(batch: &Batch, query: SubmitQuery) -> Request {
+    Request {
+        batch_key: Some(batch.key()),
+        ..Request::new(paths::BATCHES, &[], query)
+            .with_body(BINARY_CONTENT_TYPE, batch.encoding().clone())
+    }
+}
+
+pub(crate) fn build_status_request(key: BatchKey, query: BatchQuery) -> Request {
+    Request {
+        batch_key: Some(key),
+        ..Request::new(paths::BATCH, &[&key.participant, &key.id], query)
+    }
+}
+
+fn get_wait_time(wait_ms: Option<u64>) -> Duration {
+    Duration::from_millis(wait_ms.unwrap_or(0).min(MAX_WAIT_MS))
+}
+
+impl Client {
+    pub async fn get_account(&self, account: AccountId) -> Result<AccountResponse, ClientError> {
+        let request = Request::new(paths::ACCOUNT, &[&account], self.build_read_query());
+        self.read_json(request, |body: &AccountResponse| body.finalized_height)
+            .await
+    }
+
+    pub async fn get_participant(
+        &self,
+        participant: ParticipantId,
+    ) -> Result<ParticipantResponse, ClientError> {
+        let request = Request::new(paths::PARTICIPANT, &[&participant], self.build_read_query());
+        self.read_json(request, |body: &ParticipantResponse| body.finalized_height)
+            .await
+    }
+
+    pub async fn get_supply(&self) -> Result<SupplyResponse, ClientError> {
+        let request = Request::new(paths::SUPPLY, &[], self.build_read_query());
+        self.read_json(request, |body: &SupplyResponse| body.finalized_height)
+            .await
+    }
+
+    pub async fn get_finalized_height(&self) -> Result<Height, ClientError> {
+        let request = Request::new(paths::NETWORK, &[], self.build_read_query());
+        Ok(self
+            .read_json(request, |body: &NetworkResponse| body.finalized_height)
+            .await?
+            .finalized_height)
+    }
+
+    /// Returns the status of one validator; use [`Self::pin_validator`] to choose which.
+    pub async fn get_status(&self) -> Result<StatusResponse, ClientError> {
+        let request = Request::new(paths::STATUS, &[], self.build_read_query());
+        self.read_json(request, |body: &StatusResponse| body.finalized_height)
+            .await
+    }
+
+    /// Returns the Prometheus metrics of one validator.
+    pub async fn get_metrics(&self) -> Result<String, ClientError> {
+        let request = Request::new(paths::METRICS, &[], ()).with_bulk_lane(MAX_BULK_RESPONSE_BYTES);
+        let decode_text = |response: Response| async move {
+            String::from_utf8(response.body.to_vec()).map_err(|error| response.build_error(error))
+        };
+        self.execute_read(&request, ReadPolicy::default(), decode_text)
+            .await
+    }
+
+    /// Returns the evidence of equivocation that one validator holds.
+    pub async fn get_evidence(&self) -> Result<EvidenceResponse, ClientError> {
+        let request = Request::new(paths::EVIDENCE, &[], self.build_read_query())
+            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES);
+        self.read_json(request, |body: &EvidenceResponse| body.finalized_height)
+            .await
+    }
+
+    pub async fn get_block(
+        &self,
+        block: impl Into<BlockSelector>,
+        include_batches: bool,
+    ) -> Result<BlockResponse, ClientError> {
+        let query = BlockQuery {
+            include_batches: include_batches.then_some(true),
+            format: None,
+            min_height: self.get_read_height(),
+        };
+        let mut request = Request::new(paths::BLOCK, &[&block.into()], query);
+        if include_batches {
+            request = request
+                .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+                .with_service_time(BLOCK_SERVICE_TIME);
+        }
+        self.read_json(request, |body: &BlockResponse| body.finalized_height)
+            .await
+    }
+
+    /// Returns the block at `height`, whose header commits to its payload and outcomes.
+    pub async fn get_executed_block(&self, height: Height) -> Result<ExecutedBlock, ClientError> {
+        let min_height = self.get_read_height();
+        let query = BlockQuery {
+            include_batches: None,
+            format: Some(BlockFormat::Binary),
+            min_height,
+        };
+        let request = Request::new(paths::BLOCK, &[&height], query)
+            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+            .with_service_time(BLOCK_SERVICE_TIME);
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            let block: ExecutedBlock = response.decode_body()?;
+            if block.header.height != height {
+                return Err(response.build_error(format!(
+                    "the block has height {}, expected {height}",
+                    block.header.height
+                )));
+            }
+            block
+                .verify_contents()
+                .map_err(|error| response.build_error(error))?;
+            self.accept_height(height, None, &response).await?;
+            Ok(block)
+        })
+        .await
+    }
+
+    /// Returns up to `limit` consecutive headers. `limit` is at most 1,000.
+    pub async fn get_headers(
+        &self,
+        from_height: Height,
+        limit: u32,
+    ) -> Result<HeadersResponse, ClientError> {
+        let query = HeadersQuery {
+            from_height,
+            limit: Some(limit),
+            min_height: self.get_read_height(),
+        };
+        let request = Request::new(paths::HEADERS, &[], query)
+            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+            .with_service_time(BLOCK_SERVICE_TIME);
+        self.read_json(request, |body: &HeadersResponse| body.finalized_height)
+            .await
+    }
+
+    /// Returns one page of the statement of `account`. `query.format` is ignored.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementResponse, ClientError> {
+        let query = StatementQuery {
+            format: None,
+            min_height: query.min_height.max(self.get_read_height()),
+            ..query
+        };
+        let request = Request::new(paths::STATEMENT, &[&account], query)
+            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
+            .with_service_time(SCAN_SERVICE_TIME);
+        self.read_json(request, |body: &StatementResponse| body.finalized_height)
+            .await
+    }
+
+    /// Returns one validator's unverified status of a batch. [`Self::wait_for_batch`] verifies it.
+    pub async fn get_batch_status(
+        &self,
+        key: BatchKey,
+        query: BatchQuery,
+    ) -> Result<BatchResponse, ClientError> {
+        let query = BatchQuery {
+            min_height: query.min_height.max(self.get_read_height()),
+            ..query
+        };
+        let request =
+            build_status_request(key, query).with_service_time(get_wait_time(query.wait_ms));
+        self.read_json(request, |body: &BatchResponse| body.finalized_height)
+            .await
+    }
+
+    /// Sends `batch` and returns one validator's unverified answer. [`Self::submit_batch`] obtains
+    /// a verified terminal status.
+    pub async fn post_batch(
+        &self,
+        batch: &Batch,
+        query: SubmitQuery,
+    ) -> Result<BatchResponse, ClientError> {
+        let request =
+            build_submit_request(batch, query).with_service_time(get_wait_time(query.wait_ms));
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            response.parse_json()
+        })
+        .await
+    }
+
+    /// Returns the `min_height` of a read that starts now.
+    pub(crate) fn get_read_height(&self) -> Option<Height> {
+        Some(self.min_height()).filter(|height| height.0 > 0 && self.pinned_validator.is_none())
+    }
+
+    fn build_read_query(&self) -> ReadQuery {
+        ReadQuery {
+            min_height: self.get_read_height(),
+        }
+    }
+
+    async fn read_json<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        get_height: fn(&T) -> Height,
+    ) -> Result<T, ClientError> {
+        let min_height = request.get_min_height();
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
+            let body = response.parse_json()?;
+            self.accept_height(get_height(&body), min_height, &response)
+                .await?;
+            Ok(body)
+        })
+        .await
+    }
+
+    /// Checks the finalized `height` in `response`, and makes it the minimum of later reads.
+    pub(crate) async fn accept_height(
+        &self,
+        height: Height,
+        min_height: Option<Height>,
+        response: &Response,
+    ) -> Result<(), ClientError> {
+        if self.pinned_validator.is_some() {
+            return Ok(());
+        }
+        if let Some(min_height) = min_height.filter(|min_height| height < *min_height) {
+            return Err(response.build_error(format!(
+                "finalized_height {height} is below min_height {min_height}"
+            )));
+        }
+        if self.shared.options.verify_proofs && height > self.min_height() {
+            self.verify_height(height, response).await?;
+        }
+        self.raise_min_height(height);
+        Ok(())
+    }
+}
