@@ -4,6 +4,8 @@
 
 mod block_store;
 mod copy;
+#[cfg(test)]
+mod decoder_testing;
 mod envelope;
 mod error;
 mod evidence_store;

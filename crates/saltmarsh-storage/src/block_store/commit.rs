@@ -267,3 +267,27 @@ impl CommitFiles {
         file.sync()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decoder_testing::check_mutations;
+
+    #[test]
+    fn accepted_commit_survives_round_trip() {
+        let mut chain = ChainState::from_genesis(&Header::default());
+        chain.record_pruning(5);
+        chain.record_corruption(9, |chain| &mut chain.missing_headers);
+        let commit = Commit {
+            chain,
+            ..Commit::default()
+        };
+        check_mutations(&commit.to_bytes(), |bytes| {
+            Commit::from_bytes(bytes)
+                .inspect(|decoded| {
+                    assert!(Commit::from_bytes(decoded.to_bytes()).as_ref() == Ok(decoded))
+                })
+                .is_ok()
+        });
+    }
+}

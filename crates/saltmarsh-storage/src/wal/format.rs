@@ -125,3 +125,56 @@ pub(super) fn decode_frame_body(body: Bytes) -> Result<(FrameHeader, Vec<Record>
     }
     Ok((header, records))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::decoder_testing::check_mutations;
+
+    fn encode_frame_body(header: &FrameHeader, records: &[Record]) -> Vec<u8> {
+        let mut body = header.to_bytes();
+        for record in records {
+            encode_record(&mut body, record.retention_key, |output| {
+                output.extend_from_slice(&record.contents)
+            });
+        }
+        body
+    }
+
+    #[test]
+    fn accepted_frame_body_is_canonical() {
+        let header = FrameHeader {
+            discarded_key: Some(4),
+            retained_ranges: vec![FrameRange::default(); 2],
+        };
+        let records = [5, 6].map(|retention_key| Record {
+            retention_key,
+            contents: "vote".into(),
+        });
+        check_mutations(&encode_frame_body(&header, &records), |bytes| {
+            decode_frame_body(bytes.clone())
+                .inspect(|(header, records)| assert_eq!(encode_frame_body(header, records), bytes))
+                .is_ok()
+        });
+    }
+
+    #[test]
+    fn accepted_manifest_is_canonical() {
+        let manifest = Manifest {
+            owner: Digest::ZERO,
+            is_lost: true,
+            files: vec![
+                FileEntry {
+                    id: 1,
+                    size_bytes: 512
+                };
+                3
+            ],
+        };
+        check_mutations(&manifest.to_bytes(), |bytes| {
+            Manifest::from_slice(&bytes)
+                .inspect(|decoded| assert_eq!(decoded.to_bytes(), bytes))
+                .is_ok()
+        });
+    }
+}

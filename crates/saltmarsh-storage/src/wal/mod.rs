@@ -34,7 +34,7 @@ const ZERO_FILL_BYTES: usize = 64 << 10;
 pub struct WalConfig {
     /// Size of a log file. A sync that exceeds it gets a larger file.
     pub file_size_bytes: u64,
-    /// Number of files that are allocated at open and never removed.
+    /// Number of files that the first open allocates, and to which the WAL shrinks.
     pub min_file_count: usize,
     /// An additional file is removed when this many syncs have not used it.
     pub shrink_delay_syncs: u64,

@@ -316,3 +316,46 @@ fn refuses_other_network_other_owner_and_second_creation() {
     assert!(Wal::create(share_file_system(&file_system), OWNER).is_err());
     assert_eq!(open_wal(&file_system).unwrap().1, expected);
 }
+
+#[test]
+fn sector_matches_documented_format() {
+    let file_system = create_wal();
+    write_record(&mut open_wal(&file_system).unwrap().0, 7, b"vote").unwrap();
+    // The first open wrote the empty frame 1.
+    let sequence = 2u64.to_be_bytes();
+    let body = [
+        &[0, 0][..],
+        &7u128.to_be_bytes(),
+        &4u32.to_be_bytes(),
+        b"vote",
+    ]
+    .concat();
+    let mut data = [&(body.len() as u64).to_be_bytes()[..], &body].concat();
+    data.resize(492, 0);
+    let salt = crc32fast::hash(&[&NETWORK_ID.0.0[..], &OWNER.0, &[0; 8]].concat());
+    let checksum = crc32fast::hash(&[&salt.to_be_bytes()[..], &sequence, &data].concat());
+    let expected = [&sequence[..], &data, &checksum.to_be_bytes(), &sequence].concat();
+    assert_eq!(
+        file_system.read_file(FIRST_FILE).unwrap().unwrap()[512..1024],
+        expected
+    );
+}
+
+#[test]
+fn refuses_intact_manifest_of_later_format_version() {
+    for version in [1, 2] {
+        let mut manifest = [&b"SM1:WALM"[..], &[version], &[0; 32], &OWNER.0, &[0, 0]].concat();
+        manifest.extend(crc32fast::hash(&manifest).to_be_bytes());
+        let file_system = MemoryFileSystem::new();
+        file_system.replace_file("wal/manifest", &manifest).unwrap();
+        let result = open_wal(&file_system)
+            .map(|(wal, _)| wal.is_lost())
+            .map_err(|error| error.to_string());
+        let expected = if version == 1 {
+            Ok(false)
+        } else {
+            Err("wal/manifest has format version 2; expected 1".to_owned())
+        };
+        assert_eq!(result, expected);
+    }
+}
