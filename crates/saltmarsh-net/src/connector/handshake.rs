@@ -324,7 +324,7 @@ impl Connector {
             }
             result => result?,
         }
-        if !self.try_admit(address, now) {
+        if !self.try_admit(token, address, now) {
             self.schedule_timers(now);
             return Ok(Step::Wait(Stage::AwaitingAdmission(accepted)));
         }

@@ -153,10 +153,17 @@ impl Connector {
     }
 
     /// Returns whether a ClientHello from `address` may be answered now, and if so charges for it.
-    pub(super) fn try_admit(&mut self, address: SocketAddr, now: Instant) -> bool {
+    /// A source's handshakes are admitted in order, so that new ones cannot starve a waiting one.
+    pub(super) fn try_admit(&mut self, token: Token, address: SocketAddr, now: Instant) -> bool {
         let is_polled = now - *self.shared.consensus_polled_at.lock() < MAX_POLL_GAP;
+        let is_waiting =
+            |other| matches!(self.handshakes[other].stage, Stage::AwaitingAdmission(_));
         match self.sources.get_mut(&get_source_key(address)) {
-            Some(source) if is_polled && source.bucket.has_token(now) => {
+            Some(source)
+                if is_polled
+                    && source.bucket.has_token(now)
+                    && !source.handshakes.range(..token).any(is_waiting) =>
+            {
                 source.bucket.consume_tokens(1, now);
                 true
             }

@@ -177,3 +177,37 @@ fn suspended_peer_reconnects_after_the_duration() {
         network.wait_for_mesh();
     }
 }
+
+#[test]
+fn abandoned_handshakes_in_a_peers_name_are_rate_limited_and_do_not_block_it() {
+    const BURST: usize = 256;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut network = Network::new(2);
+    let peers = network.configs[1].peers.clone();
+    network.disable_dialing(0, 1);
+    network.configs[1].peers[0].address = listener.local_addr().unwrap().to_string();
+    network.start_nodes();
+    let mut client_hello = vec![0; 4096];
+    let length = listener
+        .accept()
+        .unwrap()
+        .0
+        .peek(&mut client_hello)
+        .unwrap();
+
+    let start = std::time::Instant::now();
+    for _ in 0..BURST + 40 {
+        let mut stream = TcpStream::connect(network.configs[0].listen_address).unwrap();
+        stream.write_all(&client_hello[..length]).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        network.wait_until(|_| matches!(stream.peek(&mut [0]), Ok(1)));
+    }
+    assert!(
+        start.elapsed() >= Duration::from_secs(2),
+        "at most 20 answers per second"
+    );
+    network.assert_no_events();
+    network.get_node(1).transport.set_peers(peers);
+    drop(listener);
+    network.wait_for_mesh();
+}

@@ -1,0 +1,57 @@
+# Peer transport
+
+## Problem
+
+At 151 validators, each sends and receives about 300 messages per block. Plain TCP needs 17 to 21 µs
+per message, or 5 to 6 ms of a 16 ms CPU budget per block. That is the roofline for the transport.
+
+## CPU per message
+
+`all_to_all --validators 151`, in µs per message. The machine was shared, so only figures in one row,
+which were measured alternately, are comparable.
+
+| Change | Load average | Plain TCP | Before | After |
+|---|---|---|---|---|
+| rustls for handshake and records (47e248f) | 5 | 21.2, 17.9 | | 30.7, 25.1 |
+| Records protected in the lane's buffers (8fa4dd6) | 21 | 17.1, 17.1, 17.7 | 24.1, 24.8, 25.7 | 22.5, 23.3, 23.3 |
+| Timers every 250 ms instead of 100 ms (776da2a) | 48 | 18.0, 18.0, 18.4 | 23.7, 22.3, 24.4 | 23.3, 20.4, 22.8 |
+| `cubic` instead of BBR, on 47e248f | 5 | 21.2, 17.9 | 30.7, 25.1 | 27.5, 24.0 |
+| `cubic` instead of BBR, after 776da2a | 60 | 20.2, 21.3, 19.6 | 25.5, 23.9, 24.5 | 27.2, 23.1, 25.4 |
+
+- **Wrong guess: rustls would add about 1 µs.** That is its cost for a 750-byte record in a loop.
+  With 151 processes of 150 connections each, it added 7 to 9 µs. User space took 27% of the samples,
+  of which the AES routines took 2.3%; the rest was spread thinly over buffer handling, `malloc` and
+  the first access to each key, which points to cache misses.
+- **Exporting the traffic keys** and protecting records in two buffers per lane removed the
+  allocation per sent record, and one allocation and two copies per received record. It gained 1.9 µs
+  (7%) and 1.7 MB per process; we had expected 3.5 µs. The price is about 120 lines of record layer,
+  tested against rustls in both directions, and a reconnect instead of a key update.
+- **Fewer timer runs** gained 1.3 µs on average, which is close to the noise.
+- **Congestion control** made no consistent difference on loopback, so the default is the system's.
+  Its effect on bursts over long distances has not been measured: the test kernel had no `netem`.
+
+The result is 1.12 to 1.30 times plain TCP. After the second change, user space took 20% of the
+samples, and no user function more than 1.5%. The four AEAD entry points, which load the key, took
+more (4.2%) than AES itself (2.4%). Prefetching keys was not tried, because `aws-lc-rs` does not
+expose their address.
+
+## Connection setup
+
+- **The claim is in ALPN.** Network, version, lane and IDs are checked before any cryptography and
+  authenticated by the transcript, so a connection takes 2.5 round trips including TCP. By
+  calculation, a mesh with a 220 ms round trip returns within 1.2 s of a heal: up to 450 ms until the
+  next connect, 220 ms until the batch lane follows, and 550 ms for its handshake.
+- **Both sides dial.** With one dialer, a listener that restarts after a power loss would wait for
+  the dialer's next ping to fail. Resolving simultaneous dials from the ClientHello keeps it cheap:
+  in three runs of five partitions and three restarts, the observed node completed the minimum of 90
+  handshakes each time.
+- **The first tie-break was incomplete.** The partition test hung once. Reading the code showed two
+  gaps. The lower ID had priority only while its handshake was running, but a TLS client finishes
+  first, so a late ClientHello could replace the good connection with one that the peer had dropped.
+  And with no consensus connection left, nothing detected silence, so the other lanes stayed open.
+  Priority now lasts a second beyond the handshake, and the connector closes lanes that have been
+  without a consensus connection for 3 s.
+- **Rejected: limits per claimed ID**, since anyone could exhaust an honest peer's. **Rejected: a
+  global limit on `accept`**, since a flood would fill the backlog for everyone. A suspended peer's
+  dialer is instead left unanswered, and made 4 attempts in 20 s. A client that does not wait still
+  costs 87 µs per connection on the connector thread.
