@@ -9,7 +9,9 @@ use saltmarsh_types::{Batch, MAX_TRANSFERS, ParticipantId};
 /// The queue age above which the network counts as saturated.
 const SATURATED_AGE: usize = 12 * MAX_TRANSFERS;
 /// The admitted share halves with each such increase of the queue age above [`SATURATED_AGE`].
-const SHARE_HALVING_AGE: usize = 4 * MAX_TRANSFERS;
+const SHARE_HALVING_AGE: usize = 12 * MAX_TRANSFERS;
+/// The share has a minimum, so that a small participant is admitted at any queue age.
+const MAX_SHARE_HALVINGS: usize = 1;
 /// The recorded usage is halved when it reaches this number of transfers.
 const USAGE_DECAY_TRANSFERS: usize = 32 * MAX_TRANSFERS;
 /// The forwarding quota without overload, in transfers.
@@ -62,7 +64,8 @@ impl RecentUsage {
         queue_age: usize,
     ) -> bool {
         let mean_count = self.total_transfer_count / self.transfer_counts.len().max(1);
-        let halving_count = (queue_age.saturating_sub(SATURATED_AGE) / SHARE_HALVING_AGE).min(31);
+        let halving_count =
+            (queue_age.saturating_sub(SATURATED_AGE) / SHARE_HALVING_AGE).min(MAX_SHARE_HALVINGS);
         let used_count = self.transfer_counts.get(&participant).copied().unwrap_or(0);
         used_count + queued_count <= mean_count >> halving_count
     }

@@ -1,0 +1,194 @@
+//! The forwarder, the leader's side of forwarding, and the message format.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use saltmarsh_ledger::{
+    Admission, ForwardMessage, ForwardReport, ForwardedBatch, Forwarder, Mempool,
+};
+use saltmarsh_types::{Batch, Decode, DecodeError, Encode, ValidatorId, View};
+
+use crate::fixture::*;
+
+/// Sets the (view, leader) `targets`, and returns (recipient, transfer count) of each message.
+fn drain_messages(
+    forwarder: &mut Forwarder,
+    mempool: &Mempool,
+    targets: &[(u64, u32)],
+) -> Vec<(u32, usize)> {
+    let targets: Vec<_> = targets
+        .iter()
+        .map(|&(view, leader)| (View(view), ValidatorId(leader)))
+        .collect();
+    forwarder.set_targets(&targets);
+    std::iter::from_fn(|| forwarder.poll_message(mempool))
+        .map(|(recipient, message)| {
+            assert_eq!(
+                ForwardMessage::from_bytes(message.to_bytes()).as_ref(),
+                Ok(&message)
+            );
+            (
+                recipient.0,
+                message
+                    .batches
+                    .iter()
+                    .map(|item| item.batch.receipt_count())
+                    .sum(),
+            )
+        })
+        .collect()
+}
+
+fn build_message(view: u64, batches: &[Batch]) -> ForwardMessage {
+    let batches = batches.iter().map(|batch| ForwardedBatch {
+        submitted_ms: 0,
+        batch: batch.clone(),
+    });
+    ForwardMessage {
+        view: View(view),
+        batches: batches.collect(),
+    }
+}
+
+#[test]
+fn sends_each_batch_once_per_target_and_connection() {
+    let fixture = Fixture::default();
+    let (mempool, mut forwarder) = (fixture.create_mempool(), Forwarder::new(ValidatorId(0)));
+    fixture.submit_sized_batch(&mempool, 0, 5);
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(1, 1), (2, 2)]),
+        [(1, 5), (2, 5)]
+    );
+    fixture.submit_sized_batch(&mempool, 0, 7);
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(2, 2), (3, 1)]),
+        [(2, 7), (1, 12)]
+    );
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(3, 1), (4, 0)]),
+        []
+    );
+    forwarder.handle_reconnect(ValidatorId(1));
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(3, 1), (4, 0)]),
+        [(1, 12)]
+    );
+}
+
+#[test]
+fn forwards_batches_of_an_abandoned_fork_again() {
+    let mut fixture = Fixture::default();
+    let (mempool, mut forwarder) = (fixture.create_mempool(), Forwarder::new(ValidatorId(0)));
+    let block = fixture.extend_chain(
+        &fixture.get_head(),
+        &[fixture.submit_sized_batch(&mempool, 0, 5)],
+    );
+    mempool.set_tip(&fixture.ledger, &block.digest, View(4));
+    assert_eq!(drain_messages(&mut forwarder, &mempool, &[(5, 1)]), []);
+    mempool.set_tip(&fixture.ledger, &fixture.get_head(), View(5));
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(5, 1)]),
+        [(1, 5)]
+    );
+}
+
+#[test]
+fn quota_refills_as_batches_enter_blocks() {
+    let mut fixture = Fixture::default();
+    let (mempool, mut forwarder) = (fixture.create_mempool(), Forwarder::new(ValidatorId(0)));
+    let batches =
+        [1, 4000, 4000, 3000, 2000, 1000].map(|size| fixture.submit_sized_batch(&mempool, 0, size));
+    fixture.submit_sized_batch(&mempool, 1, 9);
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(2, 1)]),
+        [(1, 1), (1, 4000), (1, 4000), (1, 9)]
+    );
+    let block = fixture.extend_chain(&fixture.get_head(), &batches[1..2]);
+    mempool.set_tip(&fixture.ledger, &block.digest, View(2));
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(2, 1)]),
+        [(1, 3000), (1, 2000)]
+    );
+}
+
+#[test]
+fn leader_classifies_forwarded_batches_and_drops_leftovers() {
+    let mut fixture = Fixture::default();
+    let (mempool, mut forwarder) = (fixture.create_mempool(), Forwarder::new(ValidatorId(0)));
+    let [executed, leftover, refreshed, adopted, unsigned] =
+        [1, 2, 4, 8, 16].map(|size| fixture.sign_sized_batch(0, size));
+    let batches = [
+        executed,
+        leftover,
+        refreshed,
+        adopted,
+        fixture.sign_with_rotated_key(&unsigned),
+    ];
+    fixture.finalize_batches(&batches[..1]);
+    let receive_batches = |view, batches| {
+        mempool.receive_forwarded(
+            ValidatorId(1),
+            &build_message(view, batches),
+            fixture.now_ms,
+        )
+    };
+    let expected = ForwardReport {
+        inserted_count: 3,
+        invalid_signature_count: 1,
+        rejected_count: 1,
+        ..ForwardReport::default()
+    };
+    assert_eq!(receive_batches(2, &batches), expected);
+    assert_eq!(receive_batches(u64::MAX, &batches[2..3]).duplicate_count, 1);
+    assert_eq!(
+        mempool.submit_batch(&batches[3], fixture.now_ms),
+        Ok(Admission::Inserted)
+    );
+    assert_eq!(mempool.get_statistics().eligible.transfer_count, 14);
+    assert_eq!(
+        drain_messages(&mut forwarder, &mempool, &[(3, 1)]),
+        [(1, 8)]
+    );
+    let count_transfers = |view| {
+        mempool.set_tip(&fixture.ledger, &fixture.get_head(), View(view));
+        mempool.get_statistics().eligible.transfer_count
+    };
+    assert_eq!([4, 5, 1000].map(count_transfers), [14, 12, 8]);
+}
+
+#[test]
+fn one_peer_cannot_fill_the_forwarded_queue() {
+    let fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let count_refusals = |peer| {
+        let message = build_message(1, &[fixture.sign_sized_batch(0, 4000)]);
+        mempool
+            .receive_forwarded(ValidatorId(peer), &message, fixture.now_ms)
+            .refused_count
+    };
+    assert_eq!([1; 10].map(count_refusals), [0, 0, 0, 0, 0, 0, 0, 0, 1, 1]);
+    assert_eq!(count_refusals(2), 0);
+}
+
+#[test]
+fn message_decoder_is_canonical_and_bounded() {
+    let fixture = Fixture::default();
+    let encode_message = |sizes: [usize; 2]| {
+        build_message(9, &sizes.map(|size| fixture.sign_sized_batch(0, size))).to_bytes()
+    };
+    let expected = DecodeError::LimitExceeded {
+        field: "receipt_count",
+        value: 4001,
+        limit: 4000,
+    };
+    assert_eq!(
+        ForwardMessage::from_bytes(encode_message([4000, 1])),
+        Err(expected)
+    );
+    let (encoding, mut rng) = (encode_message([3, 1]), ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..20_000 {
+        let mutated = mutate_bytes(&encoding, &mut rng);
+        if let Ok(message) = ForwardMessage::from_slice(&mutated) {
+            assert_eq!(message.to_bytes(), mutated);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Tests of the ledger's public interface.
+
+mod checkpoints;
+mod execution;
+mod fixture;
+mod forwarding;
+mod load_model;
+mod mempool;
+mod overload;
+mod random_chains;
+mod validation;

@@ -1,0 +1,206 @@
+//! Admission, selection and removal.
+
+use std::slice::from_ref;
+
+use saltmarsh_ledger::{
+    Admission, BatchError, Mempool, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause,
+    SubmitError,
+};
+use saltmarsh_types::{Height, ParticipantId, View};
+
+use crate::fixture::*;
+
+#[test]
+fn reports_the_result_of_each_submission() {
+    let mut fixture = Fixture::default();
+    let (mempool, batch, now_ms) = (
+        fixture.create_mempool(),
+        fixture.sign_sized_batch(0, 1),
+        fixture.now_ms,
+    );
+    let is_rejected =
+        |now_ms, predicate: fn(BatchError) -> bool| match mempool.submit_batch(&batch, now_ms) {
+            Err(SubmitError::Invalid(error)) => predicate(error),
+            _ => false,
+        };
+    assert!(is_rejected(now_ms + 60_001, |error| matches!(
+        error,
+        BatchError::Expired { .. }
+    )));
+    assert_eq!(
+        mempool.submit_batch(&batch, now_ms),
+        Ok(Admission::Inserted)
+    );
+    assert_eq!(
+        mempool.check_submission(&batch),
+        Ok(Some(Admission::AlreadyPending))
+    );
+    let expected = BatchError::InvalidSignature(ParticipantId(0));
+    assert_eq!(
+        mempool.submit_batch(&fixture.sign_with_rotated_key(&batch), now_ms),
+        Err(expected.into())
+    );
+    let conflicting = fixture.sign_conflicting_batch(batch.key());
+    assert_eq!(
+        mempool.submit_batch(&conflicting, now_ms),
+        Ok(Admission::AlreadyPending)
+    );
+
+    let block = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(block.batches, from_ref(&batch));
+    fixture.ledger.finalize_block(&block.digest);
+    assert!(is_rejected(now_ms, |error| error
+        == BatchError::AlreadyExecuted(Height(1))));
+}
+
+#[test]
+fn eligibility_follows_the_parent_block() {
+    let mut fixture = Fixture::default();
+    let (mempool, genesis) = (fixture.create_mempool(), fixture.get_head());
+    fixture.submit_sized_batch(&mempool, 0, 3999);
+    assert!(!mempool.has_full_block(&fixture.ledger, &genesis));
+    fixture.submit_sized_batch(&mempool, 1, 1);
+    assert!(mempool.has_full_block(&fixture.ledger, &genesis));
+
+    let abandoned = fixture.propose_block(&genesis, &mempool);
+    assert!(!mempool.has_full_block(&fixture.ledger, &abandoned.digest));
+    assert_eq!(
+        fixture.propose_block(&abandoned.digest, &mempool).batches,
+        []
+    );
+    assert!(mempool.has_full_block(&fixture.ledger, &genesis));
+    let selected = fixture.propose_block(&genesis, &mempool);
+    assert_eq!(selected.header.receipt_count, 4000);
+
+    fixture.ledger.finalize_block(&selected.digest);
+    mempool.set_tip(&fixture.ledger, &selected.digest, View(1));
+    assert_eq!(mempool.get_statistics(), MempoolStatistics::default());
+}
+
+#[test]
+fn omits_and_then_removes_batches_that_became_invalid() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    fixture.submit_sized_batch(&mempool, 1, 1);
+    fixture.now_ms += 60_001;
+    let stale_key_batch = fixture.submit_sized_batch(&mempool, 0, 4000);
+    let superseded = fixture.submit_sized_batch(&mempool, 1, 1);
+    let [change, stale_change, other_change] =
+        [0, 0, 1].map(|validator| fixture.build_governance_batch(validator));
+    for batch in [&stale_change, &other_change] {
+        mempool.submit_batch(batch, fixture.now_ms).unwrap();
+    }
+    let batches = [
+        fixture.sign_key_rotation(0, 0),
+        change,
+        fixture.sign_conflicting_batch(superseded.key()),
+    ];
+    let parent = fixture.extend_chain(&fixture.get_head(), &batches).digest;
+    assert!(!mempool.has_full_block(&fixture.ledger, &parent));
+    assert_eq!(
+        fixture.propose_block(&parent, &mempool).batches,
+        from_ref(&other_change)
+    );
+    assert_eq!(mempool.get_statistics().batch_count, 5);
+
+    fixture.ledger.finalize_block(&parent);
+    let resigned = fixture.sign_with_rotated_key(&stale_key_batch);
+    assert_eq!(
+        mempool.submit_batch(&resigned, fixture.now_ms),
+        Ok(Admission::Inserted)
+    );
+    let child = fixture.propose_block(&parent, &mempool);
+    assert_eq!(mempool.get_statistics().batch_count, 2);
+    assert_eq!(child.batches, [other_change]);
+    assert_eq!(
+        fixture.propose_block(&child.digest, &mempool).batches,
+        [resigned]
+    );
+}
+
+#[test]
+fn packs_oldest_first_without_starving_a_large_batch() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let [first, large, second, third] = [100, 4000, 3000, 900]
+        .map(|transfer_count| fixture.submit_sized_batch(&mempool, 0, transfer_count));
+    let block = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(block.batches, [first, second, third]);
+    for _ in 0..100 {
+        fixture.submit_sized_batch(&mempool, 1, 100);
+    }
+    assert_eq!(
+        fixture.propose_block(&block.digest, &mempool).batches,
+        [large]
+    );
+}
+
+#[test]
+fn every_eighth_view_prefers_a_large_batch() {
+    let fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    fixture.submit_sized_batch(&mempool, 0, 1);
+    fixture.submit_sized_batch(&mempool, 1, 4000);
+    let count_receipts = |view| {
+        fixture
+            .ledger
+            .build_block(&fixture.get_head(), View(view), 0, &mempool)
+            .unwrap()
+            .header
+            .receipt_count
+    };
+    assert_eq!([7, 8].map(count_receipts), [1, 4000]);
+}
+
+#[test]
+fn small_participant_bypasses_a_backlog() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let backlog: Vec<_> = (0..300)
+        .map(|_| fixture.submit_sized_batch(&mempool, 0, 100))
+        .collect();
+    let small = fixture.submit_sized_batch(&mempool, 1, 100);
+    let block = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(
+        block.batches,
+        [&backlog[..20], &[small], &backlog[20..39]].concat()
+    );
+}
+
+#[test]
+fn full_queue_keeps_a_reserve_for_other_participants() {
+    let fixture = Fixture::default();
+    let size_bytes = fixture.sign_sized_batch(0, 100).encoding().len();
+    for ingress in [
+        QueueSize {
+            transfer_count: 400,
+            size_bytes: usize::MAX,
+        },
+        QueueSize {
+            transfer_count: usize::MAX,
+            size_bytes: 4 * size_bytes,
+        },
+    ] {
+        let mempool = Mempool::new(
+            fixture.ledger.get_reader(),
+            MempoolLimits {
+                ingress,
+                ..MempoolLimits::default()
+            },
+        );
+        let submit_batch =
+            |signer| mempool.submit_batch(&fixture.sign_sized_batch(signer, 100), fixture.now_ms);
+        assert_eq!(
+            [0, 0, 0, 0, 1].map(|signer| submit_batch(signer).is_ok()),
+            [true, true, true, false, true]
+        );
+        let expected = SubmitError::Overloaded {
+            cause: RefusalCause::QueueFull,
+            retry_after_ms: 400,
+        };
+        assert_eq!(
+            mempool.check_submission(&fixture.sign_key_rotation(AUTHORITY, 0)),
+            Err(expected)
+        );
+    }
+}
