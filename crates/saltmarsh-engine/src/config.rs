@@ -10,6 +10,7 @@ use saltmarsh_storage::{BlockStoreConfig, WalConfig};
 use saltmarsh_types::{Digest, Genesis, ValidatorId};
 
 use crate::ArchiverConfig;
+use crate::sync::SyncConfig;
 
 /// Returns the secret half of a voting key. It is called at the start of each epoch, and every
 /// second while it returns `None`.
@@ -29,6 +30,7 @@ pub struct EngineConfig {
     pub block_store: BlockStoreConfig,
     pub mempool: MempoolLimits,
     pub archiver: ArchiverConfig,
+    pub sync: SyncConfig,
 }
 
 impl EngineConfig {
@@ -50,6 +52,7 @@ impl EngineConfig {
             block_store: BlockStoreConfig::default(),
             mempool: MempoolLimits::default(),
             archiver: ArchiverConfig::default(),
+            sync: SyncConfig::default(),
         }
     }
 }

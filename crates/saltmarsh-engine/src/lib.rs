@@ -8,6 +8,7 @@ mod archiver;
 mod config;
 mod error;
 mod services;
+pub mod sync;
 mod validator;
 
 pub use archiver::{Archiver, ArchiverConfig};

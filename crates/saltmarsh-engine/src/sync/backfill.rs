@@ -1,0 +1,341 @@
+//! Fills the gaps below the tip that a snapshot or damage left, oldest first and at a low rate.
+//!
+//! Payloads are recorded as pruned only below the oldest local snapshot, so a restart never needs
+//! them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_storage::{BlockStore, Lookup, Result};
+use saltmarsh_types::{Header, Height};
+
+use super::block_window::build_range_task;
+use super::leaky_bucket::LeakyBucket;
+use super::message::Request;
+use super::requester::{Purpose, Requester, Task};
+use super::verify::{Anchor, Verified};
+use super::{Step, SyncConfig, estimate_payload_bytes, store_finalization};
+use crate::{ArchiverConfig, Now, Services};
+
+/// A peer that fails this many consecutive requests is assumed not to hold the payloads.
+const MAX_PAYLOAD_FAILURES: u32 = 2;
+/// A checkpoint finalization is optional, and may exist nowhere. It is requested this many times.
+const MAX_CHECKPOINT_REQUESTS: usize = 8;
+/// Largest number of blocks after a repaired one that are checked for damage at once.
+const MAX_PROBED_BLOCKS: usize = 256;
+
+pub(super) struct Backfill {
+    config: SyncConfig,
+    /// Supplies the local prune policy.
+    archiver: ArchiverConfig,
+    /// The heights whose payloads no peer retains, according to the latest plan.
+    unobtainable_heights: Option<RangeInclusive<Height>>,
+    /// A height whose payload the local prune policy was found to retain.
+    retained_height: Option<Height>,
+    pruned_retry_at: Duration,
+    /// The checkpoint intervals with an index in `1..interval_end` are yet to be checked for a
+    /// permanent finalization.
+    interval_end: u64,
+    checkpoint_request_count: usize,
+    checkpoint_check_at: Duration,
+    pub received_bytes: LeakyBucket,
+}
+
+impl Backfill {
+    pub fn new(config: SyncConfig, archiver: ArchiverConfig) -> Self {
+        Self {
+            config,
+            archiver,
+            unobtainable_heights: None,
+            retained_height: None,
+            pruned_retry_at: Duration::ZERO,
+            interval_end: 0,
+            checkpoint_request_count: 0,
+            checkpoint_check_at: Duration::ZERO,
+            received_bytes: LeakyBucket::default(),
+        }
+    }
+
+    /// Restarts the search for missing checkpoint finalizations at `tip_height`.
+    pub fn rescan_checkpoints(&mut self, services: &Services, tip_height: Height) {
+        self.interval_end = tip_height.0 / services.genesis.parameters().checkpoint_interval_blocks;
+        self.checkpoint_request_count = 0;
+    }
+
+    pub fn handle_verified(
+        &mut self,
+        now: Now,
+        services: &Services,
+        verified: Verified,
+    ) -> Result<()> {
+        let block_store = &services.block_store;
+        match verified {
+            Verified::Finalization(finalization, next_validators) => {
+                store_finalization(services, finalization, next_validators)
+            }
+            Verified::Blocks(blocks) => {
+                self.pruned_retry_at = now.monotonic;
+                block_store.backfill_blocks(&blocks)?;
+                probe_following_blocks(block_store, blocks[blocks.len() - 1].header.height)
+            }
+            Verified::Headers(headers) => {
+                let is_excluded = self.build_prune_filter(now.unix_ms, services);
+                let is_pruned = |header: &&Header| {
+                    is_excluded(header)
+                        || self
+                            .unobtainable_heights
+                            .as_ref()
+                            .is_some_and(|heights| heights.contains(&header.height))
+                };
+                let pruned_count = headers.iter().take_while(is_pruned).count();
+                self.retained_height = headers.get(pruned_count).map(|header| header.height);
+                block_store.backfill_headers(&headers[..pruned_count])
+            }
+            Verified::Manifest(_) | Verified::Chunk { .. } => Ok(()),
+        }
+    }
+
+    /// Returns a predicate for the blocks whose payloads the local prune policy excludes.
+    fn build_prune_filter(
+        &self,
+        unix_ms: u64,
+        services: &Services,
+    ) -> impl Fn(&Header) -> bool + use<> {
+        let ArchiverConfig {
+            max_payload_age,
+            max_payload_bytes,
+            ..
+        } = self.archiver;
+        let (tip, prune_height) = (
+            services.block_store.get_tip(),
+            services.block_store.get_prune_height(),
+        );
+        let max_prunable_height = get_max_prunable_height(services);
+        move |header| {
+            let age = Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms));
+            let is_selected = max_payload_age.is_some_and(|max_age| age > max_age)
+                || max_payload_bytes
+                    .is_some_and(|max_bytes| estimate_payload_bytes(header, &tip) > max_bytes);
+            header.height < prune_height || (is_selected && header.height <= max_prunable_height)
+        }
+    }
+
+    pub fn step(
+        &mut self,
+        step: &mut Step,
+        requester: &mut Requester,
+        is_catching_up: bool,
+    ) -> Result<()> {
+        // The validator cannot vote without these blocks, so no rate limit applies.
+        if let Some(heights) = step.find_replay_gap() {
+            self.received_bytes = LeakyBucket::default();
+            return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
+        }
+        let delay =
+            self.received_bytes
+                .poll_delay(step.now, self.config.backfill_bytes_per_second, 0);
+        if is_catching_up {
+            return Ok(());
+        }
+        if let Some(resume_at) = delay {
+            step.schedule_step(resume_at);
+            return Ok(());
+        }
+        request_transition(step, requester)?;
+        // The newest gap has its own request, so that an unobtainable gap cannot block a repair.
+        if let [_, .., newest] = &step.missing.heights[..] {
+            self.request_range(step, requester, Purpose::BackfillBlocks, newest.clone())?;
+        }
+        if let Some(heights) = step.missing.heights.first().cloned() {
+            let purpose = self.select_purpose(step, requester, *heights.start())?;
+            return self.request_range(step, requester, purpose, heights);
+        }
+        self.retry_pruned_payloads(step, requester)?;
+        if step.missing.is_empty() {
+            self.request_checkpoint_finalization(step, requester)?;
+        }
+        Ok(())
+    }
+
+    /// Decides whether the gap at `height` is filled with blocks or with headers.
+    fn select_purpose(
+        &mut self,
+        step: &Step,
+        requester: &Requester,
+        height: Height,
+    ) -> Result<Purpose> {
+        self.unobtainable_heights = find_unobtainable_heights(step, requester, height);
+        let parent = step
+            .services
+            .block_store
+            .get_header(height.previous())?
+            .into_option();
+        let is_excluded = self.build_prune_filter(step.unix_ms, step.services);
+        let may_be_excluded =
+            self.retained_height != Some(height) && parent.as_ref().is_some_and(is_excluded);
+        Ok(if may_be_excluded || self.unobtainable_heights.is_some() {
+            Purpose::BackfillHeaders
+        } else {
+            Purpose::BackfillBlocks
+        })
+    }
+
+    /// Requests the start of the gap at `heights`, which the stored header above it authenticates.
+    fn request_range(
+        &self,
+        step: &mut Step,
+        requester: &mut Requester,
+        purpose: Purpose,
+        heights: RangeInclusive<Height>,
+    ) -> Result<()> {
+        let (first_height, last_height) = heights.into_inner();
+        let block_store = &step.services.block_store;
+        let anchor_height = last_height.next().min(block_store.get_tip().height);
+        if let Lookup::Available(anchor) = block_store.get_header(anchor_height)? {
+            let task = build_range_task(
+                &self.config,
+                purpose,
+                first_height,
+                last_height,
+                Arc::new(anchor),
+            );
+            requester.request_task(step, &task);
+        }
+        Ok(())
+    }
+
+    /// Without a prune policy, keeps asking the peers that have not denied holding pruned payloads.
+    fn retry_pruned_payloads(&mut self, step: &mut Step, requester: &mut Requester) -> Result<()> {
+        if step.now < self.pruned_retry_at
+            || self.archiver.max_payload_age.is_some()
+            || self.archiver.max_payload_bytes.is_some()
+        {
+            return Ok(());
+        }
+        self.pruned_retry_at = step.now + self.config.pruned_retry_interval;
+        let mut first_height = step.services.block_store.get_prune_height();
+        for available in step.services.block_store.list_available_ranges() {
+            if first_height < *available.start() {
+                let heights = first_height..=available.start().previous();
+                return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
+            }
+            first_height = available.end().next();
+        }
+        Ok(())
+    }
+
+    /// Checks one checkpoint interval per `poll_interval`, newest first.
+    fn request_checkpoint_finalization(
+        &mut self,
+        step: &mut Step,
+        requester: &mut Requester,
+    ) -> Result<()> {
+        if self.interval_end <= 1 || step.now < self.checkpoint_check_at {
+            return Ok(());
+        }
+        self.checkpoint_check_at = step.now + self.config.poll_interval;
+        let block_store = &step.services.block_store;
+        let interval_blocks = step
+            .services
+            .genesis
+            .parameters()
+            .checkpoint_interval_blocks;
+        let end_height = Height(self.interval_end * interval_blocks);
+        let height = Height(end_height.0 - interval_blocks);
+        let stored = block_store
+            .find_permanent_finalization(height)?
+            .into_option();
+        if stored.is_none_or(|finalization| finalization.header.height >= end_height)
+            && self.checkpoint_request_count < MAX_CHECKPOINT_REQUESTS
+            && let Lookup::Available(header) = block_store.get_header(height)?
+            && let Lookup::Available(validators) = block_store.get_validator_set(header.epoch)?
+        {
+            let task = Task {
+                purpose: Purpose::BackfillFinalization,
+                request: Request::CheckpointFinalization(height),
+                anchor: Anchor::Validators(validators),
+                min_peer_height: height,
+            };
+            self.checkpoint_request_count += usize::from(requester.request_task(step, &task));
+        } else {
+            self.interval_end -= 1;
+            self.checkpoint_request_count = 0;
+        }
+        Ok(())
+    }
+}
+
+/// Requests the first transition whose finalization or validator set is missing.
+fn request_transition(step: &mut Step, requester: &mut Requester) -> Result<()> {
+    let epochs = [
+        step.missing
+            .epoch_finalizations
+            .first()
+            .map(|epochs| *epochs.start()),
+        step.missing
+            .validator_sets
+            .first()
+            .map(|epochs| epochs.start().previous()),
+    ];
+    if let Some(epoch) = epochs.into_iter().flatten().min()
+        && let Lookup::Available(validators) = step.services.block_store.get_validator_set(epoch)?
+    {
+        let task = Task {
+            purpose: Purpose::BackfillFinalization,
+            request: Request::Finalization {
+                epoch,
+                min_height: Height(u64::MAX),
+            },
+            anchor: Anchor::Validators(validators),
+            min_peer_height: Height(1),
+        };
+        requester.request_task(step, &task);
+    }
+    Ok(())
+}
+
+fn get_max_prunable_height(services: &Services) -> Height {
+    services
+        .snapshots
+        .list_heights()
+        .first()
+        .copied()
+        .unwrap_or_default()
+}
+
+/// Returns the heights from `height` on that more than f peers claim to have pruned, provided that
+/// every other connected peer has failed to supply them.
+fn find_unobtainable_heights(
+    step: &Step,
+    requester: &Requester,
+    height: Height,
+) -> Option<RangeInclusive<Height>> {
+    let pruned_ends = requester.list_pruned_ends(Purpose::BackfillBlocks, height);
+    let have_all_failed = step.claims.keys().all(|&peer| {
+        requester
+            .get_record(peer, Purpose::BackfillBlocks)
+            .is_some_and(|record| {
+                record.pruned_heights.contains(&height)
+                    || record.failure_count >= MAX_PAYLOAD_FAILURES
+            })
+    });
+    let last_height = pruned_ends
+        .iter()
+        .min()?
+        .previous()
+        .min(get_max_prunable_height(step.services));
+    (have_all_failed && pruned_ends.len() > step.validators.max_faulty() && height <= last_height)
+        .then_some(height..=last_height)
+}
+
+/// Reads on from `repaired_height` to the first undamaged block, which makes the store list the
+/// rest of a damaged segment as missing.
+fn probe_following_blocks(block_store: &BlockStore, repaired_height: Height) -> Result<()> {
+    for height in (repaired_height.next().0..).take(MAX_PROBED_BLOCKS) {
+        if block_store.get_encoded_block(Height(height))? != Lookup::Corrupt {
+            break;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! The sliding window of block ranges that download in parallel and are imported in order.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use saltmarsh_types::{ExecutedBlock, HEADER_BYTES, Header, Height};
+
+use super::message::{RangeRequest, Request};
+use super::requester::{Purpose, Task};
+use super::verify::Anchor;
+use super::{SyncConfig, estimate_payload_bytes};
+
+#[derive(Default)]
+pub(super) struct BlockWindow {
+    /// The last height of each range to download, by its first height.
+    requested: BTreeMap<Height, Height>,
+    /// Verified ranges by their first height. They may overlap.
+    downloaded: BTreeMap<Height, Vec<Arc<ExecutedBlock>>>,
+    /// The mean block size of the latest response.
+    block_size_bytes: Option<u64>,
+}
+
+fn get_size_bytes(blocks: &[Arc<ExecutedBlock>]) -> usize {
+    blocks
+        .iter()
+        .map(|block| HEADER_BYTES + block.payload.len())
+        .sum()
+}
+
+/// Returns the task that downloads a prefix of `first_height..=last_height`.
+pub(super) fn build_range_task(
+    config: &SyncConfig,
+    purpose: Purpose,
+    first_height: Height,
+    last_height: Height,
+    anchor: Arc<Header>,
+) -> Task {
+    Task {
+        purpose,
+        request: Request::Range(RangeRequest {
+            first_height,
+            last_height: last_height.min(Height(
+                first_height.0 + u64::from(config.max_range_blocks) - 1,
+            )),
+            anchor_height: anchor.height,
+            max_bytes: config.max_range_bytes,
+            has_payloads: purpose != Purpose::BackfillHeaders,
+        }),
+        min_peer_height: anchor.height.previous().max(last_height),
+        anchor: Anchor::Header(anchor),
+    }
+}
+
+impl BlockWindow {
+    pub fn insert_blocks(&mut self, blocks: Vec<Arc<ExecutedBlock>>) {
+        let first_height = blocks[0].header.height;
+        if self.requested.remove(&first_height).is_some() {
+            self.block_size_bytes = Some((get_size_bytes(&blocks) / blocks.len()) as u64);
+            self.downloaded.insert(first_height, blocks);
+        }
+    }
+
+    /// Removes the blocks of one import, which start at `first_height`.
+    pub fn take_blocks(
+        &mut self,
+        config: &SyncConfig,
+        first_height: Height,
+    ) -> Vec<Arc<ExecutedBlock>> {
+        let mut blocks = Vec::new();
+        while blocks.len() < config.max_range_blocks as usize
+            && get_size_bytes(&blocks) < config.max_import_bytes
+        {
+            let next_height = Height(first_height.0 + blocks.len() as u64);
+            let Some(entry) = self
+                .downloaded
+                .first_entry()
+                .filter(|entry| *entry.key() <= next_height)
+            else {
+                break;
+            };
+            blocks.extend(
+                entry
+                    .remove()
+                    .into_iter()
+                    .filter(|block| block.header.height >= next_height),
+            );
+        }
+        blocks
+    }
+
+    /// Moves the window to the `window_size` ranges from `next_height` towards `anchor`, drops what
+    /// is outside, and returns a task for each range that is not downloaded.
+    pub fn plan_tasks(
+        &mut self,
+        config: &SyncConfig,
+        window_size: usize,
+        mut next_height: Height,
+        tip: &Header,
+        anchor: &Header,
+    ) -> Vec<Task> {
+        let block_size_bytes = self.block_size_bytes.unwrap_or_else(|| {
+            let block_count = anchor.height.0.saturating_sub(tip.height.0).max(1);
+            HEADER_BYTES as u64 + estimate_payload_bytes(tip, anchor) / block_count
+        });
+        let block_count = u64::from(config.max_range_bytes)
+            .div_ceil(block_size_bytes)
+            .clamp(1, config.max_range_blocks.into());
+        let anchor = Arc::new(anchor.clone());
+        let (requested, mut downloaded) = (
+            mem::take(&mut self.requested),
+            mem::take(&mut self.downloaded),
+        );
+        let mut tasks = Vec::new();
+        for _ in 0..window_size {
+            if next_height > anchor.height {
+                break;
+            }
+            if let Some((&first_height, blocks)) = downloaded.range_mut(..=next_height).next_back()
+                && first_height.0 + blocks.len() as u64 > next_height.0
+            {
+                next_height = Height(first_height.0 + blocks.len() as u64);
+                self.downloaded.insert(first_height, mem::take(blocks));
+                continue;
+            }
+            let (first_height, last_height) = match requested.range(..=next_height).next_back() {
+                Some((&first_height, &last_height)) if last_height >= next_height => {
+                    (first_height, last_height)
+                }
+                _ => {
+                    let next_starts = [
+                        requested
+                            .range(next_height..)
+                            .next()
+                            .map(|(&start, _)| start),
+                        downloaded
+                            .range(next_height..)
+                            .next()
+                            .map(|(&start, _)| start),
+                    ];
+                    let end_height = next_starts
+                        .into_iter()
+                        .flatten()
+                        .fold(Height(next_height.0 + block_count), Height::min);
+                    (next_height, end_height.previous())
+                }
+            };
+            let last_height = last_height.min(anchor.height);
+            self.requested.insert(first_height, last_height);
+            tasks.push(build_range_task(
+                config,
+                Purpose::Blocks,
+                first_height,
+                last_height,
+                anchor.clone(),
+            ));
+            next_height = last_height.next();
+        }
+        tasks
+    }
+}

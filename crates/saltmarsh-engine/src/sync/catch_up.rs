@@ -1,0 +1,418 @@
+//! Brings the tip and the ledger up to a verified finalization, by blocks or by a snapshot.
+//!
+//! Peers' claims decide only when to ask, and whom. Only a verified certificate raises the target.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_storage::Result;
+use saltmarsh_types::{Finalization, Height, ValidatorSet};
+
+use super::block_window::BlockWindow;
+use super::import::{ImportContent, ImportPermits, MAX_PENDING_IMPORTS};
+use super::leaky_bucket::LeakyBucket;
+use super::message::Request;
+use super::requester::{Purpose, Requester, Task};
+use super::snapshot_download::SnapshotDownload;
+use super::verify::{Anchor, Verified};
+use super::{Step, SyncConfig, SyncPhase, SyncProgress, store_finalization};
+use crate::Services;
+
+/// Time between steps while the consensus thread has an import.
+const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each abandoned snapshot doubles the next one's timeout, at most this many times.
+const MAX_SNAPSHOT_TIMEOUT_EXPONENT: u32 = 4;
+
+/// The state that exists only while the validator is known to be behind.
+#[derive(Default)]
+struct Download {
+    window: BlockWindow,
+    snapshot: Option<SnapshotDownload>,
+    abandoned_snapshot_count: u32,
+    /// The last finalization of the tip's epoch, if the target is in a later one.
+    epoch_end: Option<Arc<Finalization>>,
+    progressed_at: Duration,
+    /// Whether `stall_timeout` has ever passed without progress.
+    has_stalled: bool,
+    needs_newer_target: bool,
+}
+
+pub(super) struct CatchUp {
+    config: SyncConfig,
+    /// The latest authenticated validator set.
+    validators: ValidatorSet,
+    /// The highest verified finalization, until the tip has reached it.
+    target: Option<Arc<Finalization>>,
+    download: Option<Download>,
+    /// Since when some peer has continuously claimed a finalization that this validator lacks.
+    lagging_since: Option<Duration>,
+    /// The tip's height once the pending imports are applied.
+    queued_height: Height,
+    pub permits: ImportPermits,
+    pub received_bytes: LeakyBucket,
+}
+
+impl CatchUp {
+    pub fn new(config: SyncConfig, validators: ValidatorSet) -> Self {
+        Self {
+            config,
+            validators,
+            target: None,
+            download: None,
+            lagging_since: None,
+            queued_height: Height(0),
+            permits: ImportPermits::default(),
+            received_bytes: LeakyBucket::default(),
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.download.is_some()
+    }
+
+    pub fn report_progress(&self, progress: &mut SyncProgress) {
+        progress.target_height = self.target.as_ref().map(|target| target.header.height);
+        let snapshot = self
+            .download
+            .as_ref()
+            .and_then(|download| download.snapshot.as_ref());
+        (progress.stored_chunk_count, progress.chunk_count) = snapshot
+            .map(SnapshotDownload::count_chunks)
+            .unwrap_or_default();
+        if snapshot.is_some() {
+            progress.phase = SyncPhase::Snapshot;
+        } else if self.is_active() {
+            progress.phase = SyncPhase::Blocks;
+        }
+    }
+
+    pub fn handle_verified(
+        &mut self,
+        now: Duration,
+        services: &Services,
+        verified: Verified,
+    ) -> Result<()> {
+        if let Verified::Finalization(finalization, next_validators) = verified {
+            return self.raise_target(now, services, finalization, next_validators);
+        }
+        let Some(download) = &mut self.download else {
+            return Ok(());
+        };
+        download.progressed_at = now;
+        match (verified, &mut download.snapshot) {
+            (Verified::Blocks(blocks), _) => download.window.insert_blocks(blocks),
+            (Verified::Manifest(manifest), Some(snapshot)) => {
+                snapshot.set_manifest(now, &services.snapshots, manifest)?
+            }
+            (
+                Verified::Chunk {
+                    height,
+                    index,
+                    chunk,
+                },
+                Some(snapshot),
+            ) => {
+                snapshot.store_chunk(now, &services.snapshots, height, index, &chunk)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn raise_target(
+        &mut self,
+        now: Duration,
+        services: &Services,
+        finalization: Arc<Finalization>,
+        next_validators: Option<ValidatorSet>,
+    ) -> Result<()> {
+        if finalization.header.epoch != self.validators.epoch() {
+            return Ok(());
+        }
+        if let Some(download) = &mut self.download {
+            download.needs_newer_target &= next_validators.is_some();
+            if next_validators.is_some() {
+                download.progressed_at = now;
+            }
+        }
+        // Transitions go to disk, so memory does not grow with the number of missed epochs.
+        if let Some(validators) = next_validators {
+            store_finalization(services, finalization.clone(), Some(validators.clone()))?;
+            self.validators = validators;
+        }
+        if self
+            .target
+            .as_ref()
+            .is_none_or(|target| target.header.height < finalization.header.height)
+        {
+            self.target = Some(finalization);
+        }
+        Ok(())
+    }
+
+    pub fn step(&mut self, step: &mut Step, requester: &mut Requester) -> Result<()> {
+        if step.validators.epoch() > self.validators.epoch() {
+            self.validators = step.validators.clone();
+        }
+        if step.pending_import_count == 0 || self.queued_height < step.tip.height {
+            self.queued_height = step.tip.height;
+        }
+        self.target
+            .take_if(|target| target.header.height < step.get_uncertified_height());
+
+        let mut needs_target = self.detect_lag(step) && self.target.is_none();
+        let mut tasks = Vec::new();
+        if self.target.is_some() || step.find_replay_gap().is_some() {
+            let mut download = self.download.take().unwrap_or_else(|| {
+                let target_height = self.target.as_ref().map(|target| target.header.height.0);
+                tracing::info!(
+                    height = step.ledger_height.0,
+                    target_height,
+                    "catch-up started"
+                );
+                Download {
+                    progressed_at: step.now,
+                    ..Download::default()
+                }
+            });
+            if step.now
+                >= download.progressed_at.max(step.tip_changed_at) + self.config.stall_timeout
+            {
+                download.progressed_at = step.now;
+                download.has_stalled = true;
+                download.needs_newer_target = true;
+            }
+            // The choice between blocks and a snapshot waits for a recent target.
+            let is_target_old = step
+                .credible_height
+                .0
+                .saturating_sub(self.get_target_height(step).0)
+                > self
+                    .config
+                    .snapshot_threshold_blocks
+                    .max(self.config.max_lag_blocks);
+            needs_target |= is_target_old || download.needs_newer_target;
+            if !is_target_old || download.has_stalled || download.snapshot.is_some() {
+                tasks = self.advance_download(step, requester, &mut download)?;
+            }
+            self.download = Some(download);
+        } else if self.download.take().is_some() {
+            tracing::info!(height = step.tip.height.0, "catch-up reached its target");
+        }
+
+        if needs_target {
+            self.request_target(step, requester);
+        }
+        if self.permits.get_pending_count() > 0 || step.pending_import_count > 0 {
+            step.schedule_step(step.now + IMPORT_POLL_INTERVAL);
+        }
+        let (rate, burst) = (
+            self.config.download_bytes_per_second,
+            self.config.max_import_bytes as u64,
+        );
+        if let Some(resume_at) = self.received_bytes.poll_delay(step.now, rate, burst) {
+            step.schedule_step(resume_at);
+            return Ok(());
+        }
+        for task in &tasks {
+            requester.request_task(step, task);
+        }
+        Ok(())
+    }
+
+    fn get_target_height(&self, step: &Step) -> Height {
+        self.target
+            .as_ref()
+            .map_or(step.tip.height, |target| target.header.height)
+    }
+
+    /// Whether peers' claims justify a request. While the tip advances, f peers cannot cause one.
+    fn detect_lag(&mut self, step: &Step) -> bool {
+        let uncertified_height = step.get_uncertified_height();
+        if step
+            .claims
+            .values()
+            .all(|&height| height < uncertified_height)
+        {
+            self.lagging_since = None;
+            return false;
+        }
+        let lagging_since = *self.lagging_since.get_or_insert(step.now);
+        !step.is_tip_certified
+            || step.credible_epoch > step.validators.epoch()
+            || step.credible_height.0.saturating_sub(step.tip.height.0) > self.config.max_lag_blocks
+            || step.now >= lagging_since.max(step.tip_changed_at) + self.config.lag_timeout
+    }
+
+    fn request_target(&self, step: &mut Step, requester: &mut Requester) {
+        let useful_height = self
+            .target
+            .as_ref()
+            .map_or(step.get_uncertified_height(), |target| {
+                target.header.height.next()
+            });
+        // Peers at the credible height come first, so that a fast liar cannot slow catch-up down
+        // with valid but old finalizations.
+        for min_height in [useful_height.max(step.credible_height), useful_height] {
+            let task = Task {
+                purpose: Purpose::Target,
+                request: Request::Finalization {
+                    epoch: self.validators.epoch(),
+                    min_height,
+                },
+                anchor: Anchor::Validators(self.validators.clone()),
+                min_peer_height: min_height,
+            };
+            requester.request_task(step, &task);
+        }
+    }
+
+    /// Emits the imports that are ready, and returns what remains to be downloaded.
+    fn advance_download(
+        &mut self,
+        step: &mut Step,
+        requester: &Requester,
+        download: &mut Download,
+    ) -> Result<Vec<Task>> {
+        self.select_snapshot(step, requester, download);
+        if self.permits.get_pending_count() < MAX_PENDING_IMPORTS
+            && let Some(snapshot) = download.snapshot.take_if(|snapshot| snapshot.is_complete())
+        {
+            let height = snapshot.checkpoint_height();
+            if let Some(content) = snapshot.commit_snapshot(step.services)? {
+                self.emit_import(step, height, content);
+            }
+            return Ok(Vec::new());
+        }
+        let window_size = requester.window_size();
+        let mut tasks = download
+            .snapshot
+            .as_ref()
+            .map_or_else(Vec::new, |snapshot| snapshot.list_tasks(window_size));
+        if (download.snapshot.is_none() || download.has_stalled)
+            && let Some(anchor) = self.find_epoch_target(step, download)?
+        {
+            self.emit_block_imports(step, &mut download.window, &anchor);
+            let next_height = self.queued_height.next();
+            tasks.extend(download.window.plan_tasks(
+                &self.config,
+                window_size,
+                next_height,
+                &step.tip,
+                &anchor.header,
+            ));
+        }
+        Ok(tasks)
+    }
+
+    /// Starts, replaces or cancels the snapshot download.
+    fn select_snapshot(&self, step: &Step, requester: &Requester, download: &mut Download) {
+        let state_height = if step.pending_import_count > 0 {
+            self.queued_height
+        } else {
+            step.ledger_height
+        };
+        let anchor = self
+            .target
+            .as_ref()
+            .map_or(&step.tip, |target| &target.header);
+        download
+            .snapshot
+            .take_if(|snapshot| snapshot.checkpoint_height() <= state_height);
+        let skipped_count = anchor.checkpoint_height.0.saturating_sub(state_height.0);
+        let should_start = match &download.snapshot {
+            Some(snapshot) => {
+                let exponent = download
+                    .abandoned_snapshot_count
+                    .min(MAX_SNAPSHOT_TIMEOUT_EXPONENT);
+                snapshot.checkpoint_height() < anchor.checkpoint_height
+                    && step.now
+                        >= snapshot.progressed_at + self.config.stall_timeout * (1 << exponent)
+            }
+            None if skipped_count == 0 => false,
+            None => {
+                skipped_count >= self.config.snapshot_threshold_blocks
+                    || download.has_stalled
+                    || requester
+                        .list_pruned_ends(Purpose::Blocks, state_height.next())
+                        .len()
+                        > step.validators.max_faulty()
+            }
+        };
+        if should_start {
+            let abandoned = download
+                .snapshot
+                .replace(SnapshotDownload::new(step.now, anchor));
+            download.abandoned_snapshot_count += u32::from(abandoned.is_some());
+        }
+    }
+
+    /// Returns the highest verified finalization in the epoch of the tip's child.
+    fn find_epoch_target(
+        &mut self,
+        step: &Step,
+        download: &mut Download,
+    ) -> Result<Option<Arc<Finalization>>> {
+        let epoch = if step.tip.is_epoch_boundary() {
+            step.tip.epoch.next()
+        } else {
+            step.tip.epoch
+        };
+        if self
+            .target
+            .as_ref()
+            .is_none_or(|target| target.header.epoch <= epoch)
+        {
+            return Ok(self.target.clone());
+        }
+        if download
+            .epoch_end
+            .as_ref()
+            .is_none_or(|end| end.header.epoch != epoch)
+        {
+            download.epoch_end = step
+                .services
+                .block_store
+                .get_epoch_finalization(epoch)?
+                .into_option();
+        }
+        if download.epoch_end.is_none() {
+            // The stored transition is damaged, so the transitions are downloaded again.
+            self.validators = step.validators.clone();
+            self.target = None;
+        }
+        Ok(download.epoch_end.clone())
+    }
+
+    fn emit_block_imports(
+        &mut self,
+        step: &mut Step,
+        window: &mut BlockWindow,
+        anchor: &Arc<Finalization>,
+    ) {
+        if step.pending_import_count == 0 {
+            if step.ledger_height < step.tip.height {
+                return;
+            }
+            if anchor.header.height == step.tip.height {
+                let content = ImportContent::Blocks(Vec::new(), Some(anchor.clone()));
+                return self.emit_import(step, anchor.header.height, content);
+            }
+        }
+        while self.permits.get_pending_count() < MAX_PENDING_IMPORTS {
+            let blocks = window.take_blocks(&self.config, self.queued_height.next());
+            let Some(height) = blocks.last().map(|block| block.header.height) else {
+                break;
+            };
+            let finalization = (height == anchor.header.height).then(|| anchor.clone());
+            self.emit_import(step, height, ImportContent::Blocks(blocks, finalization));
+        }
+    }
+
+    fn emit_import(&mut self, step: &mut Step, height: Height, content: ImportContent) {
+        self.queued_height = self.queued_height.max(height);
+        step.output
+            .imports
+            .push(self.permits.create_import(content));
+    }
+}

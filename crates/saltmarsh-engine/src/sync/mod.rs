@@ -1,0 +1,315 @@
+//! The component of the sync thread: catch-up, snapshot download, backfill, and serving them.
+//! `docs/catch-up.md` describes the protocol.
+//!
+//! Nothing is stored or imported before it is authenticated, and nothing unsolicited is retained.
+
+mod backfill;
+mod block_window;
+mod catch_up;
+mod config;
+mod import;
+mod leaky_bucket;
+mod message;
+mod requester;
+mod server;
+mod snapshot_download;
+mod verify;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_storage::{MissingRanges, StorageError};
+use saltmarsh_types::{Decode, Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
+
+use self::backfill::Backfill;
+use self::catch_up::CatchUp;
+pub use self::config::{ServerLimits, SyncConfig};
+pub use self::import::{Import, MAX_PENDING_IMPORTS};
+pub use self::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
+use self::requester::Requester;
+use self::server::Server;
+use self::verify::Violation;
+use crate::{EngineConfig, EngineError, Now, Services};
+
+/// A transfer's typical share of a payload, batch signatures included.
+const ESTIMATED_TRANSFER_BYTES: u64 = 48;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum SyncPhase {
+    #[default]
+    Idle,
+    Snapshot,
+    Blocks,
+    /// The tip is current, but history below it is missing or damaged.
+    Backfill,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SyncProgress {
+    pub phase: SyncPhase,
+    /// The height of the verified finalization that catch-up has yet to reach.
+    pub target_height: Option<Height>,
+    /// The stored chunks, out of `chunk_count`, of the snapshot that is being downloaded.
+    pub stored_chunk_count: usize,
+    pub chunk_count: usize,
+    /// Blocks at or below the tip whose header or payload awaits backfill.
+    pub missing_block_count: u64,
+    /// Size of the verified responses since startup.
+    pub downloaded_bytes: u64,
+    pub served_bytes: u64,
+    pub suspension_count: u64,
+}
+
+/// What the caller must do after a step.
+#[derive(Default)]
+pub struct SyncOutput {
+    pub messages: Vec<(ValidatorId, SyncMessage)>,
+    /// Pass each, in order, to [`Validator::apply_import`](crate::Validator::apply_import).
+    pub imports: Vec<Import>,
+    /// Peers whose connections must be refused, with the duration.
+    pub suspensions: Vec<(ValidatorId, Duration)>,
+    /// The monotonic time of the next step that no input causes.
+    pub deadline: Duration,
+}
+
+/// One step's reading of the state that other threads change, and its output.
+struct Step<'a> {
+    services: &'a Services,
+    now: Duration,
+    unix_ms: u64,
+    /// Read first: if it is 0, the other fields reflect every import.
+    pending_import_count: usize,
+    tip: Header,
+    tip_changed_at: Duration,
+    is_tip_certified: bool,
+    missing: MissingRanges,
+    ledger_height: Height,
+    /// The validator set of the ledger's next block.
+    validators: ValidatorSet,
+    /// The finalized height that each connected peer claims.
+    claims: BTreeMap<ValidatorId, Height>,
+    /// The highest height and epoch that more than f peers, hence an honest one, claim.
+    credible_height: Height,
+    credible_epoch: Epoch,
+    output: SyncOutput,
+}
+
+impl Step<'_> {
+    fn schedule_step(&mut self, time: Duration) {
+        self.output.deadline = self.output.deadline.min(time);
+    }
+
+    /// Returns the lowest height at which a finalization would be of use.
+    fn get_uncertified_height(&self) -> Height {
+        Height(self.tip.height.0 + u64::from(self.is_tip_certified))
+    }
+
+    /// Returns the first missing blocks that the ledger needs to reach the tip.
+    fn find_replay_gap(&self) -> Option<RangeInclusive<Height>> {
+        let gap = self
+            .missing
+            .heights
+            .iter()
+            .find(|gap| *gap.end() > self.ledger_height)?;
+        (self.pending_import_count == 0)
+            .then(|| self.ledger_height.next().max(*gap.start())..=*gap.end())
+    }
+}
+
+/// Pass any number of inputs, then call [`step`](Self::step); call it also at the deadline that it
+/// returns. After an error the validator must stop.
+pub struct Synchronizer {
+    config: SyncConfig,
+    services: Arc<Services>,
+    requester: Requester,
+    catch_up: CatchUp,
+    backfill: Backfill,
+    server: Server,
+    tip_height: Height,
+    tip_changed_at: Duration,
+    suspensions: BTreeMap<ValidatorId, Duration>,
+    progress: SyncProgress,
+}
+
+impl Synchronizer {
+    /// `seed` must be random, so that request IDs do not repeat across restarts.
+    pub fn new(engine_config: &EngineConfig, services: Arc<Services>, seed: u64, now: Now) -> Self {
+        let config = engine_config.sync;
+        let tip_height = services.block_store.get_tip().height;
+        let mut backfill = Backfill::new(config, engine_config.archiver);
+        backfill.rescan_checkpoints(&services, tip_height);
+        Self {
+            config,
+            requester: Requester::new(config, seed),
+            catch_up: CatchUp::new(config, services.ledger.get_state().validator_set().clone()),
+            backfill,
+            server: Server::new(config),
+            tip_height,
+            tip_changed_at: now.monotonic,
+            suspensions: BTreeMap::new(),
+            progress: SyncProgress::default(),
+            services,
+        }
+    }
+
+    /// Handles an encoded [`SyncMessage`] from the authenticated connection of `peer`.
+    pub fn handle_message(
+        &mut self,
+        now: Now,
+        peer: ValidatorId,
+        bytes: Bytes,
+    ) -> Result<(), EngineError> {
+        if self.suspensions.contains_key(&peer) {
+            return Ok(());
+        }
+        let size_bytes = bytes.len();
+        let result = match SyncMessage::from_bytes(bytes) {
+            Ok(SyncMessage::Request { id, request }) => self
+                .server
+                .queue_request(now.monotonic, peer, id, request)
+                .map(|()| None),
+            Ok(SyncMessage::Response { id, response }) => {
+                self.requester
+                    .handle_response(now.monotonic, peer, id, response)
+            }
+            Err(cause) => Err(Violation::Decode(cause)),
+        };
+        match result {
+            Ok(None) => {}
+            Ok(Some((purpose, verified))) => {
+                self.progress.downloaded_bytes += size_bytes as u64;
+                if purpose.is_backfill() {
+                    self.backfill.received_bytes.add_cost(size_bytes);
+                    self.backfill
+                        .handle_verified(now, &self.services, verified)?;
+                } else {
+                    self.catch_up.received_bytes.add_cost(size_bytes);
+                    self.catch_up
+                        .handle_verified(now.monotonic, &self.services, verified)?;
+                }
+            }
+            Err(cause) => {
+                tracing::warn!(peer = peer.0, %cause, "suspending a peer for a sync protocol violation");
+                self.progress.suspension_count += 1;
+                self.suspensions
+                    .insert(peer, self.config.suspension_duration);
+                self.handle_disconnected(now, peer);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports that messages to or from `peer` may have been lost.
+    pub fn handle_disconnected(&mut self, now: Now, peer: ValidatorId) {
+        self.requester.fail_request(now.monotonic, peer);
+        self.server.cancel_request(peer);
+    }
+
+    pub fn step(&mut self, now: Now) -> Result<SyncOutput, EngineError> {
+        let services = self.services.clone();
+        let mut step = self.begin_step(now, &services);
+        self.requester.expire_requests(&step);
+        self.catch_up.step(&mut step, &mut self.requester)?;
+        if !step.is_tip_certified {
+            self.backfill.rescan_checkpoints(&services, step.tip.height);
+        }
+        self.backfill
+            .step(&mut step, &mut self.requester, self.catch_up.is_active())?;
+        self.progress.served_bytes += self.server.step(&mut step)? as u64;
+
+        self.progress.phase = if step.missing.is_empty() {
+            SyncPhase::Idle
+        } else {
+            SyncPhase::Backfill
+        };
+        self.progress.missing_block_count = step
+            .missing
+            .heights
+            .iter()
+            .map(|gap| gap.end().0 - gap.start().0 + 1)
+            .sum();
+        self.catch_up.report_progress(&mut self.progress);
+        Ok(step.output)
+    }
+
+    /// Returns the progress as of the last step.
+    pub fn get_progress(&self) -> SyncProgress {
+        self.progress
+    }
+
+    fn begin_step<'a>(&mut self, now: Now, services: &'a Services) -> Step<'a> {
+        // The consensus thread writes in the order of these reads, so a concurrent finalization
+        // never looks like a missing finalization or a gap.
+        let pending_import_count = self.catch_up.permits.get_pending_count();
+        let tip = services.block_store.get_tip();
+        let finalization = services.block_store.get_latest_finalization();
+        let missing = services.block_store.list_missing_ranges();
+        let state = services.ledger.get_state();
+        if mem::replace(&mut self.tip_height, tip.height) != tip.height {
+            self.tip_changed_at = now.monotonic;
+        }
+        let positions = services.get_peer_positions();
+        let max_faulty = state.validator_set().max_faulty();
+        Step {
+            services,
+            now: now.monotonic,
+            unix_ms: now.unix_ms,
+            pending_import_count,
+            tip_changed_at: self.tip_changed_at,
+            is_tip_certified: finalization.map_or(Height(0), |latest| latest.header.height)
+                >= tip.height,
+            tip,
+            missing,
+            ledger_height: state.height(),
+            validators: state.validator_set().clone(),
+            credible_height: find_credible_claim(
+                positions.values().map(|position| position.finalized_height),
+                max_faulty,
+            ),
+            credible_epoch: find_credible_claim(
+                positions.values().map(|position| position.epoch),
+                max_faulty,
+            ),
+            claims: positions
+                .into_iter()
+                .map(|(peer, position)| (peer, position.finalized_height))
+                .collect(),
+            output: SyncOutput {
+                suspensions: mem::take(&mut self.suspensions).into_iter().collect(),
+                deadline: now.monotonic + self.config.poll_interval,
+                ..SyncOutput::default()
+            },
+        }
+    }
+}
+
+/// Returns the highest value that more than `max_faulty` of `claims` reach, or the default.
+fn find_credible_claim<T: Ord + Default>(claims: impl Iterator<Item = T>, max_faulty: usize) -> T {
+    let mut claims: Vec<_> = claims.collect();
+    claims.sort_unstable();
+    claims.into_iter().nth_back(max_faulty).unwrap_or_default()
+}
+
+/// Estimates the size of the payloads after `earlier`, up to and including that of `later`.
+fn estimate_payload_bytes(earlier: &Header, later: &Header) -> u64 {
+    later
+        .total_transfer_count
+        .saturating_sub(earlier.total_transfer_count)
+        .saturating_mul(ESTIMATED_TRANSFER_BYTES)
+}
+
+/// Durably stores a verified permanent `finalization`, with the validator set that it appoints.
+fn store_finalization(
+    services: &Services,
+    finalization: Arc<Finalization>,
+    next_validators: Option<ValidatorSet>,
+) -> Result<(), StorageError> {
+    if let Some(validators) = next_validators {
+        services.block_store.backfill_validator_set(validators)?;
+    }
+    services.block_store.backfill_finalization(finalization)
+}

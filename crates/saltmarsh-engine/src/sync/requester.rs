@@ -1,0 +1,313 @@
+//! Assigns tasks to peers: selection, hedging, timeouts and backoff.
+//!
+//! Callers pass every unfinished task in every step, so no failure can lose one. A peer has at most
+//! one outstanding request, so a silent peer delays one task, by one hedge delay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use saltmarsh_types::{Height, ValidatorId};
+
+use super::message::{Request, Response, SyncMessage};
+use super::verify::{Anchor, Verified, Violation, verify_response};
+use super::{Step, SyncConfig};
+
+const INITIAL_WINDOW_SIZE: usize = 8;
+const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// Largest number of peers that one hedge of a target request adds.
+const MAX_TARGET_FANOUT: usize = 16;
+
+/// Failures are counted per purpose, because a peer that lacks one kind of data may hold another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    Target,
+    Snapshot,
+    Blocks,
+    BackfillBlocks,
+    BackfillHeaders,
+    BackfillFinalization,
+}
+
+impl Purpose {
+    pub fn is_backfill(self) -> bool {
+        self >= Self::BackfillBlocks
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Task {
+    pub purpose: Purpose,
+    pub request: Request,
+    pub anchor: Anchor,
+    /// Only peers that claim at least this finalized height are asked.
+    pub min_peer_height: Height,
+}
+
+impl Task {
+    /// Whether a response to `self` makes `other` unnecessary.
+    fn is_equivalent(&self, other: &Self) -> bool {
+        self.purpose == other.purpose
+            && match (self.request, other.request) {
+                (Request::Range(left), Request::Range(right)) => {
+                    left.first_height == right.first_height
+                }
+                (
+                    Request::Finalization { epoch: left, .. },
+                    Request::Finalization { epoch: right, .. },
+                ) => left == right,
+                (left, right) => left == right,
+            }
+    }
+}
+
+struct Outstanding {
+    id: u64,
+    task: Task,
+    sent_at: Duration,
+    /// Whether another peer has answered an equivalent request.
+    is_superseded: bool,
+}
+
+/// One peer's results for one purpose.
+#[derive(Default)]
+pub(super) struct PeerRecord {
+    /// Failures since the last success.
+    pub failure_count: u32,
+    /// The heights whose payloads the peer last claimed to have pruned.
+    pub pruned_heights: Range<Height>,
+    retry_at: Duration,
+}
+
+pub(super) struct Requester {
+    config: SyncConfig,
+    /// Generates request IDs, which therefore differ across restarts, and breaks ties.
+    random: ChaCha8Rng,
+    outstanding: BTreeMap<ValidatorId, Outstanding>,
+    records: BTreeMap<(ValidatorId, Purpose), PeerRecord>,
+    response_times: BTreeMap<ValidatorId, Duration>,
+    recent_response_times: VecDeque<Duration>,
+    window_size: usize,
+}
+
+impl Requester {
+    pub fn new(config: SyncConfig, seed: u64) -> Self {
+        Self {
+            config,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            outstanding: BTreeMap::new(),
+            records: BTreeMap::new(),
+            response_times: BTreeMap::new(),
+            recent_response_times: VecDeque::new(),
+            window_size: INITIAL_WINDOW_SIZE.min(config.max_window_size),
+        }
+    }
+
+    /// The number of parallel downloads. It grows with each response and shrinks with each timeout.
+    pub fn window_size(&self) -> usize {
+        self.window_size
+    }
+
+    pub fn get_record(&self, peer: ValidatorId, purpose: Purpose) -> Option<&PeerRecord> {
+        self.records.get(&(peer, purpose))
+    }
+
+    /// Returns the end of the pruned range of each peer that claims to have pruned `height`.
+    pub fn list_pruned_ends(&self, purpose: Purpose, height: Height) -> Vec<Height> {
+        self.records
+            .iter()
+            .filter(|(key, record)| key.1 == purpose && record.pruned_heights.contains(&height))
+            .map(|(_, record)| record.pruned_heights.end)
+            .collect()
+    }
+
+    /// Fails the outstanding request to `peer`, if there is one.
+    pub fn fail_request(&mut self, now: Duration, peer: ValidatorId) {
+        if let Some(request) = self.outstanding.remove(&peer) {
+            self.record_failure(now, peer, request.task.purpose);
+        }
+    }
+
+    pub fn expire_requests(&mut self, step: &Step) {
+        let mut failed_peers = Vec::new();
+        for (&peer, request) in &self.outstanding {
+            let is_expired = step.now >= request.sent_at + self.config.request_timeout;
+            if is_expired && !request.is_superseded {
+                self.window_size = self.window_size.div_ceil(2);
+            }
+            if is_expired || !step.claims.contains_key(&peer) {
+                failed_peers.push(peer);
+            }
+        }
+        for peer in failed_peers {
+            self.fail_request(step.now, peer);
+        }
+    }
+
+    fn record_failure(&mut self, now: Duration, peer: ValidatorId, purpose: Purpose) {
+        let record = self.records.entry((peer, purpose)).or_default();
+        let factor = 1 << record.failure_count.min(MAX_BACKOFF_EXPONENT);
+        record.retry_at = now + self.config.retry_delay * factor;
+        record.failure_count = record.failure_count.saturating_add(1);
+    }
+
+    fn record_success(&mut self, peer: ValidatorId, task: &Task, response_time: Duration) {
+        self.records
+            .entry((peer, task.purpose))
+            .or_default()
+            .failure_count = 0;
+        self.response_times.insert(peer, response_time);
+        self.recent_response_times.push_front(response_time);
+        self.recent_response_times
+            .truncate(RESPONSE_TIME_SAMPLE_COUNT);
+        self.window_size = (self.window_size + 1).min(self.config.max_window_size);
+    }
+
+    fn get_median_response_time(&self) -> Duration {
+        let mut samples = Vec::from_iter(self.recent_response_times.iter().copied());
+        samples.sort_unstable();
+        samples
+            .get(samples.len() / 2)
+            .copied()
+            .unwrap_or(self.config.min_hedge_delay / 2)
+    }
+
+    /// Returns the verified contents of a solicited response. Others are ignored without a penalty.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        peer: ValidatorId,
+        id: u64,
+        response: Response,
+    ) -> Result<Option<(Purpose, Verified)>, Violation> {
+        if self
+            .outstanding
+            .get(&peer)
+            .is_none_or(|request| request.id != id)
+        {
+            return Ok(None);
+        }
+        let Outstanding { task, sent_at, .. } = self
+            .outstanding
+            .remove(&peer)
+            .expect("the request is outstanding");
+        let record = self.records.entry((peer, task.purpose)).or_default();
+        let is_truncated = match (task.request, &response) {
+            (_, Response::Busy) => {
+                record.retry_at = now + self.config.retry_delay * (1 << MAX_BACKOFF_EXPONENT);
+                self.response_times.remove(&peer);
+                return Ok(None);
+            }
+            (request, Response::Unavailable | Response::Pruned { .. }) => {
+                if let (Request::Range(range), Response::Pruned { end_height }) =
+                    (request, response)
+                {
+                    record.pruned_heights = range.first_height..end_height;
+                }
+                self.record_failure(now, peer, task.purpose);
+                return Ok(None);
+            }
+            (Request::Range(range), Response::Range { items, .. }) => {
+                items.len() as u64 <= range.last_height.0 - range.first_height.0
+                    && response.get_content_bytes() < range.max_bytes as usize
+            }
+            _ => false,
+        };
+        let result = verify_response(task.request, &task.anchor, response);
+        // A peer must not become the preferred one by quickly returning single blocks.
+        if result.is_err() || is_truncated {
+            self.record_failure(now, peer, task.purpose);
+        } else {
+            self.record_success(peer, &task, now.saturating_sub(sent_at));
+        }
+        let verified = result?;
+        for request in self.outstanding.values_mut() {
+            request.is_superseded |= task.is_equivalent(&request.task);
+        }
+        Ok(Some((task.purpose, verified)))
+    }
+
+    /// Sends `task` unless a recent request for it is outstanding. Returns whether it did.
+    pub fn request_task(&mut self, step: &mut Step, task: &Task) -> bool {
+        let send_times: Vec<_> = self
+            .outstanding
+            .values()
+            .filter(|request| !request.is_superseded && request.task.is_equivalent(task))
+            .map(|request| request.sent_at)
+            .collect();
+        // A target is small, so its fanout doubles. Bulk data is hedged ever more slowly, because
+        // the cause of the delay may be this validator's own link.
+        let (fanout, delay_factor) = match task.purpose {
+            Purpose::Target => ((send_times.len() + 1).min(MAX_TARGET_FANOUT), 1),
+            _ => (1, send_times.len().max(1) as u32),
+        };
+        let median = self.get_median_response_time();
+        let hedge_delay = (median * 4)
+            .min(self.config.request_timeout / 4)
+            .max(self.config.min_hedge_delay)
+            * delay_factor;
+        if let Some(&sent_at) = send_times.iter().max()
+            && step.now < sent_at + hedge_delay
+        {
+            step.schedule_step(sent_at + hedge_delay);
+            return false;
+        }
+        let peers = self.rank_peers(step, task, median * 2);
+        for &peer in peers.iter().take(fanout) {
+            let (id, request) = (self.random.next_u64(), task.request);
+            step.output
+                .messages
+                .push((peer, SyncMessage::Request { id, request }));
+            step.schedule_step(step.now + hedge_delay);
+            self.outstanding.insert(
+                peer,
+                Outstanding {
+                    id,
+                    task: task.clone(),
+                    sent_at: step.now,
+                    is_superseded: false,
+                },
+            );
+        }
+        !peers.is_empty()
+    }
+
+    /// Returns the peers that may be asked for `task`: fewest failures first, then the fastest.
+    fn rank_peers(
+        &mut self,
+        step: &Step,
+        task: &Task,
+        default_response_time: Duration,
+    ) -> Vec<ValidatorId> {
+        let default_record = PeerRecord::default();
+        let mut candidates = Vec::new();
+        for (&peer, &height) in &step.claims {
+            let record = self
+                .records
+                .get(&(peer, task.purpose))
+                .unwrap_or(&default_record);
+            let is_pruned = matches!(task.request, Request::Range(range) if record.pruned_heights.contains(&range.first_height));
+            if height >= task.min_peer_height
+                && record.retry_at <= step.now
+                && !is_pruned
+                && !self.outstanding.contains_key(&peer)
+            {
+                let response_time = *self
+                    .response_times
+                    .get(&peer)
+                    .unwrap_or(&default_response_time);
+                candidates.push((
+                    record.failure_count,
+                    response_time,
+                    self.random.next_u32(),
+                    peer,
+                ));
+            }
+        }
+        candidates.sort_unstable();
+        candidates.into_iter().map(|(.., peer)| peer).collect()
+    }
+}
