@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use saltmarsh_types::{
-    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Reference, json,
+    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Reference, Transfer, json,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -112,6 +112,17 @@ pub struct FeedEntry {
     pub outcome: Outcome,
 }
 
+impl FeedEntry {
+    pub fn to_transfer(&self) -> Transfer {
+        Transfer {
+            payer: self.payer,
+            payee: self.payee,
+            amount: self.amount,
+            reference: self.reference,
+        }
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FeedPage {
@@ -184,4 +195,50 @@ pub struct StatementResponse {
     /// The `from_height` of the next page, unless this page ends the requested range.
     pub next_height: Option<Height>,
     pub finalized_height: Height,
+}
+
+impl StatementResponse {
+    /// Returns the CSV form: a header, the opening balance, one row per entry, and the closing
+    /// balance with the totals. No field is free text, so none needs quoting.
+    pub fn format_csv(&self) -> String {
+        let Self {
+            account,
+            from_height,
+            to_height,
+            opening_balance,
+            closing_balance,
+            total_credits,
+            total_debits,
+            ..
+        } = self;
+        let mut csv = format!(
+            "account,record,height,index,timestamp_ms,participant,batch_id,transfer_index,payer,payee,reference,debit,credit,balance\n\
+             {account},opening,{from_height},,,,,,,,,,,{opening_balance}\n"
+        );
+        for StatementEntry { transfer, balance } in &self.entries {
+            let FeedEntry {
+                cursor: Cursor { height, index },
+                timestamp_ms,
+                participant,
+                batch_id,
+                transfer_index,
+                payer,
+                payee,
+                ..
+            } = transfer;
+            let reference = transfer
+                .reference
+                .map(|reference| reference.to_string())
+                .unwrap_or_default();
+            let [debit, credit] =
+                [payer, payee].map(|side| if side == account { transfer.amount } else { 0 });
+            csv += &format!(
+                "{account},transfer,{height},{index},{timestamp_ms},{participant},{batch_id},{transfer_index},\
+                 {payer},{payee},{reference},{debit},{credit},{balance}\n"
+            );
+        }
+        csv + &format!(
+            "{account},closing,{to_height},,,,,,,,,{total_debits},{total_credits},{closing_balance}\n"
+        )
+    }
 }

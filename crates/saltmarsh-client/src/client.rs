@@ -94,6 +94,16 @@ impl Client {
         self.shared.finality.get_validator_set()
     }
 
+    /// Returns the validators for which this client has an endpoint.
+    pub fn list_validators(&self) -> Vec<ValidatorId> {
+        self.shared
+            .pool
+            .list_endpoints()
+            .iter()
+            .map(|endpoint| endpoint.validator)
+            .collect()
+    }
+
     /// The height below which no later read is answered.
     pub fn min_height(&self) -> Height {
         Height(self.shared.min_height.load(Ordering::Relaxed))

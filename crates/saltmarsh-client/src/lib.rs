@@ -33,6 +33,7 @@ mod pool;
 mod proofs;
 mod reads;
 mod retry;
+mod statement;
 mod submit;
 
 pub use client::Client;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use saltmarsh_api::{
     AccountResponse, BINARY_CONTENT_TYPE, BatchQuery, BatchResponse, BlockFormat, BlockQuery,
     BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse, MAX_WAIT_MS,
-    NetworkResponse, ParticipantResponse, ReadQuery, StatementQuery, StatementResponse,
-    StatusResponse, SubmitQuery, SupplyResponse, paths,
+    NetworkResponse, ParticipantResponse, ReadQuery, StatusResponse, SubmitQuery, SupplyResponse,
+    paths,
 };
 use saltmarsh_types::{
     AccountId, Batch, BatchKey, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
@@ -163,24 +163,6 @@ impl Client {
             .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
             .with_service_time(BLOCK_SERVICE_TIME);
         self.read_json(request, |body: &HeadersResponse| body.finalized_height)
-            .await
-    }
-
-    /// Returns one page of the statement of `account`. `query.format` is ignored.
-    pub async fn get_statement(
-        &self,
-        account: AccountId,
-        query: StatementQuery,
-    ) -> Result<StatementResponse, ClientError> {
-        let query = StatementQuery {
-            format: None,
-            min_height: query.min_height.max(self.get_read_height()),
-            ..query
-        };
-        let request = Request::new(paths::STATEMENT, &[&account], query)
-            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
-            .with_service_time(SCAN_SERVICE_TIME);
-        self.read_json(request, |body: &StatementResponse| body.finalized_height)
             .await
     }
 

@@ -1,0 +1,90 @@
+//! `saltmarsh batch`: the status of a batch. A terminal status is verified before it is printed.
+
+use anyhow::Result;
+use saltmarsh_api::{BatchQuery, BatchStatus};
+use saltmarsh_client::SubmitError;
+use saltmarsh_types::{BatchId, BatchKey, ParticipantId};
+
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, format_outcome, format_timestamp, print_field};
+use crate::parsers::parse_signer;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    batch: BatchArguments,
+    /// Wait until the batch is final or expired
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct BatchArguments {
+    /// The batch's ID
+    batch_id: BatchId,
+    /// The batch's signer: a number, `authority` or `governance` [default: the configured one]
+    #[arg(long, value_parser = parse_signer)]
+    participant: Option<ParticipantId>,
+}
+
+impl BatchArguments {
+    pub fn get_key(&self, connection: &ConnectionArguments) -> Result<BatchKey> {
+        let participant = self
+            .participant
+            .map_or_else(|| connection.get_signer(), Ok)?;
+        Ok(BatchKey {
+            id: self.batch_id,
+            participant,
+        })
+    }
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let client = arguments.connection.build_client()?;
+    let key = arguments.batch.get_key(&arguments.connection)?;
+    let status = match client
+        .get_batch_status(key, BatchQuery::default())
+        .await?
+        .status
+    {
+        status @ (BatchStatus::Pending | BatchStatus::Unknown) if !arguments.wait => status,
+        _ => match client.wait_for_batch(key).await {
+            Err(SubmitError::Expired(_)) => BatchStatus::Expired,
+            result => BatchStatus::Final(result?),
+        },
+    };
+    arguments.output.print_result(&status, || match &status {
+        BatchStatus::Final(execution) => {
+            print_field("status", "final")?;
+            print_field(
+                "block",
+                format!(
+                    "{} at {}",
+                    execution.height,
+                    format_timestamp(execution.timestamp_ms)
+                ),
+            )?;
+            print_field("batch digest", execution.digest)?;
+            execution
+                .outcomes
+                .iter()
+                .enumerate()
+                .try_for_each(|(index, &outcome)| {
+                    print_field(&format!("outcome {index}"), format_outcome(outcome))
+                })
+        }
+        BatchStatus::Expired => print_field(
+            "status",
+            "expired: the batch did not execute and never will",
+        ),
+        BatchStatus::Pending => print_field("status", "pending: the batch is not final yet"),
+        _ => print_field(
+            "status",
+            "unknown: the batch is not final, but can still execute",
+        ),
+    })
+}

@@ -1,0 +1,202 @@
+//! `saltmarsh devnet`: generates or resumes a local network, and supervises its processes.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use saltmarsh_client::read_genesis;
+use saltmarsh_node::{LocalCluster, NetworkLayout, NetworkSpec, generate_network};
+use saltmarsh_types::{Genesis, ParticipantId};
+
+use crate::local_network::{listen_for_shutdown, start_cluster};
+use crate::output::print_field;
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_LISTED_ITEMS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Number of validators [default: 4]
+    #[arg(long, value_name = "COUNT")]
+    validators: Option<usize>,
+    /// Directory of the keys, configurations, data and logs. An existing network in it is resumed
+    #[arg(
+        long,
+        alias = "directory",
+        default_value = "devnet",
+        value_name = "DIRECTORY"
+    )]
+    output_directory: PathBuf,
+    /// Number of participants [default: 4]
+    #[arg(long, value_name = "COUNT")]
+    participants: Option<u32>,
+    /// Number of accounts, divided evenly among the participants [default: 1000]
+    #[arg(long, value_name = "COUNT")]
+    accounts: Option<u32>,
+    /// Time between blocks that are not full [default: 400]
+    #[arg(long, value_name = "MILLISECONDS")]
+    block_interval_ms: Option<u64>,
+    /// Blocks between the checkpoints at which balances can be proven [default: 1024]
+    #[arg(long, value_name = "COUNT")]
+    checkpoint_interval_blocks: Option<u64>,
+}
+
+impl Arguments {
+    fn build_spec(&self) -> NetworkSpec {
+        let mut spec = NetworkSpec::new(&self.output_directory, self.validators.unwrap_or(4));
+        spec.participant_count = self.participants.unwrap_or(spec.participant_count);
+        spec.account_count = self.accounts.unwrap_or(spec.account_count);
+        spec.parameters.block_interval_ms = self
+            .block_interval_ms
+            .unwrap_or(spec.parameters.block_interval_ms);
+        if let Some(interval_blocks) = self.checkpoint_interval_blocks {
+            spec.parameters.checkpoint_interval_blocks = interval_blocks;
+            spec.parameters.checkpoint_delay_blocks = interval_blocks.div_ceil(4);
+        }
+        spec
+    }
+
+    /// Fails if an argument contradicts the `genesis` of the network to resume.
+    fn check_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let fields = genesis.fields();
+        let account_count = fields
+            .accounts
+            .iter()
+            .map(|range| u64::from(range.account_count))
+            .sum();
+        for (name, requested, actual) in [
+            (
+                "validators",
+                self.validators.map(|count| count as u64),
+                fields.validators.len() as u64,
+            ),
+            (
+                "participants",
+                self.participants.map(u64::from),
+                fields.participants.len() as u64,
+            ),
+            ("accounts", self.accounts.map(u64::from), account_count),
+            (
+                "block-interval-ms",
+                self.block_interval_ms,
+                fields.parameters.block_interval_ms,
+            ),
+            (
+                "checkpoint-interval-blocks",
+                self.checkpoint_interval_blocks,
+                fields.parameters.checkpoint_interval_blocks,
+            ),
+        ] {
+            let requested = requested.unwrap_or(actual);
+            ensure!(
+                requested == actual,
+                "--{name} is {requested}, but the existing network in {} has {actual}; delete it or choose another --output-directory",
+                self.output_directory.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let mut shutdown = pin!(listen_for_shutdown()?);
+    let layout = NetworkLayout::new(&arguments.output_directory);
+    let (genesis, _port_reservation) = if layout.get_genesis_file().exists() {
+        (read_genesis(&layout.get_genesis_file())?, None)
+    } else {
+        let network = generate_network(&arguments.build_spec())?;
+        (network.genesis, network.port_reservation)
+    };
+    arguments.check_genesis(&genesis)?;
+    print_line!(
+        "Starting {} validators in {}",
+        layout.count_validators(),
+        layout.directory().display()
+    )?;
+    let mut cluster = tokio::select! {
+        () = &mut shutdown => return Ok(()),
+        cluster = start_cluster(&layout) => cluster?,
+    };
+    print_instructions(&cluster, &genesis)?;
+    tokio::select! {
+        biased;
+        () = shutdown => {}
+        result = supervise_validators(&mut cluster) => result?,
+    }
+    cluster.stop_all();
+    print_line!("All validators have stopped. Run the same command to resume the network.")
+}
+
+fn print_instructions(cluster: &LocalCluster, genesis: &Genesis) -> Result<()> {
+    let layout = cluster.layout();
+    print_field("network ID", genesis.network_id())?;
+    for (index, member) in genesis
+        .validator_set()
+        .members()
+        .iter()
+        .enumerate()
+        .take(MAX_LISTED_ITEMS)
+    {
+        let process_id = cluster.get_process_id(index).unwrap_or_default();
+        let description = format!(
+            "{}  process {process_id}  {}",
+            member.api_url,
+            layout.get_log_file(index).display()
+        );
+        print_field(&format!("validator {index}"), description)?;
+    }
+    let mut next_account = 0;
+    for range in genesis.fields().accounts.iter().take(MAX_LISTED_ITEMS) {
+        let config_file = layout.get_participant_config_file(range.owner);
+        let description = format!(
+            "accounts {next_account} to {}  {}",
+            next_account + range.account_count - 1,
+            config_file.display()
+        );
+        print_field(&format!("participant {}", range.owner), description)?;
+        next_account += range.account_count;
+    }
+    print_field(
+        "authority",
+        layout
+            .get_participant_config_file(ParticipantId::AUTHORITY)
+            .display(),
+    )?;
+    let config_file = std::path::absolute(layout.get_client_config_file())?;
+    let quoted_path = config_file.display().to_string().replace('\'', r"'\''");
+    let payee = next_account - 1;
+    print_line!(
+        "\nIn another terminal, as participant 0:\n\n  \
+         export SALTMARSH_CONFIG='{quoted_path}'\n  \
+         saltmarsh transfer --from 0 --to {payee} --amount 1250 --proof proof.bin\n  \
+         saltmarsh balance {payee}\n  \
+         saltmarsh export validators --output validators.json\n  \
+         saltmarsh verify proof.bin --validators validators.json\n\n\
+         The network is ready. Press Ctrl-C to stop it."
+    )
+}
+
+/// Reports each validator that exits, and fails when none is left.
+async fn supervise_validators(cluster: &mut LocalCluster) -> Result<()> {
+    let mut exited = BTreeSet::new();
+    loop {
+        tokio::time::sleep(SUPERVISION_INTERVAL).await;
+        for index in 0..cluster.validator_count() {
+            if let Some(status) = cluster.get_exit_status(index)
+                && exited.insert(index)
+            {
+                let config_file = cluster.layout().get_node_config_file(index);
+                eprintln!(
+                    "validator {index} exited ({status}); restart it with: saltmarsh node --config {}",
+                    config_file.display()
+                );
+            }
+        }
+        ensure!(
+            exited.len() < cluster.validator_count(),
+            "all validators have exited"
+        );
+    }
+}

@@ -1,0 +1,85 @@
+//! `saltmarsh feed`: finalized transfers in ledger order, one per line.
+
+use anyhow::Result;
+use saltmarsh_api::{Cursor, FeedEntry};
+use saltmarsh_client::{ClientError, FeedOptions};
+use saltmarsh_types::{AccountId, Genesis, ParticipantId};
+
+use crate::connection::ConnectionArguments;
+use crate::output::{
+    OutputArguments, format_amount, format_outcome, format_route, format_timestamp,
+};
+use crate::parsers::parse_signer;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Only transfers with this payer or payee
+    #[arg(long)]
+    account: Option<AccountId>,
+    /// Only transfers that this participant signed, or whose payer or payee it owns
+    #[arg(long, value_parser = parse_signer)]
+    participant: Option<ParticipantId>,
+    /// Start at this position
+    #[arg(long, default_value = "0", value_name = "HEIGHT[:INDEX]")]
+    cursor: Cursor,
+    /// Start after the entry at this position
+    #[arg(long, conflicts_with = "cursor", value_name = "HEIGHT:INDEX")]
+    after: Option<Cursor>,
+    /// Include rejected transfers
+    #[arg(long)]
+    include_rejected: bool,
+    /// Keep waiting for new transfers
+    #[arg(long)]
+    follow: bool,
+    /// Merge the feeds of f + 1 validators, so that none can omit an entry
+    #[arg(long, conflicts_with = "validator")]
+    confirm_completeness: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let client = arguments.connection.build_client()?;
+    let end_height = client.get_finalized_height().await?;
+    let mut feed = client.open_feed(FeedOptions {
+        cursor: arguments.after.map_or(arguments.cursor, Cursor::next),
+        participant: arguments.participant,
+        account: arguments.account,
+        include_rejected: arguments.include_rejected,
+        confirm_completeness: arguments.confirm_completeness,
+    });
+    while arguments.follow || feed.cursor().height <= end_height {
+        let entries = match feed.next_page(arguments.follow).await {
+            Err(error @ ClientError::Timeout { .. }) if arguments.follow => {
+                eprintln!("warning: retrying at cursor {}: {error}", feed.cursor());
+                continue;
+            }
+            result => result?,
+        };
+        for entry in entries {
+            if arguments.output.json {
+                print_line!("{}", serde_json::to_string(&entry)?)?;
+            } else {
+                print_line!(
+                    "{}: {}",
+                    format_entry(client.genesis(), &entry),
+                    format_outcome(entry.outcome)
+                )?;
+            }
+        }
+    }
+    eprintln!("To continue, pass --cursor {}", feed.cursor());
+    Ok(())
+}
+
+pub fn format_entry(genesis: &Genesis, entry: &FeedEntry) -> String {
+    format!(
+        "{:<12} {} {:>18} {}",
+        entry.cursor.to_string(),
+        format_timestamp(entry.timestamp_ms),
+        format_amount(genesis, entry.amount),
+        format_route(&entry.to_transfer())
+    )
+}

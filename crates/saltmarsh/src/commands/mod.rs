@@ -1,0 +1,99 @@
+//! The commands. Each module has `Arguments` and `run_command`.
+
+mod accounts;
+mod balance;
+mod batch;
+mod block;
+mod demo;
+mod devnet;
+mod export;
+mod feed;
+mod issuance;
+mod key;
+mod participant;
+mod proof;
+mod statement;
+mod status;
+mod supply;
+mod transfer;
+mod verify;
+
+use std::process::{ExitCode, Termination};
+
+use anyhow::Result;
+
+use crate::connection::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a small network, settle transfers, and verify a proof offline
+    Demo(demo::Arguments),
+    /// Run a local network, each validator in its own process, until interrupted
+    Devnet(devnet::Arguments),
+    /// Sign and submit a transfer, and wait until it is final
+    Transfer(transfer::Arguments),
+    /// Show an account's balance
+    Balance(balance::Arguments),
+    /// Show the status and outcomes of a batch
+    Batch(batch::Arguments),
+    /// List finalized transfers from a cursor
+    Feed(feed::Arguments),
+    /// Show an account's statement for a height or time range
+    Statement(statement::Arguments),
+    /// Show the finalized height and readiness of validators
+    Status(status::Arguments),
+    /// Show a finalized block
+    Block(block::Arguments),
+    /// Show the funds issued and redeemed
+    Supply(supply::Arguments),
+    /// Download a proof of finality
+    Proof(proof::Arguments),
+    /// Verify a proof or evidence file offline
+    Verify(verify::Arguments),
+    /// Download a validator set, the transition chain or evidence
+    Export(export::Arguments),
+    /// Generate a signing key for a participant or the authority
+    Key(key::Arguments),
+    /// Show or register a participant, or rotate its key
+    Participant(participant::Arguments),
+    /// Open accounts for a participant (authority only)
+    OpenAccounts(accounts::Arguments),
+    /// Create funds in an account (authority only)
+    Issue(issuance::Arguments),
+    /// Destroy funds of an account (authority only)
+    Redeem(issuance::Arguments),
+}
+
+impl Command {
+    pub fn run_command(self) -> Result<ExitCode> {
+        match self {
+            Self::Demo(arguments) => run_async(demo::run_command(arguments)),
+            Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
+            Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
+            Self::Balance(arguments) => run_async(balance::run_command(arguments)),
+            Self::Batch(arguments) => run_async(batch::run_command(arguments)),
+            Self::Feed(arguments) => run_async(feed::run_command(arguments)),
+            Self::Statement(arguments) => run_async(statement::run_command(arguments)),
+            Self::Status(arguments) => run_async(status::run_command(arguments)),
+            Self::Block(arguments) => run_async(block::run_command(arguments)),
+            Self::Supply(arguments) => run_async(supply::run_command(arguments)),
+            Self::Proof(arguments) => run_async(proof::run_command(arguments)),
+            Self::Verify(arguments) => verify::run_command(arguments),
+            Self::Export(arguments) => run_async(export::run_command(arguments)),
+            Self::Key(arguments) => key::run_command(arguments).map(Termination::report),
+            Self::Participant(arguments) => run_async(participant::run_command(arguments)),
+            Self::OpenAccounts(arguments) => run_async(accounts::run_command(arguments)),
+            Self::Issue(arguments) => {
+                run_async(issuance::run_command(arguments, issuance::Direction::Issue))
+            }
+            Self::Redeem(arguments) => run_async(issuance::run_command(
+                arguments,
+                issuance::Direction::Redeem,
+            )),
+        }
+    }
+}
+
+fn run_async(command: impl Future<Output = Result<impl Termination>>) -> Result<ExitCode> {
+    block_on(command).map(Termination::report)
+}

@@ -1,0 +1,117 @@
+//! `saltmarsh participant`: shows and registers participants, and rotates their keys.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use saltmarsh_crypto::hash_bytes;
+use saltmarsh_types::ParticipantId;
+use serde_json::json;
+
+use super::key::read_public_key;
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, print_field};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show a participant's name, key and accounts
+    Show { participant: ParticipantId },
+    /// Register a participant under the next unused number (authority only)
+    Register {
+        /// The institution's name
+        #[arg(long)]
+        name: String,
+        /// The FILE.pub of `saltmarsh key generate`
+        #[arg(long, value_name = "FILE")]
+        public_key: PathBuf,
+    },
+    /// Replace a participant's key, signed with its current key or by the authority
+    RotateKey {
+        /// [default: the configured participant]
+        #[arg(long)]
+        participant: Option<ParticipantId>,
+        /// The FILE.pub of the new key
+        #[arg(long, value_name = "FILE")]
+        public_key: PathBuf,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let connection = &arguments.connection;
+    let (summary, (participant, receipt)) = match &arguments.action {
+        Action::Show { participant } => return show_participant(&arguments, *participant).await,
+        Action::Register { name, public_key } => (
+            "Registered",
+            connection
+                .build_participant()?
+                .register_participant(name, &read_public_key(public_key)?)
+                .await?,
+        ),
+        Action::RotateKey {
+            participant,
+            public_key,
+        } => {
+            let signer = connection.build_participant()?;
+            let participant = participant.unwrap_or(signer.id());
+            ensure!(
+                participant != ParticipantId::AUTHORITY,
+                "the authority must pass --participant"
+            );
+            (
+                "Replaced the key of",
+                (
+                    participant,
+                    signer
+                        .rotate_key(participant, &read_public_key(public_key)?)
+                        .await?,
+                ),
+            )
+        }
+    };
+    let height = receipt.cursor.height;
+    let report =
+        json!({ "participant": participant, "batch_id": receipt.batch_key.id, "height": height });
+    arguments.output.print_result(&report, || {
+        print_line!("{summary} participant {participant} at height {height}")
+    })
+}
+
+async fn show_participant(arguments: &Arguments, id: ParticipantId) -> Result<()> {
+    let participant = arguments
+        .connection
+        .build_client()?
+        .get_participant(id)
+        .await?;
+    arguments.output.print_result(&participant, || {
+        let public_key = &participant.public_key;
+        print_field("participant", participant.participant)?;
+        print_field("name", &participant.name)?;
+        print_field(
+            "public key",
+            format!(
+                "{}, SHA-256 {}",
+                public_key.scheme(),
+                hash_bytes(public_key.as_bytes())
+            ),
+        )?;
+        for range in &participant.accounts {
+            print_field(
+                "accounts",
+                format!(
+                    "{} starting at account {}",
+                    range.account_count, range.first_account
+                ),
+            )?;
+        }
+        print_field("finalized height", participant.finalized_height)
+    })
+}

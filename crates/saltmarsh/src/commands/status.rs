@@ -1,0 +1,122 @@
+//! `saltmarsh status`: what one validator, or each of them, reports about itself.
+
+use anyhow::{Result, ensure};
+use saltmarsh_api::{Readiness, StatusResponse};
+use saltmarsh_client::Client;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use crate::connection::ConnectionArguments;
+use crate::output::{OutputArguments, format_timestamp, print_field};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Show one line per validator, and fail unless all are ready
+    #[arg(long, conflicts_with_all = ["validator", "min_height"])]
+    all: bool,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let client = arguments.connection.build_client()?;
+    if arguments.all {
+        return print_all_validators(&client, arguments.output).await;
+    }
+    let status = client.get_status().await?;
+    arguments.output.print_result(&status, || {
+        print_field(
+            "validator",
+            format!("{} (version {})", status.validator, status.software_version),
+        )?;
+        print_field("readiness", format_readiness(&status))?;
+        print_field("finalized height", status.finalized_height)?;
+        print_field("finalized digest", status.finalized_digest)?;
+        print_field(
+            "finalized at",
+            format_timestamp(status.finalized_timestamp_ms),
+        )?;
+        print_field("epoch", status.epoch)?;
+        print_field("view", status.view)?;
+        print_field("validators", status.validator_count)?;
+        print_field("connected peers", status.connected_peers.len())?;
+        print_field("pending transfers", status.pending_transfer_count)?;
+        print_field("history from", status.first_available_height)?;
+        if let Some(progress) = status.catch_up {
+            print_field("catching up to", progress.target_height)?;
+            print_field(
+                "snapshot chunks",
+                format!(
+                    "{} of {}",
+                    progress.downloaded_chunk_count, progress.total_chunk_count
+                ),
+            )?;
+        }
+        print_field("network ID", status.network_id)
+    })
+}
+
+fn format_readiness(status: &StatusResponse) -> String {
+    let voting = if status.is_voting {
+        "voting"
+    } else {
+        "not voting"
+    };
+    let reason = status
+        .reason
+        .as_ref()
+        .map(|reason| format!(": {reason}"))
+        .unwrap_or_default();
+    format!("{}, {voting}{reason}", status.readiness)
+}
+
+async fn print_all_validators(client: &Client, output: OutputArguments) -> Result<()> {
+    if let Err(error) = client.sync_transitions().await {
+        eprintln!("warning: the validator set may be outdated: {error}");
+    }
+    let mut tasks = JoinSet::new();
+    for validator in client.list_validators() {
+        let client = client.pin_validator(validator);
+        tasks.spawn(async move { (validator, client.get_status().await) });
+    }
+    let mut results = tasks.join_all().await;
+    results.sort_by_key(|(validator, _)| *validator);
+    let reports: Vec<_> = results
+        .iter()
+        .map(|(validator, result)| match result {
+            Ok(status) => json!(status),
+            Err(error) => json!({ "validator": validator, "error": error.to_string() }),
+        })
+        .collect();
+    output.print_result(&reports, || {
+        results.iter().try_for_each(|(validator, result)| {
+            let summary = match result {
+                Ok(status) => format!(
+                    "height {}, view {}, {} peers, {}",
+                    status.finalized_height,
+                    status.view,
+                    status.connected_peers.len(),
+                    format_readiness(status)
+                ),
+                Err(error) => format!("no status ({error})"),
+            };
+            print_field(&format!("validator {validator}"), summary)
+        })
+    })?;
+    let ready_count = results
+        .iter()
+        .filter(|(_, result)| {
+            result
+                .as_ref()
+                .is_ok_and(|status| status.readiness == Readiness::Ready)
+        })
+        .count();
+    ensure!(
+        ready_count == results.len(),
+        "{ready_count} of {} validators are ready",
+        results.len()
+    );
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! The arguments with which commands reach a network.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_client::{Client, ClientOptions, Participant, read_genesis};
+use saltmarsh_types::{Height, ParticipantId, ValidatorId};
+
+const DEFAULT_CONFIG_FILES: [&str; 2] = ["client.toml", "devnet/client.toml"];
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    /// Client configuration [default: client.toml, or else devnet/client.toml]
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Connection",
+        env = "SALTMARSH_CONFIG",
+        value_name = "FILE"
+    )]
+    config: Option<PathBuf>,
+    /// Read from this validator only, and submit to it first
+    #[arg(long, global = true, help_heading = "Connection", value_name = "ID")]
+    pub validator: Option<ValidatorId>,
+    /// Read only from a validator that has finalized this height
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Connection",
+        value_name = "HEIGHT",
+        conflicts_with = "validator"
+    )]
+    min_height: Option<Height>,
+    /// Timeout including retries [default: 15 for reads, 120 for submissions]
+    #[arg(long, global = true, help_heading = "Connection", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_s: Option<u32>,
+}
+
+impl ConnectionArguments {
+    pub fn build_client(&self) -> Result<Client> {
+        let file = ClientFile::read(self.find_config_file()?)?;
+        let mut options = ClientOptions::from_file(&file)?;
+        if let Some(timeout_s) = self.timeout_s {
+            options.read_timeout = Duration::from_secs(timeout_s.into());
+            options.submit_timeout = options.read_timeout;
+        }
+        let client = Client::new(read_genesis(&file.genesis_file)?, options)?;
+        client.raise_min_height(self.min_height.unwrap_or_default());
+        Ok(self
+            .validator
+            .map_or(client.clone(), |validator| client.pin_validator(validator)))
+    }
+
+    pub fn build_participant(&self) -> Result<Participant> {
+        Ok(Participant::from_client(
+            self.build_client()?,
+            self.find_config_file()?,
+        )?)
+    }
+
+    /// Returns the configured participant, or the authority for a key without a participant.
+    pub fn get_signer(&self) -> Result<ParticipantId> {
+        let file = ClientFile::read(self.find_config_file()?)?;
+        file.participant
+            .or(file.key_file.map(|_| ParticipantId::AUTHORITY))
+            .context("the configuration names no participant; pass --participant")
+    }
+
+    fn find_config_file(&self) -> Result<&Path> {
+        self.config
+            .as_deref()
+            .or_else(|| DEFAULT_CONFIG_FILES.into_iter().map(Path::new).find(|path| path.exists()))
+            .context("no client configuration: pass --config FILE, set SALTMARSH_CONFIG, or run `saltmarsh devnet` in this directory")
+    }
+}
+
+/// Runs `future` on a new single-threaded runtime.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .context("cannot start the runtime")?;
+    let result = runtime.block_on(future);
+    // A pending name lookup for an unused validator must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

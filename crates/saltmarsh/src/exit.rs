@@ -1,0 +1,38 @@
+//! Exit codes, which tell a script whether money moved.
+
+use std::process::ExitCode;
+
+use saltmarsh_client::SubmitError;
+use saltmarsh_node::NodeError;
+
+use crate::output::OutputClosed;
+
+/// A transfer or operation is final, but was rejected and changed nothing.
+pub const REJECTED: u8 = 3;
+/// A batch may have executed or may still execute.
+const UNRESOLVED: u8 = 4;
+/// A transfer settled, but its report or proof could not be written.
+pub const OUTPUT_INCOMPLETE: u8 = 5;
+/// What a shell reports for a process that SIGPIPE ended.
+const OUTPUT_CLOSED: u8 = 141;
+
+pub const HELP: &str = "\
+Exit codes:
+  0  success
+  1  failure, with the reason on standard error
+  2  invalid arguments
+  3  the transfer or operation is final, but was rejected
+  4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
+  5  the transfer settled, but its report or proof could not be written";
+
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    if error.is::<OutputClosed>() {
+        return OUTPUT_CLOSED.into();
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::from(match error.downcast_ref() {
+        Some(SubmitError::Unresolved { .. }) => UNRESOLVED,
+        Some(SubmitError::OperationRejected { .. }) => REJECTED,
+        _ => error.downcast_ref().map_or(1, NodeError::get_exit_code),
+    })
+}

@@ -1,0 +1,30 @@
+//! The `saltmarsh` program. Each command is a module of [`commands`].
+
+#[macro_use]
+mod output;
+
+mod commands;
+mod connection;
+mod exit;
+mod files;
+mod local_network;
+mod parsers;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A quantum-safe finality engine for a settlement network.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Arguments::parse()
+        .command
+        .run_command()
+        .unwrap_or_else(|error| exit::report_error(&error))
+}

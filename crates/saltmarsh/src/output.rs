@@ -1,0 +1,116 @@
+//! Standard output as text or JSON. Unlike `println!`, nothing here panics on a closed pipe.
+
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
+use serde::Serialize;
+
+/// Prints a formatted line and returns a [`Result`].
+macro_rules! print_line {
+    ($($argument:tt)*) => { $crate::output::write_line(format_args!($($argument)*)) };
+}
+
+/// The reader of standard output has exited.
+#[derive(Debug)]
+pub struct OutputClosed;
+
+impl Display for OutputClosed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("standard output is closed")
+    }
+}
+
+pub fn write_line(line: fmt::Arguments<'_>) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            Err(anyhow::Error::msg(OutputClosed))
+        }
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Prints one `name  value` row. Control characters in `value` become spaces.
+pub fn print_field(name: &str, value: impl Display) -> Result<()> {
+    print_line!(
+        "{name:<18} {}",
+        value.to_string().replace(char::is_control, " ")
+    )
+}
+
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_line!("{}", serde_json::to_string_pretty(value)?)
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct OutputArguments {
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl OutputArguments {
+    /// Prints `value` as JSON, or calls `print_text`.
+    pub fn print_result(
+        self,
+        value: &impl Serialize,
+        print_text: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        if self.json {
+            print_json(value)
+        } else {
+            print_text()
+        }
+    }
+}
+
+/// Formats minor units in the currency of `genesis`, such as `12.50 EUR`.
+pub fn format_amount(genesis: &Genesis, amount: impl Into<u128>) -> String {
+    let (amount, fields) = (amount.into(), genesis.fields());
+    let (scale, currency) = (usize::from(fields.currency_scale), &fields.currency);
+    let unit = 10u128.pow(fields.currency_scale.into());
+    match scale {
+        0 => format!("{amount} {currency}"),
+        _ => format!("{}.{:0scale$} {currency}", amount / unit, amount % unit),
+    }
+}
+
+/// Formats a Unix time as RFC 3339 in UTC.
+pub fn format_timestamp(timestamp_ms: u64) -> String {
+    i64::try_from(timestamp_ms)
+        .ok()
+        .and_then(|timestamp_ms| jiff::Timestamp::from_millisecond(timestamp_ms).ok())
+        .map_or_else(
+            || format!("{timestamp_ms} ms"),
+            |timestamp| format!("{timestamp:.3}"),
+        )
+}
+
+pub fn format_outcome(outcome: Outcome) -> String {
+    match outcome {
+        Outcome::Settled => "SETTLED".into(),
+        reason => format!("REJECTED ({reason}): no funds moved"),
+    }
+}
+
+pub fn format_signer(signer: ParticipantId) -> String {
+    match signer {
+        ParticipantId::AUTHORITY => "the authority".into(),
+        ParticipantId::GOVERNANCE => "the validators".into(),
+        _ => format!("participant {signer}"),
+    }
+}
+
+/// Formats the payer, payee and reference of `transfer`.
+pub fn format_route(transfer: &Transfer) -> String {
+    let route = match (transfer.payer, transfer.payee) {
+        (AccountId::ISSUANCE, payee) => format!("issued to account {payee}"),
+        (payer, AccountId::ISSUANCE) => format!("redeemed from account {payer}"),
+        (payer, payee) => format!("from account {payer} to account {payee}"),
+    };
+    match transfer.reference {
+        Some(reference) => format!("{route}, reference {reference}"),
+        None => route,
+    }
+}
