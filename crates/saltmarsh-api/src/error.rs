@@ -35,6 +35,8 @@ pub enum ErrorCode {
     /// No certified checkpoint contains the account yet.
     CheckpointNotFound,
     MethodNotAllowed,
+    /// The request body did not arrive in time.
+    RequestTimeout,
     /// The validator's operator has pruned the requested blocks.
     HistoryPruned,
     RequestTooLarge,
@@ -69,6 +71,7 @@ impl ErrorCode {
             | Self::EpochNotFound
             | Self::CheckpointNotFound => 404,
             Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
             Self::HistoryPruned => 410,
             Self::RequestTooLarge => 413,
             Self::UnsupportedMediaType => 415,
@@ -87,7 +90,7 @@ impl ErrorCode {
 
     /// Whether the same validator may accept the same request later.
     pub fn is_retryable(self) -> bool {
-        self.http_status() >= 429
+        self == Self::RequestTimeout || self.http_status() >= 429
     }
 }
 
@@ -106,17 +109,19 @@ pub struct ErrorResponse {
     /// How long to wait before sending the request to this validator again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
-    pub finalized_height: Height,
+    /// Absent while the validator is recovering or catching up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalized_height: Option<Height>,
 }
 
 impl ErrorResponse {
-    /// Returns a response without a retry delay and with `finalized_height` 0.
+    /// Returns a response without a retry delay or `finalized_height`.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
         Self {
             code,
             message: message.to_string(),
             retry_after_ms: None,
-            finalized_height: Height(0),
+            finalized_height: None,
         }
     }
 }

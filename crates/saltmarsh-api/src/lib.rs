@@ -4,7 +4,8 @@
 //! - Amounts are decimal strings of minor units; byte strings are hexadecimal.
 //! - Every read accepts `min_height`. A validator below it waits for at most
 //!   [`MIN_HEIGHT_WAIT_MS`] and then answers [`ErrorCode::HeightNotReached`].
-//! - Every response has the [`FINALIZED_HEIGHT_HEADER`], and every JSON body `finalized_height`.
+//! - Every response has the [`FINALIZED_HEIGHT_HEADER`], and every JSON body `finalized_height`,
+//!   except during recovery and catch-up, when the validator shows no height.
 //! - Requests reject unknown fields. Responses may gain fields within a version.
 
 pub mod files;

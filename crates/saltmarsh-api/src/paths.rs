@@ -25,8 +25,10 @@ pub const SUPPLY: &str = "/v1/supply";
 pub const BLOCK: &str = "/v1/blocks/{height}";
 /// `HeadersQuery`; returns `HeadersResponse`.
 pub const HEADERS: &str = "/v1/headers";
-/// Returns `StatusResponse`, also while the validator is not ready.
+/// Returns `StatusResponse`. During recovery and catch-up, a `not_ready` error gives the progress.
 pub const STATUS: &str = "/v1/status";
+/// `RecentBlocksQuery`; returns `RecentBlocksResponse`.
+pub const RECENT_BLOCKS: &str = "/v1/status/blocks";
 /// Returns `NetworkResponse`.
 pub const NETWORK: &str = "/v1/network";
 /// Returns `GenesisResponse`.

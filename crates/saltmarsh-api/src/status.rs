@@ -32,7 +32,9 @@ pub struct HealthResponse {
     pub readiness: Readiness,
     /// Why the validator is not ready.
     pub reason: Option<String>,
-    pub finalized_height: Height,
+    /// Absent while the validator is recovering or catching up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalized_height: Option<Height>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,4 +77,38 @@ pub struct StatusResponse {
     pub validator_count: u32,
     pub connected_peers: Vec<ValidatorId>,
     pub pending_transfer_count: u64,
+}
+
+/// A block, and when it became final on this validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RecentBlock {
+    pub height: Height,
+    pub view: View,
+    /// The leader's Unix time at the proposal.
+    pub timestamp_ms: u64,
+    /// This validator's Unix time at the finalization.
+    pub finalized_at_ms: u64,
+    pub receipt_count: u32,
+    pub payload_size: u32,
+}
+
+/// Largest number of blocks in a [`RecentBlocksResponse`].
+pub const MAX_RECENT_BLOCKS: usize = 1024;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct RecentBlocksQuery {
+    /// Omits the blocks below this height.
+    pub from_height: Option<Height>,
+    pub min_height: Option<Height>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RecentBlocksResponse {
+    /// Blocks finalized since the process started, in ascending order of height.
+    pub blocks: Vec<RecentBlock>,
+    pub finalized_height: Height,
 }

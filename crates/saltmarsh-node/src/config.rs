@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use saltmarsh_consensus::DEFAULT_TIMEOUT_FLOOR;
+use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub struct PeerConfig {
     pub congestion_control: Option<String>,
     /// The smallest time that a connected leader may be late before its view is nullified.
     pub timeout_floor_ms: u64,
+    /// How many upcoming leaders receive each submitted batch.
+    pub forward_target_count: usize,
 }
 
 impl Default for PeerConfig {
@@ -65,6 +68,7 @@ impl Default for PeerConfig {
             source_address: None,
             congestion_control: None,
             timeout_floor_ms: DEFAULT_TIMEOUT_FLOOR.as_millis() as u64,
+            forward_target_count: 2,
         }
     }
 }
@@ -85,7 +89,7 @@ pub struct ApiConfig {
     /// Threads that build proofs and read the disk.
     pub blocking_threads: usize,
     pub max_connections: usize,
-    /// Bound on requests in progress, including those that wait for finality.
+    /// Bound on requests in progress, and separately on those that wait for finality.
     pub max_concurrent_requests: usize,
     /// Sustained requests per second of one access token, with a burst of as many.
     pub max_requests_per_s: u32,
@@ -118,15 +122,21 @@ impl Default for ApiConfig {
 pub struct StorageConfig {
     /// Submissions are refused while the data directory's file system has less space available.
     pub min_free_bytes: u64,
-    /// Deletes the payloads of blocks older than this many. By default all are kept.
-    pub retained_blocks: Option<u64>,
+    /// Payloads older than this are pruned. By default all are kept.
+    pub max_payload_age_s: Option<u64>,
+    /// The oldest payloads beyond this total size are pruned. By default all are kept.
+    pub max_payload_bytes: Option<u64>,
+    /// Memory for decoded blocks.
+    pub cache_size_bytes: usize,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             min_free_bytes: 512 << 20,
-            retained_blocks: None,
+            max_payload_age_s: None,
+            max_payload_bytes: None,
+            cache_size_bytes: BlockStoreConfig::default().cache_size_bytes,
         }
     }
 }
@@ -191,6 +201,11 @@ impl NodeConfig {
         let api = &self.api;
         let bounded_values = [
             ("peer.timeout_floor_ms", self.peer.timeout_floor_ms, 4_000),
+            (
+                "peer.forward_target_count",
+                self.peer.forward_target_count as u64,
+                16,
+            ),
             ("api.worker_threads", api.worker_threads as u64, 256),
             ("api.blocking_threads", api.blocking_threads as u64, 256),
             ("api.max_connections", api.max_connections as u64, 1 << 20),

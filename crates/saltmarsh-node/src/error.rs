@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use saltmarsh_api::files::FileError;
+use saltmarsh_engine::EngineError;
 use saltmarsh_net::TransportError;
 use saltmarsh_storage::StorageError;
 use saltmarsh_types::GenesisError;
@@ -22,6 +23,8 @@ pub enum NodeError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]
+    Engine(EngineError),
+    #[error(transparent)]
     Transport(#[from] TransportError),
     #[error("cannot {operation}: {cause}")]
     System { operation: String, cause: io::Error },
@@ -34,6 +37,15 @@ pub enum NodeError {
         log_file: PathBuf,
         log_tail: String,
     },
+}
+
+impl From<EngineError> for NodeError {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Storage(error) => Self::Storage(error),
+            error => Self::Engine(error),
+        }
+    }
 }
 
 impl NodeError {
@@ -52,7 +64,7 @@ impl NodeError {
             | Self::Storage(StorageError::Locked { .. } | StorageError::Mismatch { .. }) => {
                 CONFIG_ERROR
             }
-            Self::Storage(StorageError::Corrupt { .. }) => DATA_ERROR,
+            Self::Engine(_) | Self::Storage(StorageError::Corrupt { .. }) => DATA_ERROR,
             Self::Storage(StorageError::DiskFull { .. }) => CANNOT_CREATE,
             Self::Storage(_) => IO_ERROR,
             Self::Transport(_) | Self::System { .. } | Self::ValidatorProcess { .. } => {

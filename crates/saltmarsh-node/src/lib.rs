@@ -2,20 +2,32 @@
 //! and supervise a network of such processes.
 
 mod access;
+mod api;
+mod chain;
 mod clock;
 mod config;
 mod error;
 mod files;
+mod hooks;
 mod keys;
+mod logging;
+mod metrics;
 mod network;
+mod rate_limiter;
+mod runtime;
+mod state;
 
 pub use access::{AccessScope, AccessTokens};
+pub use api::build_openapi_document;
 pub use clock::read_clocks;
 pub use config::{ApiConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig};
 pub use error::{NodeError, Result};
 pub use files::{read_json, write_json};
+pub use hooks::{HookContext, NoHooks, NodeHooks};
 pub use keys::{KeyDirectory, NodeKeys};
+pub use logging::init_logging;
 pub use network::{
     Endpoints, GeneratedNetwork, LocalCluster, NetworkLayout, NetworkSpec, PortReservation,
     generate_network,
 };
+pub use runtime::{RunningNode, raise_open_file_limit, run_node, start_node};

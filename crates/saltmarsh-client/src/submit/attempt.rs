@@ -72,7 +72,7 @@ impl Target<'_> {
             BatchStatus::HistoryUnavailable => ErrorCode::HistoryUnavailable,
         };
         let response = ErrorResponse {
-            finalized_height: body.finalized_height,
+            finalized_height: Some(body.finalized_height),
             ..ErrorResponse::new(code, "it lacks blocks in which the batch may have executed")
         };
         Err(ClientError::Api {

@@ -390,7 +390,7 @@ impl<'a> Submission<'a> {
             ClientError::Api { response, .. } => {
                 !response.code.is_retryable()
                     && response.code != ErrorCode::BatchNotYetValid
-                    && response.finalized_height >= self.min_height
+                    && response.finalized_height >= Some(self.min_height)
                     && !self.is_accepted()
             }
             _ => false,

@@ -12,7 +12,9 @@ mod pool;
 mod selection;
 
 use parking_lot::Mutex;
-use saltmarsh_types::{Batch, Digest, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, ValidatorId, View};
+use saltmarsh_types::{
+    Batch, BatchKey, Digest, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, ValidatorId, View,
+};
 
 pub use capacity::{MempoolLimits, QueueSize};
 pub use forwarder::Forwarder;
@@ -188,6 +190,11 @@ impl Mempool {
         pool.update_chain(ledger, parent, None);
         let eligible = pool.get_statistics().eligible;
         eligible.transfer_count >= MAX_TRANSFERS || eligible.size_bytes >= MAX_PAYLOAD_BYTES
+    }
+
+    /// Whether a batch with `key` was submitted here and is still queued.
+    pub fn contains_submission(&self, key: &BatchKey) -> bool {
+        self.pool.lock().contains_submission(key)
     }
 
     pub fn get_statistics(&self) -> MempoolStatistics {

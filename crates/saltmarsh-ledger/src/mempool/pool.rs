@@ -116,6 +116,11 @@ impl Pool {
         }
     }
 
+    pub fn contains_submission(&self, key: &BatchKey) -> bool {
+        let index = self.entry_indexes.get(key);
+        index.is_some_and(|index| matches!(self.entries[index].source, Source::Ingress))
+    }
+
     pub fn outbox(&self) -> &BTreeMap<u64, ForwardedBatch> {
         &self.outbox
     }

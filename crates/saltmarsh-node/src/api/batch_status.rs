@@ -1,0 +1,110 @@
+//! The status of a batch, and waiting until it is terminal.
+//!
+//! The consensus thread wakes every waiter when it publishes a snapshot. A batch in a recent block
+//! is acknowledged on the API thread, without passing through the blocking pool's queue.
+
+use std::time::Duration;
+
+use saltmarsh_api::{BatchResponse, BatchStatus, ErrorCode, Execution};
+use saltmarsh_ledger::ExecutionStatus;
+use saltmarsh_types::{BatchKey, Digest, Encode};
+use tokio::time::{Instant, timeout_at};
+
+use super::context::RequestContext;
+use super::error::ApiResult;
+use super::history::{BatchSearch, ChainReader};
+use super::prover::Prover;
+
+/// The block store holds about this many of the latest blocks in memory, even if they are full.
+const RECENT_BLOCK_COUNT: u64 = 12;
+
+#[derive(Clone, Copy)]
+pub(super) struct StatusRequest {
+    pub key: BatchKey,
+    /// The digest of the client's batch. Without it, no status is a conflict.
+    pub digest: Option<Digest>,
+    pub include_claims: bool,
+}
+
+impl StatusRequest {
+    /// Returns the status at the height of `reader`.
+    pub async fn get_status(self, reader: ChainReader) -> ApiResult<BatchResponse> {
+        let needs_disk = match reader.state().find_batch(&self.key).status {
+            ExecutionStatus::NotExecuted => false,
+            ExecutionStatus::Executed(height) => height.0 + RECENT_BLOCK_COUNT <= reader.height().0,
+            ExecutionStatus::OutsideWindow => true,
+        };
+        let context = reader.context.clone();
+        context
+            .run_task(needs_disk, move || self.read_status(&reader))
+            .await
+    }
+
+    /// Returns the first terminal status, or else the status after `timeout` or at shutdown.
+    pub async fn wait_for_status(
+        self,
+        context: &RequestContext,
+        timeout: Duration,
+    ) -> ApiResult<BatchResponse> {
+        let deadline = Instant::now() + timeout;
+        let mut changes = context.node().snapshot.subscribe();
+        let mut has_timed_out = timeout.is_zero();
+        loop {
+            let result = async { self.get_status(context.get_reader()?).await }.await;
+            let is_complete = result
+                .as_ref()
+                .is_ok_and(|response| !can_change_soon(&response.status));
+            if is_complete || has_timed_out || context.node().is_stopping() {
+                return result;
+            }
+            has_timed_out = timeout_at(deadline, changes.changed()).await.is_err();
+        }
+    }
+
+    fn read_status(self, reader: &ChainReader) -> ApiResult<BatchResponse> {
+        let mut claims = Vec::new();
+        let status = match reader.find_batch(self.key) {
+            Ok(BatchSearch::Executed(found)) => {
+                if self.include_claims {
+                    let finalization = reader.find_finalization(found.block.header.height)?;
+                    let mut prover = Prover::new(reader, &finalization.header);
+                    prover.add_batch(&found)?;
+                    claims = prover.build_claims().to_bytes();
+                }
+                let execution = Execution::new(&found.block.header, &found.get_executed_batch());
+                match self.digest {
+                    Some(digest) if digest != execution.digest => BatchStatus::Conflict(execution),
+                    _ => BatchStatus::Final(execution),
+                }
+            }
+            Ok(BatchSearch::Expired) => BatchStatus::Expired,
+            Ok(BatchSearch::NotExecuted) if self.is_pending(reader) => BatchStatus::Pending,
+            Ok(BatchSearch::NotExecuted) => BatchStatus::Unknown,
+            Err(error) if error.code() == ErrorCode::HistoryPruned => BatchStatus::HistoryPruned,
+            Err(error) if error.code() == ErrorCode::HistoryUnavailable => {
+                BatchStatus::HistoryUnavailable
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(BatchResponse {
+            status,
+            claims: claims.into(),
+            finalized_height: reader.height(),
+        })
+    }
+
+    /// A batch leaves the mempool just before the snapshot that contains it is published.
+    fn is_pending(self, reader: &ChainReader) -> bool {
+        let services = &reader.context.node().services;
+        services.mempool.contains_submission(&self.key)
+            || matches!(
+                services.ledger.find_batch(&self.key).status,
+                ExecutionStatus::Executed(_)
+            )
+    }
+}
+
+/// Whether one of the next blocks can make `status` terminal.
+pub(super) fn can_change_soon(status: &BatchStatus) -> bool {
+    matches!(status, BatchStatus::Pending | BatchStatus::Unknown)
+}

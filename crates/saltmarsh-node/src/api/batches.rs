@@ -1,0 +1,222 @@
+//! Submission of batches, and queries of their status.
+//!
+//! An error response means that the mempool did not take the batch.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures_util::stream;
+use saltmarsh_api::{
+    BINARY_CONTENT_TYPE, BatchJson, BatchQuery, BatchResponse, BatchStatus, ErrorCode,
+    JSON_CONTENT_TYPE, MAX_WAIT_MS, SubmitQuery, paths,
+};
+use saltmarsh_ledger::{Admission, BatchError, ExecutionStatus, SubmitError};
+use saltmarsh_types::{Batch, BatchId, BatchKey, Decode, MAX_PAYLOAD_BYTES, ParticipantId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::batch_status::{StatusRequest, can_change_soon};
+use super::body::{Binary, ReservedBytes, match_content_type};
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult, Path, Query, check_range};
+use crate::clock::get_unix_time_ms;
+use crate::state::NodeState;
+
+/// A larger body is decoded on the blocking pool. Every binary batch of transfers is smaller.
+const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
+
+/// Submits a signed batch and waits for its status.
+///
+/// The response head is sent at acceptance. The body follows when the status is terminal or
+/// `wait_ms` has elapsed. A repeated batch gets its original outcome.
+#[utoipa::path(post, path = paths::BATCHES, params(SubmitQuery),
+    request_body(content((BatchJson = "application/json"), (Binary = "application/octet-stream"))),
+    responses((status = 200, description = "The batch's status", body = BatchResponse)))]
+pub(super) async fn submit_batch(
+    context: RequestContext,
+    Query(query): Query<SubmitQuery>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Response> {
+    let received_at = Instant::now();
+    let body = context.read_body(body, MAX_PAYLOAD_BYTES).await?;
+    let content_type = match_content_type(&headers, &[BINARY_CONTENT_TYPE, JSON_CONTENT_TYPE])?;
+    let (timeout, permit) = reserve_waiter(&context, query.wait_ms)?;
+    context.get_reader()?;
+    let is_large = body.as_ref().len() > MAX_INLINE_BODY_BYTES;
+    let batch = context
+        .run_task(is_large, move || decode_batch(content_type, &body))
+        .await?;
+    context.authorize_participant(batch.key().participant)?;
+    let request = StatusRequest {
+        key: batch.key(),
+        digest: Some(batch.digest()),
+        include_claims: query.include_claims == Some(true),
+    };
+
+    // A validator set change contains up to thousands of signatures.
+    let is_governance = request.key.participant == ParticipantId::GOVERNANCE;
+    let (node, offered_batch) = (context.api.node.clone(), batch.clone());
+    if !context
+        .run_task(is_governance, move || admit_batch(&node, &offered_batch))
+        .await?
+    {
+        let response = get_repeated_batch_status(&context, request, &batch).await?;
+        if timeout.is_zero() || !can_change_soon(&response.status) {
+            return context.build_json_response(&response);
+        }
+    }
+    Ok(stream_status(permit, async move {
+        let response = request.wait_for_status(&context, timeout).await?;
+        if matches!(response.status, BatchStatus::Final(_)) {
+            context
+                .node()
+                .metrics
+                .record_stage("acknowledgement", received_at.elapsed());
+        }
+        Ok(response)
+    }))
+}
+
+/// Returns a batch's status, after waiting at most `wait_ms` for a terminal one.
+#[utoipa::path(get, path = paths::BATCH,
+    params(("participant" = u64, Path), ("batch_id" = String, Path), BatchQuery),
+    responses((status = 200, description = "The batch's status", body = BatchResponse)))]
+pub(super) async fn get_batch(
+    context: RequestContext,
+    Path((participant, id)): Path<(ParticipantId, BatchId)>,
+    Query(query): Query<BatchQuery>,
+) -> ApiResult<Response> {
+    context.authorize_participant(participant)?;
+    let (timeout, permit) = reserve_waiter(&context, query.wait_ms)?;
+    let request = StatusRequest {
+        key: BatchKey { id, participant },
+        digest: query.digest,
+        include_claims: query.include_claims == Some(true),
+    };
+    let response = request
+        .get_status(context.wait_for_height(query.min_height).await?)
+        .await?;
+    if timeout.is_zero() || !can_change_soon(&response.status) {
+        return context.build_json_response(&response);
+    }
+    Ok(stream_status(permit, async move {
+        request.wait_for_status(&context, timeout).await
+    }))
+}
+
+fn reserve_waiter(
+    context: &RequestContext,
+    wait_ms: Option<u64>,
+) -> ApiResult<(Duration, OwnedSemaphorePermit)> {
+    let wait_ms = check_range("wait_ms", wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
+    let permit = context
+        .api
+        .waiters
+        .reserve_units(usize::from(wait_ms > 0))?;
+    Ok((Duration::from_millis(wait_ms), permit))
+}
+
+/// Returns a response whose head is sent at once. If `status` fails, as it does when the validator
+/// is catching up at the deadline, the body is aborted.
+fn stream_status(
+    permit: OwnedSemaphorePermit,
+    status: impl Future<Output = ApiResult<BatchResponse>> + Send + 'static,
+) -> Response {
+    let body = Body::from_stream(stream::once(async move {
+        let _permit = permit;
+        let response = status.await.map_err(|error| error.0)?;
+        Ok::<_, axum::BoxError>(serde_json::to_vec(&response)?)
+    }));
+    ([(CONTENT_TYPE, JSON_CONTENT_TYPE)], body).into_response()
+}
+
+fn decode_batch(content_type: &str, body: &ReservedBytes) -> ApiResult<Batch> {
+    let result = match content_type {
+        JSON_CONTENT_TYPE => body.parse_json::<BatchJson>()?.try_into(),
+        _ => Batch::from_slice(body.as_ref()),
+    };
+    result.map_err(|error| ApiError::new(ErrorCode::MalformedBatch, error))
+}
+
+/// Returns whether `batch` is now pending. It is not if its ID has executed or is too old.
+fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
+    if node.services.ledger.find_batch(&batch.key()).status != ExecutionStatus::NotExecuted {
+        return Ok(false);
+    }
+    if let Some(reason) = node.describe_low_disk_space() {
+        return Err(ApiError::new(ErrorCode::NotReady, reason));
+    }
+    let error = match insert_batch(node, batch) {
+        Ok(()) => return Ok(true),
+        Err(error @ SubmitError::Overloaded { retry_after_ms, .. }) => {
+            return Err(
+                ApiError::new(ErrorCode::Overloaded, error).with_retry_after_ms(retry_after_ms)
+            );
+        }
+        Err(SubmitError::Invalid(error)) => error,
+    };
+    let code = match error {
+        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => return Ok(false),
+        BatchError::UnknownParticipant(_) => ErrorCode::UnknownSigner,
+        BatchError::InvalidSignature(_) => ErrorCode::InvalidSignature,
+        BatchError::NotYetValid { .. } => ErrorCode::BatchNotYetValid,
+        BatchError::MalformedGovernance => ErrorCode::MalformedBatch,
+        BatchError::InvalidValidatorChange(_) | BatchError::SecondValidatorChange => {
+            ErrorCode::InvalidValidatorChange
+        }
+    };
+    Err(ApiError::new(code, error))
+}
+
+fn insert_batch(node: &NodeState, batch: &Batch) -> Result<(), SubmitError> {
+    let (services, now_ms) = (&node.services, get_unix_time_ms());
+    if !node.hooks.should_keep_submitted_batch(batch) {
+        services.ledger.verify_batch(batch, now_ms)?;
+    } else if services.mempool.submit_batch(batch, now_ms)? == Admission::Inserted {
+        node.batch_waker.wake();
+        node.wake_leader_if_block_is_full();
+    }
+    Ok(())
+}
+
+/// Returns the status of a `batch` that the mempool did not verify.
+///
+/// Content that executed, or may have, needs no valid signature, because its signer's key may have
+/// been rotated since.
+async fn get_repeated_batch_status(
+    context: &RequestContext,
+    request: StatusRequest,
+    batch: &Batch,
+) -> ApiResult<BatchResponse> {
+    let state = context.node().services.ledger.get_state();
+    let min_height = match state.find_batch(&request.key).status {
+        ExecutionStatus::Executed(height) => Some(height),
+        _ => None,
+    };
+    let response = request
+        .get_status(context.wait_for_height(min_height).await?)
+        .await?;
+    let signer = request.key.participant;
+    let may_have_executed = matches!(
+        response.status,
+        BatchStatus::Final(_) | BatchStatus::HistoryPruned | BatchStatus::HistoryUnavailable
+    );
+    if may_have_executed || signer == ParticipantId::GOVERNANCE {
+        return Ok(response);
+    }
+    let message = batch.get_signing_message(state.genesis().network_id());
+    match state.get_public_key(signer) {
+        Some(public_key) if public_key.verify(&message, batch.signature()) => Ok(response),
+        Some(_) => Err(ApiError::new(
+            ErrorCode::InvalidSignature,
+            BatchError::InvalidSignature(signer),
+        )),
+        None => Err(ApiError::new(
+            ErrorCode::UnknownSigner,
+            BatchError::UnknownParticipant(signer),
+        )),
+    }
+}

@@ -1,0 +1,128 @@
+//! Request and response bodies, with bounds on their size, total memory and arrival time.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use saltmarsh_api::{BINARY_CONTENT_TYPE, ErrorCode, JSON_CONTENT_TYPE};
+use saltmarsh_types::Encode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult};
+
+/// A canonical binary encoding.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub(super) struct Binary(());
+
+/// Bytes that count against a [`super::context::Capacity`] until they are dropped.
+pub(super) struct ReservedBytes {
+    bytes: Vec<u8>,
+    permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl ReservedBytes {
+    pub fn parse_json<T: DeserializeOwned>(&self) -> ApiResult<T> {
+        serde_json::from_slice(&self.bytes).map_err(|error| {
+            ApiError::new(
+                ErrorCode::InvalidRequest,
+                format!("the JSON body is invalid: {error}"),
+            )
+        })
+    }
+}
+
+/// Returns the element of `accepted_types` that the `Content-Type` header names.
+pub(super) fn match_content_type(
+    headers: &HeaderMap,
+    accepted_types: &[&'static str],
+) -> ApiResult<&'static str> {
+    let header = headers
+        .get(CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or_default();
+    let media_type = header.split(';').next().unwrap_or_default().trim();
+    let matching_type = accepted_types
+        .iter()
+        .find(|accepted| accepted.eq_ignore_ascii_case(media_type));
+    matching_type.copied().ok_or_else(|| {
+        let message = format!(
+            "Content-Type is {media_type:?}, expected {}",
+            accepted_types.join(" or ")
+        );
+        ApiError::new(ErrorCode::UnsupportedMediaType, message)
+    })
+}
+
+impl RequestContext {
+    pub async fn read_body(&self, body: Body, max_bytes: usize) -> ApiResult<ReservedBytes> {
+        let timeout_ms = self.node().config.api.read_timeout_ms;
+        let result = tokio::time::timeout(
+            Duration::from_millis(timeout_ms),
+            self.collect_chunks(body, max_bytes),
+        );
+        result.await.unwrap_or_else(|_| {
+            let message = format!("the request body did not arrive within {timeout_ms} ms");
+            Err(ApiError::new(ErrorCode::RequestTimeout, message))
+        })
+    }
+
+    async fn collect_chunks(&self, body: Body, max_bytes: usize) -> ApiResult<ReservedBytes> {
+        let check_size = |size_bytes: u64| {
+            if size_bytes > max_bytes as u64 {
+                let message = format!(
+                    "the request body has at least {size_bytes} bytes, above the limit of {max_bytes}"
+                );
+                return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+            }
+            Ok(())
+        };
+        check_size(body.size_hint().lower())?;
+        let capacity = &self.api.request_bytes;
+        let mut buffer = ReservedBytes {
+            bytes: Vec::new(),
+            permit: capacity.reserve_units(0)?,
+        };
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
+            check_size((buffer.bytes.len() + chunk.len()) as u64)?;
+            buffer.permit.merge(capacity.reserve_units(chunk.len())?);
+            buffer.bytes.extend_from_slice(&chunk);
+        }
+        Ok(buffer)
+    }
+
+    /// Returns a response whose body counts against the memory bound until it has been sent.
+    pub fn build_response(
+        &self,
+        content_type: &'static str,
+        bytes: Vec<u8>,
+    ) -> ApiResult<Response> {
+        let permit = self.api.response_bytes.reserve_units(bytes.len())?;
+        let body = Bytes::from_owner(ReservedBytes { bytes, permit });
+        Ok(([(CONTENT_TYPE, content_type)], body).into_response())
+    }
+
+    pub fn build_binary_response(&self, value: &impl Encode) -> ApiResult<Response> {
+        self.build_response(BINARY_CONTENT_TYPE, value.to_bytes())
+    }
+
+    pub fn build_json_response(&self, value: &impl Serialize) -> ApiResult<Response> {
+        let bytes = serde_json::to_vec(value).map_err(ApiError::from_internal_error)?;
+        self.build_response(JSON_CONTENT_TYPE, bytes)
+    }
+}

@@ -1,0 +1,174 @@
+//! Reads of stored history, limited to one snapshot's height.
+//!
+//! Pruned, missing and corrupt data is reported as such, never as absent. An I/O error stops the
+//! validator.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use saltmarsh_api::{BlockSelector, ErrorCode};
+use saltmarsh_ledger::{ExecutionStatus, FinalizedState};
+use saltmarsh_storage::{BlockStore, FoundBatch, Lookup, StorageError};
+use saltmarsh_types::{BatchKey, Epoch, Finalization, Header, Height, Transition, ValidatorSet};
+
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult};
+use crate::chain::ChainSnapshot;
+
+/// What the finalized blocks show about a batch key.
+pub(super) enum BatchSearch {
+    Executed(FoundBatch),
+    /// Every block in which the key is valid is final, was searched, and lacks it.
+    Expired,
+    /// No final block contains the key, and a later one may.
+    NotExecuted,
+}
+
+pub(super) struct ChainReader {
+    pub context: RequestContext,
+    pub snapshot: Arc<ChainSnapshot>,
+}
+
+impl ChainReader {
+    pub fn height(&self) -> Height {
+        self.snapshot.height()
+    }
+
+    pub fn state(&self) -> &FinalizedState {
+        &self.snapshot.state
+    }
+
+    pub fn block_store(&self) -> &BlockStore {
+        &self.context.node().services.block_store
+    }
+
+    /// Unwraps the lookup of `subject`, which the snapshot shows to exist.
+    pub fn require_available<T>(
+        &self,
+        lookup: Result<Lookup<T>, StorageError>,
+        subject: impl Display,
+    ) -> ApiResult<T> {
+        let (code, reason) = match lookup.map_err(|error| self.handle_storage_error(error))? {
+            Lookup::Available(value) => return Ok(value),
+            Lookup::Pruned => (ErrorCode::HistoryPruned, "has pruned"),
+            Lookup::Missing | Lookup::AboveTip => {
+                (ErrorCode::HistoryUnavailable, "has not yet backfilled")
+            }
+            Lookup::Corrupt => (ErrorCode::HistoryUnavailable, "has not yet repaired"),
+        };
+        Err(ApiError::new(
+            code,
+            format!("this validator {reason} {subject}"),
+        ))
+    }
+
+    pub fn handle_storage_error(&self, error: StorageError) -> ApiError {
+        if matches!(error, StorageError::InvalidArgument { .. }) {
+            return ApiError::from_internal_error(error);
+        }
+        self.context.node().request_stop(Err(error.into()));
+        ApiError::new(ErrorCode::Internal, "the validator's storage failed")
+    }
+
+    /// Returns the selected height, which is at most the snapshot's.
+    pub fn resolve_height(&self, selector: BlockSelector) -> ApiResult<Height> {
+        match selector {
+            BlockSelector::Latest => Ok(self.height()),
+            BlockSelector::Height(height) if height <= self.height() => Ok(height),
+            BlockSelector::Height(height) => Err(ApiError::new(
+                ErrorCode::BlockNotFound,
+                format!("height {height} is above the finalized height"),
+            )),
+        }
+    }
+
+    pub fn get_header(&self, height: Height) -> ApiResult<Header> {
+        let lookup = self
+            .block_store()
+            .get_header(self.resolve_height(height.into())?);
+        self.require_available(lookup, format_args!("header {height}"))
+    }
+
+    /// Returns the retained finalization with the lowest height at or above the final `height`.
+    pub fn find_finalization(&self, height: Height) -> ApiResult<Arc<Finalization>> {
+        let window = &self.snapshot.finalizations;
+        let recent = window.find_lowest(height).ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::HeightNotReached,
+                "no block after genesis is final yet",
+            )
+        })?;
+        if window.starts_above(height) {
+            let lookup = self.block_store().find_permanent_finalization(height);
+            if let Lookup::Available(permanent) =
+                lookup.map_err(|error| self.handle_storage_error(error))?
+                && permanent.header.height < recent.header.height
+            {
+                return Ok(permanent);
+            }
+        }
+        Ok(recent.clone())
+    }
+
+    pub fn get_validator_set(&self, epoch: Epoch) -> ApiResult<ValidatorSet> {
+        let current = self.state().validator_set();
+        if epoch > current.epoch() {
+            let message = format!(
+                "epoch {epoch} has not started; the current epoch is {}",
+                current.epoch()
+            );
+            return Err(ApiError::new(ErrorCode::EpochNotFound, message));
+        }
+        if epoch == current.epoch() {
+            return Ok(current.clone());
+        }
+        let lookup = self.block_store().get_validator_set(epoch);
+        self.require_available(lookup, format_args!("the validator set of epoch {epoch}"))
+    }
+
+    /// Returns the transition that ends `epoch`.
+    pub fn get_transition(&self, epoch: Epoch) -> ApiResult<Transition> {
+        let next_validators = self.get_validator_set(epoch.next())?;
+        let lookup = self.block_store().get_epoch_finalization(epoch);
+        let finalization = self.require_available(
+            lookup,
+            format_args!("the last finalization of epoch {epoch}"),
+        )?;
+        Ok(Transition {
+            finalization: Arc::unwrap_or_clone(finalization),
+            next_validators,
+        })
+    }
+
+    pub fn find_batch(&self, key: BatchKey) -> ApiResult<BatchSearch> {
+        const SUBJECT: &str = "blocks that may contain the batch";
+        let store = self.block_store();
+        match self.state().find_batch(&key).status {
+            ExecutionStatus::NotExecuted => Ok(BatchSearch::NotExecuted),
+            ExecutionStatus::Executed(height) => self
+                .require_available(store.find_batch(key, height..=height), SUBJECT)?
+                .map(BatchSearch::Executed)
+                .ok_or_else(|| {
+                    ApiError::from_internal_error(format!(
+                        "stored block {height} lacks batch {}",
+                        key.id
+                    ))
+                }),
+            ExecutionStatus::OutsideWindow => {
+                let validity = self
+                    .state()
+                    .genesis()
+                    .parameters()
+                    .get_validity_range(&key.id);
+                let first_height =
+                    self.require_available(store.find_height_by_time(*validity.start()), SUBJECT)?;
+                let end_height =
+                    self.require_available(store.find_height_by_time(validity.end() + 1), SUBJECT)?;
+                let lookup = store.find_batch(key, first_height..=end_height.previous());
+                Ok(self
+                    .require_available(lookup, SUBJECT)?
+                    .map_or(BatchSearch::Expired, BatchSearch::Executed))
+            }
+        }
+    }
+}

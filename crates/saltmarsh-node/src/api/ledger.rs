@@ -1,0 +1,94 @@
+//! Reads of the finalized ledger state, which is in memory.
+
+use axum::Json;
+use saltmarsh_api::{
+    AccountRangeJson, AccountResponse, ErrorCode, ParticipantResponse, ReadQuery, SupplyResponse,
+    paths,
+};
+use saltmarsh_ledger::AccountState;
+use saltmarsh_types::{AccountId, ParticipantId};
+
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult, Path, Query};
+use super::history::ChainReader;
+
+/// Returns `account` if it exists and the access token includes its owner.
+pub(super) fn read_account(reader: &ChainReader, account: AccountId) -> ApiResult<AccountState> {
+    let state = reader.state().get_account(account);
+    let state = state.ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::AccountNotFound,
+            format!("account {account} does not exist"),
+        )
+    })?;
+    reader.context.authorize_participant(state.owner)?;
+    Ok(state)
+}
+
+/// Returns an account's owner and balance.
+#[utoipa::path(get, path = paths::ACCOUNT, params(("account" = u64, Path), ReadQuery),
+    responses((status = 200, description = "The account", body = AccountResponse)))]
+pub(super) async fn get_account(
+    context: RequestContext,
+    Path(account): Path<AccountId>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<AccountResponse>> {
+    let state = read_account(&context.wait_for_height(query.min_height).await?, account)?;
+    Ok(Json(AccountResponse {
+        account,
+        owner: state.owner,
+        balance: state.balance,
+        finalized_height: state.height,
+    }))
+}
+
+/// Returns a participant's name, key and accounts.
+#[utoipa::path(get, path = paths::PARTICIPANT, params(("participant" = u64, Path), ReadQuery),
+    responses((status = 200, description = "The participant", body = ParticipantResponse)))]
+pub(super) async fn get_participant(
+    context: RequestContext,
+    Path(participant): Path<ParticipantId>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<ParticipantResponse>> {
+    context.authorize_participant(participant)?;
+    let reader = context.wait_for_height(query.min_height).await?;
+    let entry = reader.state().get_participant(participant).ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::ParticipantNotFound,
+            format!("participant {participant} is not registered"),
+        )
+    })?;
+    let ranges = reader.state().account_ranges().iter();
+    let accounts = ranges
+        .filter(|range| range.owner == participant)
+        .map(|range| AccountRangeJson {
+            first_account: range.first_account,
+            account_count: range.account_count,
+        });
+    Ok(Json(ParticipantResponse {
+        participant,
+        name: entry.name.clone(),
+        public_key: entry.public_key.clone(),
+        accounts: accounts.collect(),
+        finalized_height: reader.height(),
+    }))
+}
+
+/// Returns the money supply and the numbers of accounts and participants.
+#[utoipa::path(get, path = paths::SUPPLY, params(ReadQuery),
+    responses((status = 200, description = "The totals", body = SupplyResponse)))]
+pub(super) async fn get_supply(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<SupplyResponse>> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    let (state, supply) = (reader.state(), reader.state().supply());
+    Ok(Json(SupplyResponse {
+        issued: supply.issued,
+        redeemed: supply.redeemed,
+        total: supply.get_total(),
+        account_count: state.account_count(),
+        participant_count: state.participants().len() as u32,
+        finalized_height: state.height(),
+    }))
+}

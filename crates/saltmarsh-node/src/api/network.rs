@@ -1,0 +1,136 @@
+//! Reads of the genesis, the validator sets and the evidence against their members.
+
+use axum::Json;
+use axum::response::Response;
+use saltmarsh_api::{
+    BINARY_CONTENT_TYPE, EvidenceEntry, EvidenceResponse, GenesisResponse, NetworkResponse,
+    ReadQuery, ValidatorsQuery, ValidatorsResponse, paths,
+};
+use saltmarsh_types::{Encode, Epoch, EvidenceFile, Genesis, write_transition_chain};
+
+use super::body::Binary;
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult, Path, Query};
+use super::history::ChainReader;
+
+/// Returns the network's ID, currency and parameters.
+#[utoipa::path(get, path = paths::NETWORK, params(ReadQuery),
+    responses((status = 200, description = "The network", body = NetworkResponse)))]
+pub(super) async fn get_network(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<NetworkResponse>> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    Ok(Json(NetworkResponse::new(
+        reader.state().genesis(),
+        reader.height(),
+    )))
+}
+
+/// Returns the genesis.
+#[utoipa::path(get, path = paths::GENESIS, params(ReadQuery),
+    responses((status = 200, description = "The genesis", body = GenesisResponse)))]
+pub(super) async fn get_genesis(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Response> {
+    let read_genesis = |reader: &ChainReader| {
+        reader.context.build_json_response(&GenesisResponse {
+            genesis: Genesis::clone(reader.state().genesis()),
+            finalized_height: reader.height(),
+        })
+    };
+    context.read_history(query.min_height, read_genesis).await
+}
+
+/// Returns the validator set of an epoch.
+#[utoipa::path(get, path = paths::VALIDATORS, params(ValidatorsQuery),
+    responses((status = 200, description = "The validator set", body = ValidatorsResponse)))]
+pub(super) async fn get_validators(
+    context: RequestContext,
+    Query(query): Query<ValidatorsQuery>,
+) -> ApiResult<Response> {
+    let read_set = move |reader: &ChainReader| {
+        let epoch = query
+            .epoch
+            .unwrap_or(reader.state().validator_set().epoch());
+        reader.context.build_json_response(&ValidatorsResponse {
+            validators: reader.get_validator_set(epoch)?,
+            finalized_height: reader.height(),
+        })
+    };
+    context.read_history(query.min_height, read_set).await
+}
+
+/// Returns the genesis and every transition between epochs.
+#[utoipa::path(get, path = paths::TRANSITIONS, params(ReadQuery),
+    responses((status = 200, description = "A transition chain file",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_transition_chain(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Response> {
+    let read_chain = |reader: &ChainReader| {
+        let transitions = (0..reader.state().validator_set().epoch().0)
+            .map(|epoch| reader.get_transition(Epoch(epoch)))
+            .collect::<ApiResult<Vec<_>>>()?;
+        let mut file = Vec::new();
+        write_transition_chain(&mut file, reader.state().genesis(), &transitions);
+        reader.context.build_response(BINARY_CONTENT_TYPE, file)
+    };
+    context.read_history(query.min_height, read_chain).await
+}
+
+/// Returns the transition that ends an epoch.
+#[utoipa::path(get, path = paths::TRANSITION, params(("epoch" = u64, Path), ReadQuery),
+    responses((status = 200, description = "A finalization and the next validator set",
+        body = Binary, content_type = "application/octet-stream")))]
+pub(super) async fn get_transition(
+    context: RequestContext,
+    Path(epoch): Path<Epoch>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Response> {
+    let read_transition = move |reader: &ChainReader| {
+        reader
+            .context
+            .build_binary_response(&reader.get_transition(epoch)?)
+    };
+    context
+        .read_history(query.min_height, read_transition)
+        .await
+}
+
+/// Returns the conflicting votes that this validator has seen.
+#[utoipa::path(get, path = paths::EVIDENCE, params(ReadQuery),
+    responses((status = 200, description = "The evidence", body = EvidenceResponse)))]
+pub(super) async fn list_evidence(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Response> {
+    context.read_history(query.min_height, read_evidence).await
+}
+
+fn read_evidence(reader: &ChainReader) -> ApiResult<Response> {
+    let mut entries = Vec::new();
+    for evidence in reader.context.node().services.evidence.list_evidence() {
+        let (vote, signer) = (evidence.first.vote, evidence.first.signer);
+        if vote.epoch > reader.state().validator_set().epoch() {
+            continue;
+        }
+        let validators = reader.get_validator_set(vote.epoch)?;
+        let member = validators.get_member(signer);
+        let member = member.ok_or_else(|| {
+            ApiError::from_internal_error(format!("evidence names unknown signer {signer}"))
+        })?;
+        entries.push(EvidenceEntry {
+            validator: member.id,
+            epoch: vote.epoch,
+            view: vote.view,
+            file: EvidenceFile(evidence).to_bytes().into(),
+        });
+    }
+    reader.context.build_json_response(&EvidenceResponse {
+        evidence: entries,
+        finalized_height: reader.height(),
+    })
+}

@@ -1,0 +1,275 @@
+//! Builds claims under one certified header from the block store and the snapshots.
+
+use std::num::NonZeroUsize;
+use std::sync::{Arc, OnceLock};
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use saltmarsh_api::{ClaimRequest, ErrorCode};
+use saltmarsh_crypto::merkle::MerkleTree;
+use saltmarsh_ledger::SnapshotManifest;
+use saltmarsh_storage::{FoundBatch, PinnedSnapshot};
+use saltmarsh_types::{
+    AccountId, BatchKey, Claims, ClaimsBuilder, Decode, Digest, ExecutedBlock, Header, Height,
+};
+
+use super::error::{ApiError, ApiResult};
+use super::history::{BatchSearch, ChainReader};
+use super::ledger::read_account;
+
+/// A full block's tree has 256 KB.
+const MAX_CACHED_TREES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// Bound on the encoded batches in one proof.
+const MAX_CLAIMED_BATCH_BYTES: usize = 32 << 20;
+
+pub(super) struct ProofCache {
+    receipt_trees: Mutex<LruCache<Height, Arc<OnceLock<Arc<MerkleTree>>>>>,
+    manifest: Mutex<Option<Arc<SnapshotManifest>>>,
+}
+
+impl ProofCache {
+    pub fn new() -> Self {
+        Self {
+            receipt_trees: Mutex::new(LruCache::new(MAX_CACHED_TREES)),
+            manifest: Mutex::default(),
+        }
+    }
+
+    /// Concurrent calls for one block build its tree once.
+    fn get_receipts_tree(&self, block: &ExecutedBlock) -> Arc<MerkleTree> {
+        let cell = self
+            .receipt_trees
+            .lock()
+            .get_or_insert(block.header.height, Arc::default)
+            .clone();
+        cell.get_or_init(|| Arc::new(block.build_receipts_tree()))
+            .clone()
+    }
+
+    fn get_manifest(&self, snapshot: &PinnedSnapshot) -> ApiResult<Arc<SnapshotManifest>> {
+        let mut cached = self.manifest.lock();
+        if let Some(manifest) = cached
+            .as_ref()
+            .filter(|manifest| manifest.header().height == snapshot.height())
+        {
+            return Ok(manifest.clone());
+        }
+        let manifest = SnapshotManifest::from_bytes(snapshot.manifest().clone())
+            .map_err(ApiError::from_internal_error)?;
+        Ok(cached.insert(Arc::new(manifest)).clone())
+    }
+}
+
+pub(super) struct Prover<'a> {
+    reader: &'a ChainReader,
+    certified: &'a Header,
+    builder: ClaimsBuilder,
+    claimed_batch_bytes: usize,
+}
+
+impl<'a> Prover<'a> {
+    pub fn new(reader: &'a ChainReader, certified: &'a Header) -> Self {
+        Self {
+            reader,
+            certified,
+            builder: ClaimsBuilder::new(certified),
+            claimed_batch_bytes: 0,
+        }
+    }
+
+    pub fn build_claims(self) -> Claims {
+        self.builder.build()
+    }
+
+    /// Adds `claim` if the request's access token may see it.
+    pub fn add_claim(&mut self, claim: ClaimRequest) -> ApiResult<()> {
+        match claim {
+            ClaimRequest::Transfer {
+                participant,
+                batch_id: id,
+                index,
+            } => self.add_transfer(BatchKey { id, participant }, index.into()),
+            ClaimRequest::Batch {
+                participant,
+                batch_id: id,
+            } => {
+                self.reader.context.authorize_participant(participant)?;
+                self.add_batch(&self.require_batch(BatchKey { id, participant })?)
+            }
+            ClaimRequest::Block { height } => {
+                let header = self.reader.get_header(height)?;
+                let history_path = self.get_history_path(height)?;
+                self.builder
+                    .add_block(&header, &history_path)
+                    .map_err(ApiError::from_internal_error)
+            }
+            ClaimRequest::Balance { account } => self.add_balance(account),
+        }
+    }
+
+    pub fn add_batch(&mut self, found: &FoundBatch) -> ApiResult<()> {
+        let (block, batch) = (&found.block, &found.block.batches[found.batch_index]);
+        self.claimed_batch_bytes += batch.encoding().len();
+        if self.claimed_batch_bytes > MAX_CLAIMED_BATCH_BYTES {
+            let message = format!(
+                "the claimed batches exceed {MAX_CLAIMED_BATCH_BYTES} bytes; split the bundle"
+            );
+            return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
+        }
+        let history_path = self.get_history_path(block.header.height)?;
+        let tree = self.get_cache().get_receipts_tree(block);
+        self.builder
+            .add_batch(block, &history_path, &batch.key(), Some(&tree))
+            .map_err(ApiError::from_internal_error)
+    }
+
+    fn add_transfer(&mut self, key: BatchKey, index: usize) -> ApiResult<()> {
+        let found = self.require_batch(key);
+        // Whoever is no party to the transfer must not learn whether the batch exists.
+        if !found
+            .as_ref()
+            .is_ok_and(|found| self.may_see_account_of(found, index))
+        {
+            self.reader.context.authorize_participant(key.participant)?;
+        }
+        let found = found?;
+        let (block, executed) = (&found.block, found.get_executed_batch());
+        let receipt_count = executed.outcomes.len();
+        if index >= receipt_count {
+            let message =
+                format!("index {index} is not below the batch's transfer count {receipt_count}");
+            return Err(ApiError::new(ErrorCode::TransferNotFound, message));
+        }
+        let history_path = self.get_history_path(block.header.height)?;
+        let tree = self.get_cache().get_receipts_tree(block);
+        self.builder
+            .add_receipt(
+                block,
+                &history_path,
+                executed.first_receipt_index + index,
+                Some(&tree),
+            )
+            .map_err(ApiError::from_internal_error)
+    }
+
+    /// Whether the access token includes the payer or the payee of transfer `index`.
+    fn may_see_account_of(&self, found: &FoundBatch, index: usize) -> bool {
+        let transfer = found.block.batches[found.batch_index]
+            .transfers()
+            .get(index);
+        let mut accounts = transfer
+            .into_iter()
+            .flat_map(|transfer| [transfer.payer, transfer.payee]);
+        accounts.any(|account| read_account(self.reader, account).is_ok())
+    }
+
+    fn add_balance(&mut self, account: AccountId) -> ApiResult<()> {
+        read_account(self.reader, account)?;
+        let snapshot = self.pin_certified_snapshot()?;
+        let manifest = self.get_cache().get_manifest(&snapshot)?;
+        let chunk_index = manifest.find_account_chunk(account);
+        let chunk_index =
+            chunk_index.map_err(|error| ApiError::new(ErrorCode::CheckpointNotFound, error))?;
+        let chunk = match snapshot.read_chunk(chunk_index as u32) {
+            Err(error) if error.is_corrupt() => {
+                tracing::warn!(%error, "removing a damaged snapshot");
+                let result = self
+                    .reader
+                    .context
+                    .node()
+                    .services
+                    .snapshots
+                    .remove_snapshot(snapshot.height());
+                result.map_err(|error| self.reader.handle_storage_error(error))?;
+                return Err(ApiError::new(
+                    ErrorCode::HistoryUnavailable,
+                    "this validator's snapshot is damaged",
+                ));
+            }
+            result => result.map_err(|error| self.reader.handle_storage_error(error))?,
+        };
+        let inclusion = manifest
+            .build_account_path(account, chunk)
+            .map_err(ApiError::from_internal_error)?;
+        let header = if snapshot.height() == self.certified.checkpoint_height {
+            self.certified.clone()
+        } else {
+            let delay_blocks = self
+                .reader
+                .state()
+                .genesis()
+                .parameters()
+                .checkpoint_delay_blocks;
+            self.reader
+                .get_header(Height(snapshot.height().0 + delay_blocks))?
+        };
+        let history_path = self.get_history_path(header.height)?;
+        self.builder
+            .add_balance(
+                &header,
+                &history_path,
+                &inclusion.summary,
+                inclusion.record,
+                &inclusion.path,
+            )
+            .map_err(ApiError::from_internal_error)
+    }
+
+    /// Returns the latest snapshot whose state root is in the certified header or an ancestor.
+    fn pin_certified_snapshot(&self) -> ApiResult<PinnedSnapshot> {
+        let checkpoint_height = self.certified.checkpoint_height;
+        if checkpoint_height == Height(0) {
+            let parameters = self.reader.state().genesis().parameters();
+            let first_height =
+                parameters.checkpoint_interval_blocks + parameters.checkpoint_delay_blocks;
+            let message = format!("the first checkpoint is certified at height {first_height}");
+            return Err(ApiError::new(ErrorCode::CheckpointNotFound, message));
+        }
+        let snapshots = &self.reader.context.node().services.snapshots;
+        let heights = snapshots.list_heights().into_iter().rev();
+        heights
+            .filter(|&height| height <= checkpoint_height)
+            .find_map(|height| snapshots.pin_snapshot(height))
+            .ok_or_else(|| {
+                let message = format!(
+                    "this validator has no snapshot at or below checkpoint {checkpoint_height}"
+                );
+                ApiError::new(ErrorCode::HistoryUnavailable, message)
+            })
+    }
+
+    fn require_batch(&self, key: BatchKey) -> ApiResult<FoundBatch> {
+        match self.reader.find_batch(key)? {
+            BatchSearch::Executed(found) => Ok(found),
+            BatchSearch::Expired | BatchSearch::NotExecuted => {
+                let message = format!(
+                    "no final batch has participant {} and ID {}",
+                    key.participant, key.id
+                );
+                Err(ApiError::new(ErrorCode::BatchNotFound, message))
+            }
+        }
+    }
+
+    fn get_history_path(&self, height: Height) -> ApiResult<Vec<Digest>> {
+        let certified_height = self.certified.height;
+        if height > certified_height {
+            let message =
+                format!("certified_height {certified_height} is below the claimed block {height}");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        if height == certified_height {
+            return Ok(Vec::new());
+        }
+        let lookup = self
+            .reader
+            .block_store()
+            .get_history_path(height, certified_height.0);
+        self.reader
+            .require_available(lookup, format_args!("the history path of block {height}"))
+    }
+
+    fn get_cache(&self) -> &ProofCache {
+        &self.reader.context.api.proof_cache
+    }
+}

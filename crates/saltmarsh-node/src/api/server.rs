@@ -1,0 +1,281 @@
+//! Accepts HTTP/1.1 and HTTP/2 connections, with or without TLS, and closes slow or idle ones.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+
+use axum::Router;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use saltmarsh_api::files::read_secret_file;
+use socket2::{Domain, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::build_router;
+use super::context::ApiState;
+use crate::error::{IoContext, NodeError, Result};
+use crate::state::NodeState;
+
+const LISTEN_BACKLOG: i32 = 4096;
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const MAX_REQUEST_HEAD_BYTES: u32 = 64 << 10;
+/// A connection is closed after a whole such interval without a new request.
+const IDLE_INTERVAL: Duration = Duration::from_secs(600);
+/// Time for responses in progress when a connection is closed.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const TOKEN_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// A bound listener that does not accept connections yet.
+pub(crate) struct ApiServer {
+    api: Arc<ApiState>,
+    listener: std::net::TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl ApiServer {
+    pub fn bind(node: &Arc<NodeState>) -> Result<Self> {
+        let config = &node.config.api;
+        let tls_files = config
+            .tls_certificate_file
+            .as_ref()
+            .zip(config.tls_key_file.as_ref());
+        Ok(Self {
+            api: Arc::new(ApiState::new(node.clone())?),
+            tls: tls_files
+                .map(|(chain_file, key_file)| load_tls(chain_file, key_file))
+                .transpose()?,
+            listener: bind_listener(config.listen_address).add_context(format_args!(
+                "bind api.listen_address {}",
+                config.listen_address
+            ))?,
+        })
+    }
+
+    /// Serves requests until the node stops.
+    pub fn run(self) -> Result<()> {
+        let config = &self.api.node.config.api;
+        let mut builder = match config.worker_threads {
+            1 => tokio::runtime::Builder::new_current_thread(),
+            _ => tokio::runtime::Builder::new_multi_thread(),
+        };
+        let runtime = builder
+            .worker_threads(config.worker_threads)
+            .max_blocking_threads(config.blocking_threads)
+            .thread_name("api-pool")
+            .enable_all()
+            .build()
+            .add_context("start the API runtime")?;
+        let result = runtime.block_on(self.serve_until_stopped());
+        runtime.shutdown_timeout(CLOSE_TIMEOUT);
+        result
+    }
+
+    async fn serve_until_stopped(self) -> Result<()> {
+        let node = self.api.node.clone();
+        let listener =
+            TcpListener::from_std(self.listener).add_context("register the API listener")?;
+        if let Some(path) = node.config.api.access_tokens_file.clone() {
+            tokio::spawn(reload_changed_tokens(self.api.clone(), path));
+        }
+        let read_timeout = Duration::from_millis(node.config.api.read_timeout_ms);
+        let handler = Arc::new(ConnectionHandler {
+            router: build_router(self.api),
+            builder: configure_protocols(read_timeout),
+            tls: self.tls,
+            read_timeout,
+            is_closing: watch::Sender::new(false),
+        });
+        tokio::select! {
+            () = accept_connections(listener, &handler, get_connection_limit(&node)) => {}
+            () = node.api_stop.notified() => {}
+        }
+        handler.is_closing.send_replace(true);
+        handler.is_closing.closed().await;
+        Ok(())
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+fn load_tls(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(chain_file)
+        .and_then(Iterator::collect)
+        .map_err(|error| NodeError::from_invalid_file(chain_file, error))?;
+    let key = PrivateKeyDer::from_pem_slice(read_secret_file(key_file)?.as_bytes())
+        .map_err(|_| NodeError::from_invalid_file(key_file, "expected a PEM private key"))?;
+    let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| NodeError::from_invalid_file(chain_file, error))?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+/// Returns `max_connections`, reduced so that clients cannot take the file descriptors of storage
+/// and peers.
+fn get_connection_limit(node: &NodeState) -> usize {
+    const STORAGE_DESCRIPTORS: u64 = 512;
+    const DESCRIPTORS_PER_PEER: u64 = 4;
+    const MIN_CONNECTIONS: u64 = 16;
+    let peer_count = node
+        .services
+        .ledger
+        .get_state()
+        .validator_set()
+        .validator_count() as u64;
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let available_count = descriptor_limit
+        .saturating_sub(STORAGE_DESCRIPTORS + DESCRIPTORS_PER_PEER * peer_count)
+        .max(MIN_CONNECTIONS);
+    let max_connections = node.config.api.max_connections as u64;
+    if available_count < max_connections {
+        tracing::warn!(
+            descriptor_limit,
+            available_count,
+            "RLIMIT_NOFILE is too low for api.max_connections"
+        );
+    }
+    available_count.min(max_connections) as usize
+}
+
+fn configure_protocols(read_timeout: Duration) -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(read_timeout)
+        .max_buf_size(MAX_REQUEST_HEAD_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        // Clients reset the requests that another validator answered first.
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_header_list_size(MAX_REQUEST_HEAD_BYTES);
+    builder
+}
+
+async fn reload_changed_tokens(api: Arc<ApiState>, path: PathBuf) {
+    let mut loaded_version = None;
+    loop {
+        sleep(TOKEN_RELOAD_INTERVAL).await;
+        let version = fs::metadata(&path)
+            .ok()
+            .map(|metadata| (metadata.modified().ok(), metadata.len()));
+        if std::mem::replace(&mut loaded_version, version) != version {
+            let (api, path) = (api.clone(), path.clone());
+            let reload =
+                tokio::task::spawn_blocking(move || api.authenticator.reload_tokens(&path));
+            if let Ok(Err(error)) = reload.await {
+                tracing::error!(%error, "cannot reload the access tokens; the previous ones stay valid");
+            }
+        }
+    }
+}
+
+/// Connections beyond `max_connections` wait in the listen backlog.
+async fn accept_connections(
+    listener: TcpListener,
+    handler: &Arc<ConnectionHandler>,
+    max_connections: usize,
+) {
+    let permits = Arc::new(Semaphore::new(max_connections));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, client_address)) => {
+                let handler = handler.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = handler.serve_connection(stream).await {
+                        tracing::debug!(%client_address, %error, "an API connection failed");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+struct ConnectionHandler {
+    router: Router,
+    builder: Builder<TokioExecutor>,
+    tls: Option<TlsAcceptor>,
+    read_timeout: Duration,
+    /// Each open connection holds a receiver.
+    is_closing: watch::Sender<bool>,
+}
+
+impl ConnectionHandler {
+    async fn serve_connection(&self, stream: TcpStream) -> Result<(), BoxError> {
+        stream.set_nodelay(true)?;
+        // Closes the connection of a client that stops reading.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(3 * self.read_timeout))?;
+        match &self.tls {
+            Some(tls) => {
+                self.serve_requests(timeout(self.read_timeout, tls.accept(stream)).await??)
+                    .await
+            }
+            None => self.serve_requests(stream).await,
+        }
+    }
+
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Result<(), BoxError> {
+        let mut is_closing = self.is_closing.subscribe();
+        let has_new_request = AtomicBool::new(false);
+        let router = TowerToHyperService::new(self.router.clone());
+        let service = service_fn(|request| {
+            has_new_request.store(true, Ordering::Relaxed);
+            router.call(request)
+        });
+        let wait_until_idle = async {
+            sleep(self.read_timeout).await;
+            while has_new_request.swap(false, Ordering::Relaxed) {
+                sleep(IDLE_INTERVAL).await;
+            }
+        };
+        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            result = connection.as_mut() => return result,
+            () = wait_until_idle => {}
+            _ = is_closing.wait_for(|&is_closing| is_closing) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        timeout(CLOSE_TIMEOUT, connection).await?
+    }
+}

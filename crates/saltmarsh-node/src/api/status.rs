@@ -1,0 +1,126 @@
+//! The validator's own state: status, health and metrics.
+
+use std::sync::LazyLock;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use saltmarsh_api::{
+    HealthResponse, JSON_CONTENT_TYPE, ReadQuery, Readiness, RecentBlocksQuery,
+    RecentBlocksResponse, StatusResponse, UpcomingLeader, paths,
+};
+use saltmarsh_engine::Activity;
+
+use super::build_openapi_document;
+use super::context::RequestContext;
+use super::error::{ApiResult, Query};
+use crate::metrics::encode_metrics;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Returns the validator's position in the chain and its connections.
+#[utoipa::path(get, path = paths::STATUS, params(ReadQuery),
+    responses((status = 200, description = "The status", body = StatusResponse)))]
+pub(super) async fn get_status(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<StatusResponse>> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    let (node, state) = (context.node(), reader.state());
+    let (readiness, reason) = node.get_readiness();
+    let status = node.status.lock().clone();
+    let catch_up = *node.catch_up.lock();
+    let available_ranges = reader.block_store().list_available_ranges();
+    let latest_range = available_ranges
+        .iter()
+        .find(|range| range.contains(&state.height()));
+    let mempool = node.services.mempool.get_statistics();
+    let leaders = status.upcoming_leaders.into_iter();
+    Ok(Json(StatusResponse {
+        network_id: *state.genesis().network_id(),
+        validator: node.own_id,
+        software_version: env!("CARGO_PKG_VERSION").to_owned(),
+        readiness,
+        reason,
+        is_voting: status.activity == Activity::Voting,
+        epoch: state.validator_set().epoch(),
+        view: status.view.unwrap_or(state.header().view),
+        finalized_height: state.height(),
+        finalized_digest: state.digest(),
+        finalized_timestamp_ms: state.header().timestamp_ms,
+        first_available_height: latest_range.map_or(state.height().next(), |range| *range.start()),
+        catch_up,
+        upcoming_leaders: leaders
+            .map(|(view, validator)| UpcomingLeader { view, validator })
+            .collect(),
+        validator_count: state.validator_set().validator_count() as u32,
+        connected_peers: node.services.get_peer_positions().into_keys().collect(),
+        pending_transfer_count: (mempool.ingress + mempool.forwarded).transfer_count as u64,
+    }))
+}
+
+/// Returns the latest blocks with the times at which they became final here.
+#[utoipa::path(get, path = paths::RECENT_BLOCKS, params(RecentBlocksQuery),
+    responses((status = 200, description = "At most 1,024 blocks", body = RecentBlocksResponse)))]
+pub(super) async fn list_recent_blocks(
+    context: RequestContext,
+    Query(query): Query<RecentBlocksQuery>,
+) -> ApiResult<Response> {
+    let finalized_height = context.wait_for_height(query.min_height).await?.height();
+    let heights = query.from_height.unwrap_or_default()..=finalized_height;
+    let mut blocks = Vec::from(context.node().recent_blocks.lock().clone());
+    blocks.retain(|block| heights.contains(&block.height));
+    context.build_json_response(&RecentBlocksResponse {
+        blocks,
+        finalized_height,
+    })
+}
+
+/// Succeeds while the process serves requests.
+#[utoipa::path(get, path = paths::LIVENESS, security(()),
+    responses((status = 200, description = "The validator's state", body = HealthResponse)))]
+pub(super) async fn get_liveness(context: RequestContext) -> Json<HealthResponse> {
+    let (readiness, reason) = context.node().get_readiness();
+    let finalized_height = context
+        .node()
+        .get_snapshot()
+        .map(|snapshot| snapshot.height());
+    Json(HealthResponse {
+        readiness,
+        reason,
+        finalized_height,
+    })
+}
+
+/// Succeeds while the validator accepts batches and blocks become final.
+#[utoipa::path(get, path = paths::READINESS, security(()), responses(
+    (status = 200, description = "Ready", body = HealthResponse),
+    (status = 503, description = "Not ready, with the reason", body = HealthResponse)))]
+pub(super) async fn get_readiness(context: RequestContext) -> (StatusCode, Json<HealthResponse>) {
+    let health = get_liveness(context).await;
+    match health.readiness {
+        Readiness::Ready => (StatusCode::OK, health),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, health),
+    }
+}
+
+/// Returns the Prometheus metrics. It needs an operator's access token.
+#[utoipa::path(get, path = paths::METRICS, responses((status = 200, description = "The metrics",
+    body = String, content_type = "application/openmetrics-text")))]
+pub(super) async fn get_metrics(context: RequestContext) -> ApiResult<Response> {
+    context.authorize_operator()?;
+    let node = context.api.node.clone();
+    let text = context
+        .run_task(true, move || Ok(encode_metrics(&node)))
+        .await?;
+    context.build_response(METRICS_CONTENT_TYPE, text.into_bytes())
+}
+
+/// Returns this document.
+#[utoipa::path(get, path = paths::OPENAPI, security(()),
+    responses((status = 200, description = "The OpenAPI document", body = Object)))]
+pub(super) async fn get_openapi_document() -> Response {
+    static DOCUMENT: LazyLock<String> = LazyLock::new(build_openapi_document);
+    ([(CONTENT_TYPE, JSON_CONTENT_TYPE)], DOCUMENT.as_str()).into_response()
+}

@@ -1,0 +1,100 @@
+//! Extension points through which another binary observes or alters a validator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_consensus::Message;
+use saltmarsh_engine::{Destination, Now, Services, Validator};
+use saltmarsh_ledger::ForwardMessage;
+use saltmarsh_net::{Event, Lane};
+use saltmarsh_types::{Batch, ExecutedBlock, ValidatorId};
+
+/// What a hook on the consensus thread can access.
+pub struct HookContext<'a> {
+    pub now: Now,
+    pub own_id: ValidatorId,
+    pub validator: &'a Validator,
+    pub services: &'a Services,
+    /// The consensus lane.
+    pub lane: &'a mut Lane,
+}
+
+/// Every default does nothing. Methods run on the validator's threads, which wait for them.
+#[allow(unused_variables)]
+pub trait NodeHooks: Send + Sync + 'static {
+    /// Called once, after the data directory is open and before any other method.
+    fn handle_start(&self, own_id: ValidatorId, services: &Arc<Services>) {}
+
+    /// Returns the interval of both tick methods, or `None` to disable them. Called at startup.
+    fn get_tick_interval(&self) -> Option<Duration> {
+        None
+    }
+
+    fn handle_consensus_tick(&self, context: &mut HookContext<'_>) {}
+
+    /// Called before the validator handles `event`.
+    fn observe_consensus_event(&self, context: &mut HookContext<'_>, event: &Event) {}
+
+    /// Called with the outgoing `messages` of each step that has any.
+    fn rewrite_consensus_messages(
+        &self,
+        context: &mut HookContext<'_>,
+        messages: &mut Vec<(Destination, Message)>,
+    ) {
+    }
+
+    /// Called on the consensus thread for each block that consensus or catch-up finalized.
+    fn observe_finalized_block(&self, now: Now, block: &ExecutedBlock) {}
+
+    fn handle_sync_tick(&self, now: Now, lane: &mut Lane) {}
+
+    fn observe_sync_event(&self, lane: &mut Lane, event: &Event) {}
+
+    /// Whether a client's valid `batch` enters the mempool. The client is told that it does.
+    fn should_keep_submitted_batch(&self, batch: &Batch) -> bool {
+        true
+    }
+
+    /// Called before the batches that `sender` forwarded enter the mempool.
+    fn rewrite_received_batches(&self, sender: ValidatorId, message: &mut ForwardMessage) {}
+}
+
+/// The hooks of a production validator.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct NoHooks;
+
+impl NodeHooks for NoHooks {}
+
+/// Schedules one thread's calls of a tick method.
+pub(crate) struct TickTimer {
+    interval: Duration,
+    next_tick_at: Option<Duration>,
+}
+
+impl TickTimer {
+    pub fn new(hooks: &dyn NodeHooks) -> Self {
+        let interval = hooks.get_tick_interval();
+        Self {
+            interval: interval.unwrap_or_default(),
+            next_tick_at: interval.map(|_| Duration::ZERO),
+        }
+    }
+
+    /// Returns the time from `now` until `deadline` or the next tick, whichever is earlier.
+    pub fn get_timeout(&self, now: Now, deadline: Duration) -> Duration {
+        deadline
+            .min(self.next_tick_at.unwrap_or(deadline))
+            .saturating_sub(now.monotonic)
+    }
+
+    /// Returns whether a tick is due, and schedules the next one if so.
+    pub fn take_tick(&mut self, now: Now) -> bool {
+        let is_due = self
+            .next_tick_at
+            .is_some_and(|tick_at| tick_at <= now.monotonic);
+        if is_due {
+            self.next_tick_at = Some(now.monotonic + self.interval);
+        }
+        is_due
+    }
+}

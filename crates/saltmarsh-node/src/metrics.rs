@@ -1,0 +1,250 @@
+//! Prometheus metrics. `docs/api.md` lists them.
+//!
+//! Threads record only events; everything that has a current value is read at scrape time.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use saltmarsh_api::Readiness;
+use saltmarsh_engine::Activity;
+use saltmarsh_net::{LaneStatistics, Statistics};
+use saltmarsh_types::ValidatorId;
+
+use crate::state::{ConsensusStatus, NodeState};
+
+const LATENCY_BUCKETS_S: [f64; 20] = [
+    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5,
+    0.7, 1.0, 2.0, 5.0, 15.0,
+];
+/// A peer counts as voting if its latest vote is at most this many views old.
+const VOTING_PEER_VIEW_COUNT: u64 = 4;
+
+type Label<T> = [(&'static str, T); 1];
+type CounterFamily<T> = Family<Label<T>, Counter>;
+
+pub(crate) struct Metrics {
+    finality_latency: Histogram,
+    stage_latency: Family<Label<&'static str>, Histogram>,
+    sent_message_bytes: CounterFamily<&'static str>,
+    invalid_signatures: CounterFamily<u32>,
+    suspensions: CounterFamily<u32>,
+    responses: CounterFamily<u16>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self {
+            finality_latency: Histogram::new(LATENCY_BUCKETS_S),
+            stage_latency: Family::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS_S)),
+            sent_message_bytes: Family::default(),
+            invalid_signatures: Family::default(),
+            suspensions: Family::default(),
+            responses: Family::default(),
+        }
+    }
+
+    pub fn record_finality_latency(&self, latency: Duration) {
+        self.finality_latency.observe(latency.as_secs_f64());
+    }
+
+    pub fn record_stage(&self, stage: &'static str, latency: Duration) {
+        self.stage_latency
+            .get_or_create(&[("stage", stage)])
+            .observe(latency.as_secs_f64());
+    }
+
+    pub fn record_sent_bytes(&self, message_type: &'static str, byte_count: usize) {
+        self.sent_message_bytes
+            .get_or_create(&[("type", message_type)])
+            .inc_by(byte_count as u64);
+    }
+
+    pub fn record_invalid_signatures(&self, peer: ValidatorId, count: usize) {
+        self.invalid_signatures
+            .get_or_create(&[("peer", peer.0)])
+            .inc_by(count as u64);
+    }
+
+    pub fn record_suspension(&self, peer: ValidatorId) {
+        self.suspensions.get_or_create(&[("peer", peer.0)]).inc();
+    }
+
+    pub fn record_response(&self, status: u16) {
+        self.responses.get_or_create(&[("status", status)]).inc();
+    }
+
+    fn register_events(&self, registry: &mut Registry) {
+        registry.register(
+            "finality_latency_seconds",
+            "Header timestamp to local finalization",
+            self.finality_latency.clone(),
+        );
+        registry.register(
+            "stage_latency_seconds",
+            "Duration of one stage",
+            self.stage_latency.clone(),
+        );
+        registry.register(
+            "sent_message_bytes",
+            "Message bytes sent to peers",
+            self.sent_message_bytes.clone(),
+        );
+        registry.register(
+            "invalid_signatures",
+            "Invalid signatures received",
+            self.invalid_signatures.clone(),
+        );
+        registry.register(
+            "suspensions",
+            "Suspensions of a peer for invalid input",
+            self.suspensions.clone(),
+        );
+        registry.register("http_responses", "HTTP responses", self.responses.clone());
+    }
+}
+
+/// Returns every metric in the OpenMetrics text format. It lists the data directory.
+pub(crate) fn encode_metrics(node: &NodeState) -> String {
+    let mut registry = Registry::with_prefix("saltmarsh");
+    let status = node.status.lock().clone();
+    let transport = node.transport.get_statistics();
+    node.metrics.register_events(&mut registry);
+    register_counters(&mut registry, &status, &transport);
+    register_lane_counters(&mut registry, &transport);
+    for (name, help, value) in list_gauges(node, &status, &transport) {
+        registry.register(
+            name,
+            help,
+            ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)),
+        );
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+#[rustfmt::skip]
+fn register_counters(registry: &mut Registry, status: &ConsensusStatus, transport: &Statistics) {
+    let counters = &status.counters;
+    for (name, help, value) in [
+        ("vote_verifications", "Vote signatures verified", counters.vote_verifications),
+        ("signed_votes", "Votes signed", counters.signed_votes),
+        ("view_timeouts", "Views that timed out", counters.timeouts),
+        ("immediate_skips", "Views skipped without a timeout", counters.immediate_skips),
+        ("nullified_views", "Views with a nullification", counters.nullified_views),
+        ("invalid_blocks", "Certified blocks that were invalid", counters.invalid_blocks),
+        ("repair_requests", "Certificate and block requests sent", counters.repair_requests),
+        ("refused_repair_requests", "Peer requests over the limit", counters.refused_requests),
+        ("completed_handshakes", "Peer handshakes completed", transport.completed_handshakes),
+        ("refused_handshakes", "Peer handshakes refused", transport.refused_handshakes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_lane_counters(registry: &mut Registry, transport: &Statistics) {
+    let lanes = [
+        ("consensus", &transport.consensus),
+        ("batch", &transport.batch),
+        ("sync", &transport.sync),
+    ];
+    let mut register_counter = |name: &str, help: &str, get_value: fn(&LaneStatistics) -> u64| {
+        let family = CounterFamily::default();
+        for (lane, statistics) in lanes {
+            family
+                .get_or_create(&[("lane", lane)])
+                .inc_by(get_value(statistics));
+        }
+        registry.register(name, help, family);
+    };
+    register_counter(
+        "socket_sent_bytes",
+        "Bytes written to peer sockets",
+        |lane| lane.bytes_sent,
+    );
+    register_counter(
+        "socket_received_bytes",
+        "Bytes read from peer sockets",
+        |lane| lane.bytes_received,
+    );
+    register_counter("queue_overflows", "Send queue overflows", |lane| {
+        lane.queue_overflows
+    });
+}
+
+/// Returns the name, help text and value of each gauge.
+#[rustfmt::skip]
+fn list_gauges(
+    node: &NodeState,
+    status: &ConsensusStatus,
+    transport: &Statistics,
+) -> Vec<(&'static str, &'static str, u64)> {
+    let services = &node.services;
+    let mempool = services.mempool.get_statistics();
+    let queued = mempool.ingress + mempool.forwarded;
+    let view = status.view.unwrap_or_default().0;
+    let voting_count = status.peers.iter()
+        .filter(|(id, _)| *id != node.own_id)
+        .filter_map(|(_, peer)| peer.latest_vote_view)
+        .filter(|vote_view| view.saturating_sub(vote_view.0) <= VOTING_PEER_VIEW_COUNT)
+        .count();
+    let missing_count = services.block_store.list_missing_ranges().heights.iter()
+        .map(|range| range.end().0 - range.start().0 + 1)
+        .sum();
+    let catch_up = *node.catch_up.lock();
+    let (behind_count, chunk_count) = catch_up.map_or((0, 0), |progress| (
+        node.count_blocks_behind(&progress),
+        progress.total_chunk_count.saturating_sub(progress.downloaded_chunk_count),
+    ));
+    let evidence_count = services.evidence.list_evidence().len();
+    let used_bytes = measure_disk_usage(&node.config.data_directory);
+    let is_ready = node.get_readiness().0 == Readiness::Ready;
+    let mut gauges = vec![
+        ("ready", "Whether the readiness check passes", is_ready.into()),
+        ("voting", "Whether the validator votes", (status.activity == Activity::Voting).into()),
+        ("view", "Current view", view),
+        ("connected_peers", "Connected peers", transport.consensus.connected_peers),
+        ("voting_peers", "Peers with a recent vote", voting_count as u64),
+        ("evidence_items", "Stored proofs of conflicting votes", evidence_count as u64),
+        ("sync_blocks_behind", "Blocks that catch-up still needs", behind_count),
+        ("sync_remaining_chunks", "Snapshot chunks that catch-up still needs", chunk_count),
+        ("sync_missing_blocks", "Blocks that await backfill or repair", missing_count),
+        ("mempool_batches", "Queued batches", mempool.batch_count as u64),
+        ("mempool_transfers", "Queued transfers", queued.transfer_count as u64),
+        ("mempool_bytes", "Size of the queued batches", queued.size_bytes as u64),
+        ("wal_bytes", "Size of the WAL files", status.wal_size_bytes),
+        ("disk_used_bytes", "Space that the data directory occupies", used_bytes),
+        ("disk_free_bytes", "Space available to it", node.free_bytes.load(Ordering::Relaxed)),
+    ];
+    if let Some(snapshot) = node.get_snapshot() {
+        let header = snapshot.state.header();
+        gauges.extend([
+            ("epoch", "Current epoch", snapshot.state.validator_set().epoch().0),
+            ("finalized_height", "Height of the latest final block", header.height.0),
+            ("finalized_transfers", "Transfers since genesis", header.total_transfer_count),
+        ]);
+    }
+    gauges
+}
+
+/// Returns the allocated bytes under `directory`, without files that disappear during the scan.
+fn measure_disk_usage(directory: &Path) -> u64 {
+    const BLOCK_BYTES: u64 = 512;
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries
+        .map(|entry| match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => measure_disk_usage(&entry.path()),
+            Ok(metadata) => metadata.blocks() * BLOCK_BYTES,
+            Err(_) => 0,
+        })
+        .sum()
+}

@@ -1,0 +1,65 @@
+//! The background threads: one computes state roots, the other does the disk work.
+//!
+//! At shutdown the consensus thread's exit ends the checkpoint thread, whose exit ends the archive
+//! thread. The last flush therefore covers every finalized block.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+
+use saltmarsh_engine::Archiver;
+use saltmarsh_ledger::{Checkpoint, CheckpointJob};
+
+use super::membership::Membership;
+use crate::clock::read_clocks;
+use crate::error::Result;
+use crate::state::NodeState;
+
+pub(super) fn run_checkpoint_loop(
+    node: &NodeState,
+    jobs: Receiver<CheckpointJob>,
+    checkpoint_sender: SyncSender<Checkpoint>,
+) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    lower_thread_priority();
+    for job in jobs.iter().filter(|_| !node.is_stopping()) {
+        let block_digest = job.block_digest();
+        let checkpoint = job.run();
+        let state_root = checkpoint.state_root();
+        node.send_command(move |validator, _| {
+            validator.handle_state_root(block_digest, state_root);
+            Ok(())
+        });
+        if checkpoint_sender.send(checkpoint).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn lower_thread_priority() {
+    /// A tenth of the default scheduling weight. Blocks wait for a root that is too late.
+    const NICE_VALUE: i32 = 10;
+    if let Err(error) =
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE_VALUE)
+    {
+        tracing::debug!(%error, "cannot lower the checkpoint thread's priority");
+    }
+}
+
+pub(super) fn run_archive_loop(
+    node: &NodeState,
+    mut archiver: Archiver,
+    checkpoints: Receiver<Checkpoint>,
+    membership: &Membership,
+) -> Result<()> {
+    loop {
+        let deadline = archiver.step(read_clocks())?;
+        node.measure_free_space()?;
+        membership.retry_missing_key();
+        match checkpoints.recv_timeout(deadline.saturating_sub(read_clocks().monotonic)) {
+            Ok(checkpoint) => archiver.add_checkpoint(checkpoint),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(archiver.flush()?),
+        }
+    }
+}

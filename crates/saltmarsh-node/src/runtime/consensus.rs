@@ -1,0 +1,198 @@
+//! The consensus thread: it joins the consensus lane to the engine's validator.
+//!
+//! It wakes another thread only when that thread has work: the batch thread if submitted batches
+//! are pending, and the API if a request waits for a block.
+
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Instant;
+
+use saltmarsh_consensus::{Message, Offense, Suspension};
+use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
+use saltmarsh_ledger::CheckpointJob;
+use saltmarsh_net::{Event, Lane, PeerId};
+use saltmarsh_types::{Encode, ValidatorId};
+
+use super::MAX_QUEUED_COMMANDS;
+use super::membership::Membership;
+use super::publisher::Publisher;
+use crate::clock::read_clocks;
+use crate::error::Result;
+use crate::hooks::{HookContext, TickTimer};
+use crate::state::{NodeState, ValidatorCommand};
+
+pub(super) struct ConsensusDriver<'a> {
+    node: &'a NodeState,
+    validator: Validator,
+    lane: Lane,
+    membership: &'a Membership,
+    /// The ledger bounds this queue: it accepts no block whose checkpoint job is unfinished.
+    job_sender: Sender<CheckpointJob>,
+    publisher: Publisher<'a>,
+    encode_buffer: Vec<u8>,
+}
+
+impl<'a> ConsensusDriver<'a> {
+    pub fn new(
+        node: &'a NodeState,
+        validator: Validator,
+        lane: Lane,
+        membership: &'a Membership,
+        job_sender: Sender<CheckpointJob>,
+    ) -> Self {
+        Self {
+            node,
+            validator,
+            lane,
+            membership,
+            job_sender,
+            publisher: Publisher::new(node),
+            encode_buffer: Vec::new(),
+        }
+    }
+
+    pub fn run(mut self, commands: &Receiver<ValidatorCommand>) -> Result<()> {
+        let node = self.node;
+        let mut tick_timer = TickTimer::new(&*node.hooks);
+        let mut events = Vec::new();
+        while !node.is_stopping() {
+            for command in commands.try_iter().take(MAX_QUEUED_COMMANDS) {
+                command(&mut self.validator, read_clocks())?;
+            }
+            self.run_step(&mut events)?;
+            let now = read_clocks();
+            if tick_timer.take_tick(now) {
+                node.hooks
+                    .handle_consensus_tick(&mut self.build_hook_context(now));
+            }
+            let timeout = tick_timer.get_timeout(now, self.validator.get_deadline());
+            self.lane.poll(Some(timeout), &mut events);
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self, events: &mut Vec<Event>) -> Result<()> {
+        let (started_at, now) = (Instant::now(), read_clocks());
+        for event in events.drain(..) {
+            self.handle_event(now, event);
+        }
+        let pending = self.validator.compute_step(now);
+        let computed_at = Instant::now();
+        let mut output = self.validator.commit_step(pending)?;
+        let committed_at = Instant::now();
+        if !output.messages.is_empty() {
+            let (node, now) = (self.node, read_clocks());
+            self.publisher.record_votes(now, &output.messages);
+            node.hooks.rewrite_consensus_messages(
+                &mut self.build_hook_context(now),
+                &mut output.messages,
+            );
+            self.send_messages(&mut output.messages);
+        }
+        self.publisher.add_step_durations([
+            computed_at - started_at,
+            committed_at - computed_at,
+            committed_at.elapsed(),
+        ]);
+        self.publisher.publish_step(&self.validator, &output);
+        self.dispatch_output(output);
+        Ok(())
+    }
+
+    fn build_hook_context(&mut self, now: Now) -> HookContext<'_> {
+        HookContext {
+            now,
+            own_id: self.node.own_id,
+            validator: &self.validator,
+            services: &self.node.services,
+            lane: &mut self.lane,
+        }
+    }
+
+    fn handle_event(&mut self, now: Now, event: Event) {
+        let node = self.node;
+        node.hooks
+            .observe_consensus_event(&mut self.build_hook_context(now), &event);
+        match event {
+            Event::Connected(peer) => self.validator.handle_connected(ValidatorId(peer.0)),
+            Event::Disconnected(peer) => self.validator.handle_disconnected(ValidatorId(peer.0)),
+            Event::Message(peer, bytes) => {
+                self.validator
+                    .handle_message(now, ValidatorId(peer.0), bytes)
+            }
+        }
+    }
+
+    /// Sends to the most distant peers first, and keeps the order of each peer's messages.
+    fn send_messages(&mut self, messages: &mut [(Destination, Message)]) {
+        let peers = self.lane.get_peers_by_distance();
+        let unicast_runs = messages.chunk_by_mut(|(left, _), (right, _)| {
+            *left != Destination::All && *right != Destination::All
+        });
+        for run in unicast_runs {
+            run.sort_by_cached_key(|(destination, _)| {
+                peers
+                    .iter()
+                    .position(|peer| *destination == Destination::Peer(ValidatorId(peer.0)))
+            });
+        }
+        for (destination, message) in messages {
+            self.encode_buffer.clear();
+            message.encode(&mut self.encode_buffer);
+            let recipient_count = match destination {
+                Destination::All => {
+                    self.lane.broadcast(&self.encode_buffer);
+                    self.lane.get_peers_by_distance().len()
+                }
+                Destination::Peer(peer) => {
+                    self.lane.send(PeerId(peer.0), &self.encode_buffer).into()
+                }
+            };
+            let byte_count = recipient_count * self.encode_buffer.len();
+            self.node
+                .metrics
+                .record_sent_bytes(message.body.name(), byte_count);
+        }
+    }
+
+    fn dispatch_output(&mut self, output: StepOutput) {
+        let has_chain_changed = output.forward_targets.is_some() || !output.finalized.is_empty();
+        if has_chain_changed
+            && self
+                .node
+                .services
+                .mempool
+                .get_statistics()
+                .ingress
+                .transfer_count
+                > 0
+        {
+            self.node.batch_waker.wake();
+        }
+        for job in output.checkpoint_jobs {
+            // The receiver is gone only if the node is stopping.
+            let _ = self.job_sender.send(job);
+        }
+        if let Some(set) = output.validator_set {
+            tracing::info!(
+                epoch = set.epoch().0,
+                validator_count = set.validator_count(),
+                "a new epoch started"
+            );
+            self.membership.add_validator_set(set);
+        }
+        for (
+            peer,
+            Suspension {
+                offense, duration, ..
+            },
+        ) in output.suspensions
+        {
+            tracing::warn!(peer = peer.0, ?offense, ?duration, "suspending a peer");
+            self.lane.suspend_peer(PeerId(peer.0), duration);
+            self.node.metrics.record_suspension(peer);
+            if offense == Offense::InvalidSignature {
+                self.node.metrics.record_invalid_signatures(peer, 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Derives the transport's peers and key from the two latest validator sets that the node knows.
+//!
+//! Members of the previous epoch stay peers, so that they can learn how their epoch ended.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use saltmarsh_engine::Services;
+use saltmarsh_net::{
+    Lanes, Peer, PeerId, Transport, TransportConfig, TransportKey, start_transport,
+};
+use saltmarsh_types::{Decode, Epoch, Genesis, TransitionChain, ValidatorId, ValidatorSet};
+
+use crate::config::NodeConfig;
+use crate::error::{IoContext, NodeError, Result};
+use crate::keys::KeyDirectory;
+
+const RETAINED_SET_COUNT: usize = 2;
+
+/// Returns the validator sets of `genesis` and of the verified `transition_chain_file`, by epoch.
+pub(super) fn read_known_sets(config: &NodeConfig, genesis: &Genesis) -> Result<Vec<ValidatorSet>> {
+    let mut sets = vec![genesis.validator_set().clone()];
+    if let Some(path) = &config.transition_chain_file {
+        let bytes = fs::read(path).add_file_context("read", path)?;
+        let chain = TransitionChain::from_bytes(bytes)
+            .map_err(|error| NodeError::from_invalid_file(path, error))?;
+        let (actual, expected) = (chain.genesis().network_id(), genesis.network_id());
+        if actual != expected {
+            let reason =
+                format!("it belongs to network {actual}, but genesis_file is of {expected}");
+            return Err(NodeError::from_invalid_file(path, reason));
+        }
+        sets.extend(
+            chain
+                .transitions()
+                .iter()
+                .map(|transition| transition.next_validators.clone()),
+        );
+    }
+    Ok(sets)
+}
+
+/// Returns the ID of the member whose voting key is in `keys`, or else the configured one.
+pub(super) fn find_own_id(
+    config: &NodeConfig,
+    keys: &KeyDirectory,
+    sets: &[ValidatorSet],
+) -> Result<ValidatorId> {
+    let voting_keys = keys.read_voting_keys()?;
+    let mut members = sets.iter().rev().flat_map(ValidatorSet::members);
+    let member = members.find(|member| {
+        voting_keys
+            .iter()
+            .any(|key| *key.public_key() == member.voting_key)
+    });
+    let directory = keys.path().display();
+    match (member.map(|member| member.id), config.validator_id) {
+        (Some(id), Some(configured_id)) if id != configured_id => Err(NodeError::Config(format!(
+            "validator_id is {configured_id}, but key_directory {directory} has a voting key of validator {id}"
+        ))),
+        (Some(id), _) | (None, Some(id)) => Ok(id),
+        (None, None) => Err(NodeError::Config(format!(
+            "no known validator set names a voting key of key_directory {directory}; \
+             set transition_chain_file to a current chain, or set validator_id"
+        ))),
+    }
+}
+
+#[derive(Default)]
+struct LatestSets(BTreeMap<Epoch, ValidatorSet>);
+
+impl LatestSets {
+    fn insert_sets(&mut self, sets: impl IntoIterator<Item = ValidatorSet>) {
+        self.0
+            .extend(sets.into_iter().map(|set| (set.epoch(), set)));
+        while self.0.len() > RETAINED_SET_COUNT {
+            self.0.pop_first();
+        }
+    }
+
+    /// Returns the distinct entries, those of the latest set first.
+    fn list_peers(&self) -> Vec<Peer> {
+        let mut peers = Vec::new();
+        for member in self.0.values().rev().flat_map(ValidatorSet::members) {
+            let peer = Peer {
+                id: PeerId(member.id.0),
+                address: member.peer_address.clone(),
+                public_key: member.transport_key.to_vec(),
+            };
+            if !peers.contains(&peer) {
+                peers.push(peer);
+            }
+        }
+        peers
+    }
+
+    /// Returns the best transport key of `keys`, and whether the latest entry of `own_id` names
+    /// another one.
+    fn select_key(&self, own_id: ValidatorId, keys: &KeyDirectory) -> Result<(TransportKey, bool)> {
+        let transport_keys = keys.read_transport_keys()?;
+        let entries = self
+            .0
+            .values()
+            .rev()
+            .filter_map(|set| set.find_member(own_id));
+        let matches: Vec<_> = entries
+            .map(|entry| {
+                transport_keys
+                    .iter()
+                    .find(|key| key.public_key().as_bytes() == entry.transport_key)
+            })
+            .collect();
+        let key = match matches.iter().flatten().next() {
+            Some(&key) => key.clone(),
+            None => keys.read_latest_keys()?.transport_key,
+        };
+        Ok((
+            TransportKey::decode(&key.to_bytes())?,
+            matches!(matches.first(), Some(None)),
+        ))
+    }
+}
+
+pub(super) struct Membership {
+    own_id: ValidatorId,
+    keys: KeyDirectory,
+    transport: Transport,
+    sets: Mutex<LatestSets>,
+    is_key_missing: AtomicBool,
+}
+
+impl Membership {
+    /// Starts the transport with the latest of `known_sets` and of the stored sets.
+    pub fn start_transport(
+        config: &NodeConfig,
+        own_id: ValidatorId,
+        keys: KeyDirectory,
+        mut known_sets: Vec<ValidatorSet>,
+        services: &Services,
+    ) -> Result<(Self, Lanes)> {
+        known_sets.push(services.ledger.get_state().validator_set().clone());
+        let tip_epoch = services.block_store.get_tip().epoch;
+        for epoch in [tip_epoch.previous(), tip_epoch, tip_epoch.next()] {
+            known_sets.extend(services.block_store.get_validator_set(epoch)?.into_option());
+        }
+        let mut sets = LatestSets::default();
+        sets.insert_sets(known_sets);
+        let (key, is_key_missing) = sets.select_key(own_id, &keys)?;
+        let network_id = *services.genesis.network_id().0.as_bytes();
+        let (transport, lanes) = start_transport(TransportConfig {
+            source_address: config.peer.source_address,
+            congestion_control: config.peer.congestion_control.clone(),
+            ..TransportConfig::new(
+                config.peer.listen_address,
+                network_id,
+                PeerId(own_id.0),
+                key,
+                sets.list_peers(),
+            )
+        })?;
+        let membership = Self {
+            own_id,
+            keys,
+            transport,
+            sets: Mutex::new(sets),
+            is_key_missing: false.into(),
+        };
+        membership.set_key_missing(is_key_missing);
+        Ok((membership, lanes))
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.transport
+    }
+
+    /// Adopts the authenticated `set`, unless two later ones are known.
+    pub fn add_validator_set(&self, set: ValidatorSet) {
+        let mut sets = self.sets.lock();
+        sets.insert_sets([set]);
+        self.transport.set_peers(sets.list_peers());
+        self.update_key(&sets);
+    }
+
+    /// Reads the key directory again if it lacked the transport key.
+    pub fn retry_missing_key(&self) {
+        if self.is_key_missing.load(Ordering::Relaxed) {
+            self.update_key(&self.sets.lock());
+        }
+    }
+
+    fn update_key(&self, sets: &LatestSets) {
+        match sets.select_key(self.own_id, &self.keys) {
+            Ok((key, is_key_missing)) => {
+                self.transport.set_key(key);
+                self.set_key_missing(is_key_missing);
+            }
+            Err(error) => {
+                if !self.is_key_missing.swap(true, Ordering::Relaxed) {
+                    tracing::error!(%error, "cannot read the transport keys");
+                }
+            }
+        }
+    }
+
+    fn set_key_missing(&self, is_key_missing: bool) {
+        if !self.is_key_missing.swap(is_key_missing, Ordering::Relaxed) && is_key_missing {
+            tracing::error!(
+                "key_directory lacks the transport key that the latest known validator set names"
+            );
+        }
+    }
+}

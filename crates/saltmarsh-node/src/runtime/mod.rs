@@ -1,0 +1,225 @@
+//! Starts and stops the threads of a validator.
+//!
+//! An error or panic on any thread stops all of them (D3). Stopping writes nothing that a restart
+//! depends on, so a kill at any time is as safe as a clean shutdown.
+
+mod archive;
+mod batch;
+mod consensus;
+mod membership;
+mod process;
+mod publisher;
+mod sync;
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel, sync_channel};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use saltmarsh_engine::{Engine, EngineConfig, open_engine};
+use saltmarsh_storage::DiskFileSystem;
+use saltmarsh_types::{Genesis, ValidatorId};
+
+use self::membership::{Membership, find_own_id, read_known_sets};
+pub use self::process::{raise_open_file_limit, run_node};
+use crate::api::ApiServer;
+use crate::clock::read_clocks;
+use crate::config::NodeConfig;
+use crate::error::{IoContext, NodeError, Result};
+use crate::files::read_json;
+use crate::hooks::NodeHooks;
+use crate::keys::KeyDirectory;
+use crate::metrics::Metrics;
+use crate::state::NodeState;
+
+/// Bound on commands that await the consensus thread. Senders block beyond it.
+const MAX_QUEUED_COMMANDS: usize = 4;
+/// A thread that is still running this long after a stop request is abandoned.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A validator that runs on background threads of this process. Dropping it stops it.
+pub struct RunningNode {
+    state: Arc<NodeState>,
+    stop_receiver: Receiver<Result<()>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// Starts a validator without changing process-wide state. See also [`run_node`].
+pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNode> {
+    config.validate()?;
+    let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
+    let keys = KeyDirectory::new(&config.key_directory);
+    let known_sets = read_known_sets(&config, &genesis)?;
+    let own_id = find_own_id(&config, &keys, &known_sets)?;
+    let engine_config = build_engine_config(&config, genesis, own_id, &keys)?;
+    let file_system = Arc::new(DiskFileSystem::open(&config.data_directory)?);
+    let Engine {
+        validator,
+        archiver,
+        services,
+    } = open_engine(engine_config, file_system, rand::random(), read_clocks())?;
+    hooks.handle_start(own_id, &services);
+
+    let (membership, lanes) =
+        Membership::start_transport(&config, own_id, keys, known_sets, &services)?;
+    let membership = Arc::new(membership);
+    let (stop_sender, stop_receiver) = channel();
+    let (command_sender, commands) = sync_channel(MAX_QUEUED_COMMANDS);
+    let state = Arc::new(NodeState {
+        config,
+        own_id,
+        services,
+        transport: membership.transport().clone(),
+        hooks: Box::new(hooks),
+        metrics: Metrics::new(),
+        status: Default::default(),
+        recent_blocks: Default::default(),
+        catch_up: Default::default(),
+        snapshot: Default::default(),
+        free_bytes: Default::default(),
+        is_stopping: Default::default(),
+        api_stop: Default::default(),
+        stop_sender,
+        command_sender,
+        consensus_waker: lanes.consensus.waker(),
+        batch_waker: lanes.batch.waker(),
+        sync_waker: lanes.sync.waker(),
+    });
+    state.measure_free_space()?;
+    let server = ApiServer::bind(&state)?;
+    tracing::info!(
+        validator = own_id.0,
+        network_id = %state.services.genesis.network_id(),
+        peer_address = %state.config.peer.listen_address,
+        api_address = %state.config.api.listen_address,
+        stored_height = state.services.ledger.get_finalized_height().0,
+        "the validator started"
+    );
+
+    let mut node = RunningNode {
+        state,
+        stop_receiver,
+        threads: Vec::new(),
+    };
+    let (job_sender, jobs) = channel();
+    let (checkpoint_sender, checkpoints) = sync_channel(0);
+    let archive_membership = membership.clone();
+    node.spawn_thread("consensus", move |state| {
+        consensus::ConsensusDriver::new(state, validator, lanes.consensus, &membership, job_sender)
+            .run(&commands)
+    })?;
+    node.spawn_thread("batch", move |state| {
+        batch::run_batch_loop(state, lanes.batch)
+    })?;
+    node.spawn_thread("sync", move |state| sync::run_sync_loop(state, lanes.sync))?;
+    node.spawn_thread("checkpoint", move |state| {
+        archive::run_checkpoint_loop(state, jobs, checkpoint_sender)
+    })?;
+    node.spawn_thread("archive", move |state| {
+        archive::run_archive_loop(state, archiver, checkpoints, &archive_membership)
+    })?;
+    node.spawn_thread("api", move |_| server.run())?;
+    Ok(node)
+}
+
+fn build_engine_config(
+    config: &NodeConfig,
+    genesis: Arc<Genesis>,
+    own_id: ValidatorId,
+    keys: &KeyDirectory,
+) -> Result<EngineConfig> {
+    let wal_owner = keys.read_wal_owner()?;
+    let keys = keys.clone();
+    let mut engine = EngineConfig::new(
+        genesis,
+        own_id,
+        wal_owner,
+        Arc::new(move |public_key| {
+            let voting_keys = keys.read_voting_keys();
+            let voting_keys = voting_keys
+                .inspect_err(|error| tracing::error!(%error, "cannot read the voting keys"));
+            voting_keys
+                .ok()?
+                .into_iter()
+                .find(|key| key.public_key() == public_key)
+        }),
+    );
+    engine.timeout_floor = Duration::from_millis(config.peer.timeout_floor_ms);
+    engine.forward_target_count = config.peer.forward_target_count;
+    engine.block_store.cache_size_bytes = config.storage.cache_size_bytes;
+    engine.archiver.max_payload_age = config.storage.max_payload_age_s.map(Duration::from_secs);
+    engine.archiver.max_payload_bytes = config.storage.max_payload_bytes;
+    Ok(engine)
+}
+
+impl RunningNode {
+    /// Shuts the validator down, and returns the error that stopped it earlier, if any.
+    pub fn stop(self) -> Result<()> {
+        self.state.request_stop(Ok(()));
+        self.wait()
+    }
+
+    /// Blocks until the validator has stopped.
+    pub fn wait(mut self) -> Result<()> {
+        let result = self.stop_receiver.recv().expect("state holds a sender");
+        let join_result = self.join_threads();
+        result
+            .and_then(|()| self.stop_receiver.try_iter().collect::<Result<()>>())
+            .and(join_result)
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        run_loop: impl FnOnce(&NodeState) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let state = self.state.clone();
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let result = catch_unwind(AssertUnwindSafe(|| run_loop(&state)));
+            state.request_stop(result.unwrap_or_else(|payload| Err(build_panic_error(&*payload))));
+        });
+        self.threads
+            .push(thread.add_context(format_args!("start thread {name}"))?);
+        Ok(())
+    }
+
+    fn join_threads(&mut self) -> Result<()> {
+        self.state.snapshot.send_modify(|_| {});
+        self.state.api_stop.notify_one();
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for thread in self.threads.drain(..) {
+            while !thread.is_finished() {
+                if Instant::now() >= deadline {
+                    let name = thread.thread().name().unwrap_or_default();
+                    return Err(std::io::ErrorKind::TimedOut)
+                        .add_context(format_args!("stop thread {name}"));
+                }
+                thread::sleep(STOP_POLL_INTERVAL);
+            }
+        }
+        self.state.transport.shutdown();
+        Ok(())
+    }
+}
+
+impl Drop for RunningNode {
+    fn drop(&mut self) {
+        self.state.request_stop(Ok(()));
+        if let Err(error) = self.join_threads() {
+            tracing::error!(%error, "the validator did not stop");
+        }
+    }
+}
+
+/// Describes a panic of the current thread.
+fn build_panic_error(payload: &(dyn Any + Send)) -> NodeError {
+    let message = payload.downcast_ref::<String>().map(String::as_str);
+    let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
+    NodeError::Panic {
+        thread: thread::current().name().unwrap_or("unnamed").to_owned(),
+        message: message.unwrap_or("no message").to_owned(),
+    }
+}

@@ -1,0 +1,66 @@
+//! What a validator that owns its process sets up: signals, the panic hook and resource limits.
+
+use std::sync::Arc;
+use std::{panic, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use super::{build_panic_error, start_node};
+use crate::config::NodeConfig;
+use crate::error::{IoContext, Result};
+use crate::hooks::NodeHooks;
+
+/// Runs a validator until SIGTERM or SIGINT, a storage error, or a panic on any thread.
+///
+/// After an error, the caller prints it and exits with [`crate::NodeError::get_exit_code`].
+pub fn run_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<()> {
+    raise_open_file_limit();
+    let mut signals = Signals::new([SIGTERM, SIGINT]).add_context("register signal handlers")?;
+    let node = start_node(config, hooks)?;
+
+    // The hook also covers the transport's threads and the API's tasks.
+    let (print_panic, state) = (panic::take_hook(), Arc::downgrade(&node.state));
+    panic::set_hook(Box::new(move |information| {
+        if let Some(state) = state.upgrade() {
+            state.request_stop(Err(build_panic_error(information.payload())));
+        }
+        print_panic(information);
+    }));
+
+    let (signals_handle, state) = (signals.handle(), node.state.clone());
+    let wait_for_signal = move || {
+        if let Some(signal) = signals.forever().next() {
+            tracing::info!(signal, "shutting down");
+            state.request_stop(Ok(()));
+        }
+    };
+    thread::Builder::new()
+        .name("signals".to_owned())
+        .spawn(wait_for_signal)
+        .add_context("start thread signals")?;
+    let result = node.wait();
+    signals_handle.close();
+    match &result {
+        Ok(()) => tracing::info!("the validator stopped"),
+        Err(error) => {
+            tracing::error!(%error, exit_code = error.get_exit_code(), "the validator failed")
+        }
+    }
+    result
+}
+
+/// Raises the soft `RLIMIT_NOFILE` of this process to the hard limit.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
+    }
+}

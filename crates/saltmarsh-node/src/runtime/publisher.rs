@@ -1,0 +1,165 @@
+//! Shows the consensus thread's progress to the other threads: snapshots, status and latencies.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_api::{MAX_RECENT_BLOCKS, RecentBlock};
+use saltmarsh_consensus::{Body, Message};
+use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
+use saltmarsh_types::{Header, Height, View, VoteKind};
+
+use crate::chain::{ChainSnapshot, FinalizationWindow};
+use crate::clock::read_clocks;
+use crate::state::NodeState;
+
+/// The parts of a step. Each is recorded as its sum between two finalizations.
+const STEP_STAGES: [&str; 3] = ["compute", "commit", "send"];
+const MAX_VOTE_TIMES: usize = 64;
+
+pub(super) struct Publisher<'a> {
+    node: &'a NodeState,
+    finalizations: FinalizationWindow,
+    published_height: Option<Height>,
+    /// The Unix time at which each recent vote of this validator was first sent.
+    vote_times_ms: BTreeMap<(View, VoteKind), u64>,
+    step_durations: [Duration; 3],
+}
+
+impl<'a> Publisher<'a> {
+    pub fn new(node: &'a NodeState) -> Self {
+        Self {
+            node,
+            finalizations: FinalizationWindow::default(),
+            published_height: None,
+            vote_times_ms: BTreeMap::new(),
+            step_durations: Default::default(),
+        }
+    }
+
+    /// `durations` is in the order of [`STEP_STAGES`].
+    pub fn add_step_durations(&mut self, durations: [Duration; 3]) {
+        for (total, duration) in self.step_durations.iter_mut().zip(durations) {
+            *total += duration;
+        }
+    }
+
+    pub fn record_votes(&mut self, now: Now, messages: &[(Destination, Message)]) {
+        for (_, message) in messages {
+            let vote = match &message.body {
+                Body::Proposal(proposal) => &proposal.leader_vote.signed.vote,
+                Body::Vote(message) => &message.signed.vote,
+                _ => continue,
+            };
+            self.vote_times_ms
+                .entry((vote.view, vote.kind))
+                .or_insert(now.unix_ms);
+            if self.vote_times_ms.len() > MAX_VOTE_TIMES {
+                self.vote_times_ms.pop_first();
+            }
+        }
+    }
+
+    pub fn publish_step(&mut self, validator: &Validator, output: &StepOutput) {
+        self.publish_status(validator, output);
+        if !output.finalized.is_empty() {
+            let now = read_clocks();
+            for block in &output.finalized {
+                self.record_block(now, &block.header);
+                self.node.hooks.observe_finalized_block(now, block);
+            }
+            for (stage, duration) in STEP_STAGES
+                .into_iter()
+                .zip(mem::take(&mut self.step_durations))
+            {
+                self.node.metrics.record_stage(stage, duration);
+            }
+        }
+        self.publish_snapshot();
+    }
+
+    /// Wakes the requests that wait for a block, if the visible height changed.
+    fn publish_snapshot(&mut self) {
+        let services = &self.node.services;
+        let height = services
+            .is_serving()
+            .then(|| services.ledger.get_finalized_height());
+        if mem::replace(&mut self.published_height, height) == height {
+            return;
+        }
+        if let Some(finalization) = services.block_store.get_latest_finalization() {
+            self.finalizations.push(finalization);
+        }
+        self.node.status.lock().published_at = read_clocks().monotonic;
+        self.node.snapshot.send_replace(height.map(|_| {
+            Arc::new(ChainSnapshot {
+                state: services.ledger.get_state(),
+                finalizations: self.finalizations.clone(),
+            })
+        }));
+    }
+
+    fn publish_status(&self, validator: &Validator, output: &StepOutput) {
+        let (activity, view) = (validator.get_activity(), validator.get_view());
+        let mut status = self.node.status.lock();
+        status.counters = validator.counters();
+        if mem::replace(&mut status.view, view) != view {
+            status.peers = validator.list_peers().into();
+            status.wal_size_bytes = validator.get_wal_size_bytes();
+        }
+        if let Some(leaders) = &output.forward_targets {
+            status.upcoming_leaders.clone_from(leaders);
+        }
+        let previous_activity = mem::replace(&mut status.activity, activity);
+        drop(status);
+        if previous_activity != activity {
+            tracing::info!(
+                ?activity,
+                view = view.map(|view| view.0),
+                "the validator's activity changed"
+            );
+        }
+    }
+
+    fn record_block(&self, now: Now, header: &Header) {
+        tracing::debug!(
+            height = header.height.0,
+            view = header.view.0,
+            receipt_count = header.receipt_count,
+            "a block became final"
+        );
+        let mut recent_blocks = self.node.recent_blocks.lock();
+        if recent_blocks.len() == MAX_RECENT_BLOCKS {
+            recent_blocks.pop_front();
+        }
+        recent_blocks.push_back(RecentBlock {
+            height: header.height,
+            view: header.view,
+            timestamp_ms: header.timestamp_ms,
+            finalized_at_ms: now.unix_ms,
+            receipt_count: header.receipt_count,
+            payload_size: header.payload_size,
+        });
+        drop(recent_blocks);
+        // The age of a block that catch-up imports is not a latency of the network.
+        if self.published_height.is_some() && self.node.catch_up.lock().is_none() {
+            self.record_latencies(now, header);
+        }
+    }
+
+    fn record_latencies(&self, now: Now, header: &Header) {
+        let metrics = &self.node.metrics;
+        let get_elapsed =
+            |start_ms, end_ms: u64| Duration::from_millis(end_ms.saturating_sub(start_ms));
+        metrics.record_finality_latency(get_elapsed(header.timestamp_ms, now.unix_ms));
+        let get_vote_time = |kind| self.vote_times_ms.get(&(header.view, kind)).copied();
+        if let Some(notarize_ms) = get_vote_time(VoteKind::Notarize)
+            && let Some(finalize_ms) = get_vote_time(VoteKind::Finalize)
+        {
+            metrics.record_stage("proposal", get_elapsed(header.timestamp_ms, notarize_ms));
+            metrics.record_stage("notarization", get_elapsed(notarize_ms, finalize_ms));
+            metrics.record_stage("finalization", get_elapsed(finalize_ms, now.unix_ms));
+        }
+    }
+}
