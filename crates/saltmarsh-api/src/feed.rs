@@ -4,7 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use saltmarsh_types::{
-    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Reference, Transfer, json,
+    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Receipt, Reference, Transfer,
+    json,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -113,6 +114,28 @@ pub struct FeedEntry {
 }
 
 impl FeedEntry {
+    /// Returns `None` for the receipt of an operation.
+    pub fn from_receipt(cursor: Cursor, timestamp_ms: u64, receipt: &Receipt) -> Option<Self> {
+        let Transfer {
+            payer,
+            payee,
+            amount,
+            reference,
+        } = receipt.transfer?;
+        Some(Self {
+            cursor,
+            timestamp_ms,
+            participant: receipt.batch_key.participant,
+            batch_id: receipt.batch_key.id,
+            transfer_index: receipt.index,
+            payer,
+            payee,
+            amount,
+            reference,
+            outcome: receipt.outcome,
+        })
+    }
+
     pub fn to_transfer(&self) -> Transfer {
         Transfer {
             payer: self.payer,

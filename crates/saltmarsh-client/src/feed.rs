@@ -223,21 +223,10 @@ async fn verify_entries(
 }
 
 fn build_entry(verified: VerifiedReceipt<'_>) -> Option<FeedEntry> {
-    let receipt = verified.receipt();
-    let transfer = receipt.transfer?;
-    Some(FeedEntry {
-        cursor: Cursor {
-            height: verified.block().height(),
-            index: verified.position() as u16,
-        },
-        timestamp_ms: verified.block().timestamp_ms(),
-        participant: receipt.batch_key.participant,
-        batch_id: receipt.batch_key.id,
-        transfer_index: receipt.index,
-        payer: transfer.payer,
-        payee: transfer.payee,
-        amount: transfer.amount,
-        reference: transfer.reference,
-        outcome: receipt.outcome,
-    })
+    let block = verified.block();
+    let cursor = Cursor {
+        height: block.height(),
+        index: verified.position() as u16,
+    };
+    FeedEntry::from_receipt(cursor, block.timestamp_ms(), verified.receipt())
 }

@@ -428,10 +428,15 @@ impl<'a> Submission<'a> {
         if !is_exhausted && !is_invalid {
             return None;
         }
+        // A batch that is old enough to be expired or pruned may have executed earlier.
+        let is_old = !self.expiry_reporters.is_empty()
+            || self
+                .refusals
+                .iter()
+                .any(|error| error.code() == Some(ErrorCode::HistoryPruned));
+        let is_refused = self.target.batch.is_some() && !self.is_accepted() && !is_old;
         Some(match find_most_common(&self.refusals).cloned() {
-            Some(cause) if !self.is_accepted() && self.target.batch.is_some() => {
-                SubmitError::Refused { key, cause }
-            }
+            Some(cause) if is_refused => SubmitError::Refused { key, cause },
             Some(cause) if expiry_count == 0 => SubmitError::Unresolved { key, cause },
             _ => SubmitError::Unresolved {
                 key,

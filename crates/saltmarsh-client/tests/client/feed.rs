@@ -1,0 +1,65 @@
+//! The feed across failing and lying validators.
+
+use saltmarsh_api::FeedEntry;
+use saltmarsh_client::*;
+
+use crate::mock::Behavior;
+use crate::support::Fixture;
+
+async fn start_with_entries() -> (Fixture, Vec<FeedEntry>) {
+    let fixture = Fixture::start_near_first().await;
+    fixture.settle_amounts(&Vec::from_iter(1..=10)).await;
+    fixture.settle_amounts(&Vec::from_iter(11..=15)).await;
+    let entries = fixture.network.ledger.state().list_entries();
+    (fixture, entries)
+}
+
+async fn assert_entries(feed: &mut Feed, expected: &[FeedEntry]) {
+    for entry in expected {
+        assert_eq!(feed.next_entry().await.unwrap(), *entry);
+    }
+}
+
+#[tokio::test]
+async fn yields_each_entry_once_when_its_validator_starts_to_fail_or_lie() {
+    for behavior in [
+        Behavior::Reset,
+        Behavior::InflateFeedAmounts,
+        Behavior::RepeatFeedEntries,
+    ] {
+        let (fixture, expected) = start_with_entries().await;
+        let mut feed = fixture.client.open_feed(FeedOptions::default());
+        assert_entries(&mut feed, &expected[..3]).await;
+        fixture.network.set_behavior([0], behavior);
+        assert_entries(&mut feed, &expected[3..]).await;
+        assert_eq!(feed.next_page(false).await.unwrap(), []);
+    }
+}
+
+#[tokio::test]
+async fn resumes_from_a_cursor_saved_within_a_page() {
+    let (fixture, expected) = start_with_entries().await;
+    let mut cursor = Cursor::default();
+    for chunk in expected.chunks(5) {
+        let mut feed = fixture.client.open_feed(FeedOptions {
+            cursor,
+            ..FeedOptions::default()
+        });
+        assert_entries(&mut feed, chunk).await;
+        cursor = feed.cursor().to_string().parse().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn confirmed_feed_has_the_entries_that_one_validator_omits() {
+    let (fixture, expected) = start_with_entries().await;
+    fixture.network.set_behavior([0], Behavior::OmitFeedEntries);
+    let mut feed = fixture.client.open_feed(FeedOptions {
+        confirm_completeness: true,
+        ..FeedOptions::default()
+    });
+    let first_page = tokio::spawn(async move { feed.next_page(false).await })
+        .await
+        .unwrap();
+    assert_eq!(first_page.unwrap(), expected[..7]);
+}

@@ -1,0 +1,353 @@
+//! The HTTP handlers of a mock validator.
+
+use std::future::pending;
+use std::io;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{Path, Query, Request};
+use axum::http::StatusCode;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::stream;
+use saltmarsh_api::*;
+use saltmarsh_types::{
+    AccountId, Batch, BatchId, BatchKey, Decode, Encode, Height, Outcome, ParticipantId, Proof,
+};
+
+use super::{Behavior, MockValidator};
+
+type Validator = axum::extract::State<Arc<MockValidator>>;
+
+const FEED_PAGE_ENTRIES: usize = 7;
+const RETRY_AFTER_MS: u64 = 300;
+
+pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
+    Router::new()
+        .route(paths::BATCHES, post(submit_batch))
+        .route(paths::BATCH, get(get_batch))
+        .route(paths::ACCOUNT, get(get_account))
+        .route(paths::STATEMENT, get(get_statement))
+        .route(paths::NETWORK, get(get_network))
+        .route(paths::FEED, get(get_feed))
+        .route(paths::FINALIZATION, get(get_finalization))
+        .route(paths::TRANSITION, get(get_transition))
+        .route(paths::TRANSFER_PROOF, get(prove_transfer))
+        .route(paths::BATCH_PROOF, get(prove_batch))
+        .route(paths::BUNDLE_PROOF, post(prove_bundle))
+        .route(paths::READINESS, get(get_readiness))
+        .layer(middleware::from_fn_with_state(
+            validator.clone(),
+            inject_faults,
+        ))
+        .with_state(validator)
+}
+
+impl MockValidator {
+    fn get_behavior(&self) -> Behavior {
+        *self.behavior.lock()
+    }
+
+    /// Delays, loses or fails one message to or from this validator.
+    async fn transmit_message(&self) -> io::Result<()> {
+        match self.get_behavior() {
+            Behavior::Silent => pending().await,
+            Behavior::Reset => return Err(io::ErrorKind::ConnectionReset.into()),
+            _ if self.round_trip.is_zero() => {}
+            _ => tokio::time::sleep(self.round_trip / 2).await,
+        }
+        Ok(())
+    }
+
+    /// Returns the batch that this validator describes when asked about `key`.
+    fn select_key(&self, key: BatchKey) -> BatchKey {
+        if self.get_behavior() != Behavior::SubstituteBatch {
+            return key;
+        }
+        let first = self.ledger.state().list_entries()[0];
+        BatchKey {
+            id: first.batch_id,
+            participant: first.participant,
+        }
+    }
+
+    fn build_proof(&self, requests: &[ClaimRequest], query: ProofQuery) -> Vec<u8> {
+        let state = self.ledger.state();
+        let certified_height = query.certified_height.unwrap_or(state.get_height());
+        let claims = state.build_claims(certified_height, requests);
+        match query.certified_height {
+            Some(_) => claims.to_bytes(),
+            None => Proof {
+                finalization: state.finalizations[&certified_height].clone(),
+                claims,
+            }
+            .to_bytes(),
+        }
+    }
+
+    async fn wait_for_status(&self, key: BatchKey, include_claims: bool) -> BatchResponse {
+        let (key, behavior) = (self.select_key(key), self.get_behavior());
+        let mut execution = match behavior {
+            Behavior::FalseExpiry => None,
+            _ => self.ledger.wait_for_batch(key).await,
+        };
+        let state = self.ledger.state();
+        let mut claims = Bytes::new();
+        if let Some(execution) = &mut execution {
+            if include_claims && behavior != Behavior::OmitClaims {
+                claims = state
+                    .build_claims(execution.height, &[ClaimRequest::for_batch(key)])
+                    .to_bytes()
+                    .into();
+            }
+            if behavior == Behavior::FalseOutcome {
+                execution.outcomes.fill(Outcome::InsufficientFunds);
+            }
+        }
+        BatchResponse {
+            status: execution.map_or(BatchStatus::Expired, BatchStatus::Final),
+            claims,
+            finalized_height: state.get_height(),
+        }
+    }
+}
+
+async fn inject_faults(
+    validator: Validator,
+    request: Request,
+    next: Next,
+) -> Result<Response, Body> {
+    let reset_stream = |error| Body::from_stream(stream::iter([io::Result::<Bytes>::Err(error)]));
+    if let Some(authorization) = request.headers().get("authorization") {
+        validator
+            .authorizations
+            .lock()
+            .insert(authorization.to_str().unwrap().to_owned());
+    }
+    validator.transmit_message().await.map_err(reset_stream)?;
+    let height = validator.ledger.state().get_height();
+    let mut response = match validator.get_behavior() {
+        Behavior::Refuse(code) if request.uri().path() != paths::READINESS => {
+            let retry_after_ms = (code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
+            let body = ErrorResponse {
+                retry_after_ms,
+                finalized_height: height.into(),
+                ..ErrorResponse::new(code, "mock")
+            };
+            (
+                StatusCode::from_u16(code.http_status()).unwrap(),
+                Json(body),
+            )
+                .into_response()
+        }
+        _ => next.run(request).await,
+    };
+    response
+        .headers_mut()
+        .insert(FINALIZED_HEIGHT_HEADER, height.0.into());
+    validator.transmit_message().await.map_err(reset_stream)?;
+    Ok(response)
+}
+
+fn stream_status(
+    validator: Arc<MockValidator>,
+    key: BatchKey,
+    include_claims: Option<bool>,
+) -> Body {
+    Body::from_stream(stream::once(async move {
+        let response = validator
+            .wait_for_status(key, include_claims == Some(true))
+            .await;
+        validator
+            .transmit_message()
+            .await
+            .map(|()| serde_json::to_vec(&response).unwrap())
+    }))
+}
+
+async fn submit_batch(validator: Validator, query: Query<SubmitQuery>, body: Bytes) -> Body {
+    let batch = Batch::from_bytes(body).unwrap();
+    let key = batch.key();
+    if !matches!(
+        validator.get_behavior(),
+        Behavior::DropBatches | Behavior::SubstituteBatch | Behavior::FalseExpiry
+    ) {
+        validator.ledger.insert_batch(batch);
+    }
+    stream_status(validator.0, key, query.include_claims)
+}
+
+async fn get_batch(
+    validator: Validator,
+    Path((participant, id)): Path<(ParticipantId, BatchId)>,
+    query: Query<BatchQuery>,
+) -> Body {
+    stream_status(
+        validator.0,
+        BatchKey { id, participant },
+        query.include_claims,
+    )
+}
+
+/// An account's balance is the sum of its credits.
+async fn get_account(
+    validator: Validator,
+    Path(account): Path<AccountId>,
+) -> Json<AccountResponse> {
+    let state = validator.ledger.state();
+    let credits = state
+        .list_entries()
+        .into_iter()
+        .filter(|entry| entry.payee == account);
+    let (balance, finalized_height) = match validator.get_behavior() {
+        Behavior::FalseHeight(height) => (u64::MAX, Height(height)),
+        _ => (credits.map(|entry| entry.amount).sum(), state.get_height()),
+    };
+    Json(AccountResponse {
+        account,
+        owner: ParticipantId(0),
+        balance,
+        finalized_height,
+    })
+}
+
+/// Each page ends with the first block that credits the account.
+async fn get_statement(
+    validator: Validator,
+    Path(account): Path<AccountId>,
+    query: Query<StatementQuery>,
+) -> Json<StatementResponse> {
+    let state = validator.ledger.state();
+    let (from_height, last_height) = (
+        query.from_height.unwrap_or_default(),
+        query.to_height.unwrap_or(state.get_height()),
+    );
+    let credits = state
+        .list_entries()
+        .into_iter()
+        .filter(|entry| entry.payee == account);
+    let (earlier, mut entries): (Vec<_>, Vec<_>) = credits
+        .scan(0, |balance, transfer| {
+            *balance += transfer.amount;
+            Some(StatementEntry {
+                transfer,
+                balance: *balance,
+            })
+        })
+        .partition(|entry| entry.transfer.cursor.height < from_height);
+    let to_height = entries
+        .first()
+        .map_or(last_height, |entry| entry.transfer.cursor.height);
+    entries.retain(|entry| entry.transfer.cursor.height == to_height);
+    let opening_balance = earlier.last().map_or(0, |entry| entry.balance);
+    let closing_balance = entries
+        .last()
+        .map_or(opening_balance, |entry| entry.balance);
+    Json(StatementResponse {
+        account,
+        from_height,
+        to_height,
+        opening_balance,
+        closing_balance: closing_balance
+            + u64::from(validator.get_behavior() == Behavior::FalseStatement),
+        total_credits: (closing_balance - opening_balance).into(),
+        total_debits: 0,
+        entries,
+        next_height: (to_height < last_height).then_some(to_height.next()),
+        finalized_height: state.get_height(),
+    })
+}
+
+async fn get_network(validator: Validator) -> Json<NetworkResponse> {
+    let state = validator.ledger.state();
+    Json(NetworkResponse::new(
+        state.chain.transitions.genesis(),
+        state.get_height(),
+    ))
+}
+
+async fn get_feed(validator: Validator, query: Query<FeedQuery>) -> Json<FeedPage> {
+    let state = validator.ledger.state();
+    let mut entries = state.list_entries();
+    entries.retain(|entry| Some(entry.cursor) >= query.cursor);
+    let end_cursor = Cursor::from_height(state.get_height().next());
+    let next_cursor = entries
+        .get(FEED_PAGE_ENTRIES)
+        .map_or(end_cursor, |entry| entry.cursor);
+    entries.truncate(FEED_PAGE_ENTRIES);
+    match validator.get_behavior() {
+        Behavior::InflateFeedAmounts => entries.iter_mut().for_each(|entry| entry.amount *= 10),
+        Behavior::OmitFeedEntries => entries.clear(),
+        Behavior::RepeatFeedEntries => entries.extend(entries.last().copied()),
+        _ => {}
+    }
+    Json(FeedPage {
+        entries,
+        next_cursor,
+        finalized_height: state.get_height(),
+    })
+}
+
+async fn get_finalization(validator: Validator, Path(height): Path<Height>) -> Response {
+    let (state, behavior) = (validator.ledger.state(), validator.get_behavior());
+    let height = if behavior == Behavior::PruneFinalizations {
+        state.get_height()
+    } else {
+        height
+    };
+    let Some(finalization) = state.finalizations.get(&height) else {
+        return (
+            StatusCode::NOT_FOUND,
+            Json(ErrorResponse::new(ErrorCode::BlockNotFound, "mock")),
+        )
+            .into_response();
+    };
+    let mut encoding = finalization.to_bytes();
+    *encoding.last_mut().unwrap() ^= u8::from(behavior == Behavior::ForgeCertificate);
+    encoding.into_response()
+}
+
+async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Vec<u8> {
+    validator.ledger.state().chain.transitions.transitions()[epoch].to_bytes()
+}
+
+async fn prove_transfer(
+    validator: Validator,
+    Path((participant, id, index)): Path<(ParticipantId, BatchId, u16)>,
+    query: Query<ProofQuery>,
+) -> Vec<u8> {
+    let key = validator.select_key(BatchKey { id, participant });
+    validator.build_proof(&[ClaimRequest::for_transfer(key, index)], query.0)
+}
+
+async fn prove_batch(
+    validator: Validator,
+    Path((participant, batch_id)): Path<(ParticipantId, BatchId)>,
+    query: Query<ProofQuery>,
+) -> Vec<u8> {
+    validator.build_proof(
+        &[ClaimRequest::Batch {
+            participant,
+            batch_id,
+        }],
+        query.0,
+    )
+}
+
+async fn prove_bundle(
+    validator: Validator,
+    query: Query<ProofQuery>,
+    body: Json<BundleRequest>,
+) -> Vec<u8> {
+    validator.build_proof(&body.claims, query.0)
+}
+
+async fn get_readiness(validator: Validator) -> Json<HealthResponse> {
+    Json(HealthResponse {
+        readiness: Readiness::Ready,
+        reason: None,
+        finalized_height: validator.ledger.state().get_height().into(),
+    })
+}

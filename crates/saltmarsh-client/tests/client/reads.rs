@@ -1,0 +1,115 @@
+//! Monotonic reads, and statements.
+
+use saltmarsh_api::{ErrorCode, StatementQuery, paths};
+use saltmarsh_client::*;
+
+use crate::mock::Behavior;
+use crate::support::{Fixture, PAYEE};
+
+#[tokio::test]
+async fn sends_the_highest_returned_height_as_min_height() {
+    let fixture = Fixture::start(4).await;
+    let (_, execution) = fixture.settle_amounts(&[5]).await;
+    let mut expected = execution.height;
+    for _ in 0..3 {
+        let account = fixture.client.get_account(PAYEE).await.unwrap();
+        let target = fixture.list_requests(paths::ACCOUNT).pop().unwrap().target;
+        assert_eq!(
+            target,
+            format!("/v1/accounts/{PAYEE}?min_height={expected}")
+        );
+        expected = account.finalized_height;
+    }
+}
+
+#[tokio::test]
+async fn reads_elsewhere_when_the_nearest_validator_is_stale_lying_or_silent() {
+    for behavior in [
+        Behavior::FalseHeight(u64::MAX),
+        Behavior::FalseHeight(1),
+        Behavior::Silent,
+        Behavior::Reset,
+        Behavior::Refuse(ErrorCode::AccountNotFound),
+    ] {
+        let fixture = Fixture::start_near_first().await;
+        fixture.settle_amounts(&[5]).await;
+        fixture.network.set_behavior([0], behavior);
+        for _ in 0..2 {
+            assert_eq!(
+                fixture.client.get_account(PAYEE).await.unwrap().balance,
+                5,
+                "{behavior:?}"
+            );
+        }
+        assert!(fixture.client.min_height() <= fixture.network.ledger.state().get_height());
+    }
+}
+
+#[tokio::test]
+async fn pinned_read_is_one_attempt_that_leaves_min_height_unchanged() {
+    let fixture = Fixture::start(4).await;
+    let pinned = fixture.client.pin_validator(ValidatorId(2));
+    fixture
+        .network
+        .set_behavior([2], Behavior::FalseHeight(999));
+    assert_eq!(
+        pinned.get_account(PAYEE).await.unwrap().finalized_height,
+        Height(999)
+    );
+    assert_eq!(fixture.client.min_height(), Height(0));
+    fixture
+        .network
+        .set_behavior([2], Behavior::Refuse(ErrorCode::NotReady));
+    assert_eq!(
+        pinned.get_account(PAYEE).await.unwrap_err().code(),
+        Some(ErrorCode::NotReady)
+    );
+    assert_eq!(fixture.list_requests(paths::ACCOUNT).len(), 2);
+    let result = fixture
+        .client
+        .pin_validator(ValidatorId(4))
+        .get_account(PAYEE)
+        .await;
+    assert_eq!(result, Err(ClientError::UnknownValidator(ValidatorId(4))));
+}
+
+#[tokio::test]
+async fn returns_an_error_on_which_validators_agree() {
+    let fixture = Fixture::start(4).await;
+    for code in [ErrorCode::AccountNotFound, ErrorCode::Forbidden] {
+        fixture.network.set_behavior(0..4, Behavior::Refuse(code));
+        assert_eq!(
+            fixture.client.get_account(PAYEE).await.unwrap_err().code(),
+            Some(code)
+        );
+    }
+}
+
+#[tokio::test]
+async fn joins_statement_pages_and_ignores_those_that_do_not_reconcile() {
+    let fixture = Fixture::start_near_first().await;
+    for amounts in [[1, 2], [3, 4], [5, 6]] {
+        fixture.settle_amounts(&amounts).await;
+    }
+    fixture.network.set_behavior([0], Behavior::FalseStatement);
+    let statement = fixture
+        .client
+        .get_statement(PAYEE, StatementQuery::default())
+        .await
+        .unwrap();
+    let balances: Vec<_> = statement
+        .entries
+        .iter()
+        .map(|entry| entry.balance)
+        .collect();
+    assert_eq!(balances, [1, 3, 6, 10, 15, 21]);
+    assert_eq!(
+        (
+            statement.from_height,
+            statement.opening_balance,
+            statement.total_credits,
+            statement.closing_balance
+        ),
+        (Height(0), 0, 21, 21)
+    );
+}
