@@ -41,6 +41,7 @@ pub(super) struct CatchUp {
     config: SyncConfig,
     /// The latest authenticated validator set.
     validators: ValidatorSet,
+    unreported_validators: Option<ValidatorSet>,
     /// The highest verified finalization, until the tip has reached it.
     target: Option<Arc<Finalization>>,
     download: Option<Download>,
@@ -57,6 +58,7 @@ impl CatchUp {
         Self {
             config,
             validators,
+            unreported_validators: None,
             target: None,
             download: None,
             lagging_since: None,
@@ -138,6 +140,7 @@ impl CatchUp {
         // Transitions go to disk, so memory does not grow with the number of missed epochs.
         if let Some(validators) = next_validators {
             store_finalization(services, finalization.clone(), Some(validators.clone()))?;
+            self.unreported_validators = Some(validators.clone());
             self.validators = validators;
         }
         if self
@@ -151,6 +154,7 @@ impl CatchUp {
     }
 
     pub fn step(&mut self, step: &mut Step, requester: &mut Requester) -> Result<()> {
+        step.output.validator_set = self.unreported_validators.take();
         if step.validators.epoch() > self.validators.epoch() {
             self.validators = step.validators.clone();
         }

@@ -72,6 +72,8 @@ pub struct SyncOutput {
     pub imports: Vec<Import>,
     /// Peers whose connections must be refused, with the duration.
     pub suspensions: Vec<(ValidatorId, Duration)>,
+    /// A newly authenticated validator set, which may be ahead of the ledger's.
+    pub validator_set: Option<ValidatorSet>,
     /// The monotonic time of the next step that no input causes.
     pub deadline: Duration,
 }
