@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::{BlockStore, Lookup, Result};
-use saltmarsh_types::{Header, Height};
+use saltmarsh_types::{HEADER_BYTES, Header, Height};
 
 use super::block_window::build_range_task;
 use super::leaky_bucket::LeakyBucket;
@@ -329,12 +329,14 @@ fn find_unobtainable_heights(
         .then_some(height..=last_height)
 }
 
-/// Reads on from `repaired_height` to the first undamaged block, which makes the store list the
+/// Reads on from `repaired_height` to the first undamaged payload, which makes the store list the
 /// rest of a damaged segment as missing.
 fn probe_following_blocks(block_store: &BlockStore, repaired_height: Height) -> Result<()> {
     for height in (repaired_height.next().0..).take(MAX_PROBED_BLOCKS) {
-        if block_store.get_encoded_block(Height(height))? != Lookup::Corrupt {
-            break;
+        match block_store.get_encoded_block(Height(height))? {
+            Lookup::Corrupt => {}
+            Lookup::Available(block) if block.len() == HEADER_BYTES => {}
+            _ => break,
         }
     }
     Ok(())

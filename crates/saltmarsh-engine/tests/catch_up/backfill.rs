@@ -1,0 +1,198 @@
+//! Backfill with pruned history, and repair of damaged files.
+
+use std::time::Duration;
+
+use saltmarsh_engine::Activity;
+use saltmarsh_engine::sync::{RangeRequest, Request, Response};
+use saltmarsh_storage::Lookup;
+use saltmarsh_types::Height;
+
+use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
+
+/// A nonempty block that the subject misses, and that a pruning peer removes.
+const OLD_HEIGHT: Height = Height(10);
+
+/// Returns a cluster whose stopped subject is 90 blocks behind.
+fn build_pruned_cluster(pruning_validators: &[usize]) -> Cluster {
+    let mut cluster = Cluster::with_config(4, |index, config| {
+        config.archiver.max_payload_age = pruning_validators
+            .contains(&index)
+            .then_some(Duration::from_secs(20));
+    });
+    cluster.stop_subject_for(90);
+    cluster
+}
+
+fn assert_old_payload_is_pruned(cluster: &Cluster) {
+    let store = cluster.get_store(SUBJECT);
+    assert_eq!(store.get_encoded_block(OLD_HEIGHT).unwrap(), Lookup::Pruned);
+    assert!(
+        store
+            .get_history_path(OLD_HEIGHT, store.get_tip().height.0)
+            .unwrap()
+            .is_available()
+    );
+}
+
+/// Damages every record of the subject's files under `directory`.
+fn corrupt_files(cluster: &Cluster, directory: &str) {
+    let disk = &cluster.disks[SUBJECT];
+    let mut files = disk.list_files();
+    files.retain(|(path, _)| path.starts_with(directory));
+    assert!(!files.is_empty());
+    for (path, size_bytes) in files {
+        (150..size_bytes)
+            .step_by(200)
+            .for_each(|offset| assert!(disk.corrupt_byte(&path, offset, 1)));
+    }
+}
+
+#[test]
+fn snapshot_and_headers_replace_payloads_that_all_peers_pruned() {
+    let mut cluster = build_pruned_cluster(&[1, 2, 3]);
+    cluster.configs[SUBJECT].sync.snapshot_threshold_blocks = u64::MAX;
+    assert!(cluster.rejoin_subject() < cluster.configs[SUBJECT].sync.stall_timeout);
+    cluster.wait_for_backfill();
+    assert_eq!(cluster.installed_snapshot_count, 1);
+    assert_old_payload_is_pruned(&cluster);
+    let retained_height = (1..4)
+        .map(|index| cluster.get_store(index).get_prune_height())
+        .min()
+        .unwrap();
+    assert!(
+        cluster
+            .get_store(SUBJECT)
+            .get_block(retained_height)
+            .unwrap()
+            .is_available()
+    );
+}
+
+#[test]
+fn one_slow_peer_with_payloads_suffices() {
+    let mut cluster = build_pruned_cluster(&[1, 2]);
+    cluster.response_filter =
+        Box::new(|sender, _| Some(Duration::from_millis(if sender == 3 { 700 } else { 0 })));
+    cluster.rejoin_subject();
+    cluster.assert_complete_history();
+}
+
+#[test]
+fn false_pruned_claims_of_f_peers_leave_payloads_missing() {
+    let mut cluster = build_pruned_cluster(&[]);
+    cluster.configs[SUBJECT].sync.backfill_bytes_per_second = 1_000;
+    cluster.rejoin_subject();
+    cluster.response_filter = Box::new(|sender, response| {
+        *response = if sender == 1 {
+            Response::Pruned {
+                end_height: Height(u64::MAX),
+            }
+        } else {
+            Response::Unavailable
+        };
+        Some(Duration::ZERO)
+    });
+    cluster.finalize_blocks(50);
+    assert_eq!(
+        cluster
+            .get_store(SUBJECT)
+            .get_encoded_block(Height(40))
+            .unwrap(),
+        Lookup::Missing
+    );
+}
+
+#[test]
+fn abandoned_payloads_are_fetched_when_their_holder_answers_again() {
+    let mut cluster = build_pruned_cluster(&[1, 2]);
+    cluster.response_filter = Box::new(|sender, _| (sender != 3).then_some(Duration::ZERO));
+    cluster.rejoin_subject();
+    cluster.wait_for_backfill();
+    assert_old_payload_is_pruned(&cluster);
+    cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
+    cluster.wait_until(|cluster| cluster.get_store(SUBJECT).list_available_ranges().len() == 1);
+    cluster.assert_complete_history();
+}
+
+#[test]
+fn payloads_that_the_local_policy_excludes_are_not_downloaded() {
+    let mut cluster = build_pruned_cluster(&[SUBJECT]);
+    cluster.rejoin_subject();
+    cluster.wait_for_backfill();
+    assert_old_payload_is_pruned(&cluster);
+    assert!(
+        cluster
+            .get_store(SUBJECT)
+            .get_block(Height(70))
+            .unwrap()
+            .is_available()
+    );
+    assert!(!cluster.requests.iter().any(|(_, request)| {
+        matches!(
+            request,
+            Request::Range(RangeRequest {
+                first_height: Height(..35),
+                has_payloads: true,
+                ..
+            })
+        )
+    }));
+}
+
+#[test]
+fn every_skipped_checkpoint_interval_gets_a_finalization() {
+    let mut cluster = build_pruned_cluster(&[]);
+    cluster.rejoin_subject();
+    cluster.wait_until(|cluster| {
+        (1..=5).all(|index| {
+            let found = cluster
+                .get_store(SUBJECT)
+                .find_permanent_finalization(Height(index * CHECKPOINT_INTERVAL_BLOCKS));
+            found
+                .unwrap()
+                .into_option()
+                .is_some_and(|found| found.header.height.0 / CHECKPOINT_INTERVAL_BLOCKS == index)
+        })
+    });
+}
+
+#[test]
+fn corrupt_segments_are_repaired_while_voting() {
+    let mut cluster = Cluster::with_config(4, |_, config| config.block_store.cache_size_bytes = 0);
+    cluster.finalize_blocks(40);
+    corrupt_files(&cluster, "segments/");
+    cluster.wait_until(|cluster| cluster.get_progress().missing_block_count > 20);
+    assert_eq!(
+        cluster.get_node(SUBJECT).engine.validator.get_activity(),
+        Activity::Voting
+    );
+    cluster.assert_complete_history();
+}
+
+#[test]
+fn corrupt_blocks_above_the_snapshot_are_repaired_before_their_replay() {
+    let mut cluster =
+        Cluster::with_config(4, |_, config| config.archiver.scrub_bytes_per_flush = 0);
+    cluster.finalize_blocks(43);
+    cluster.get_store(SUBJECT).flush().unwrap();
+    cluster.crash_node(SUBJECT);
+    corrupt_files(&cluster, "segments/");
+    cluster.start_node(SUBJECT);
+    assert_eq!(
+        cluster.get_node(SUBJECT).engine.validator.get_activity(),
+        Activity::AwaitingBlocks
+    );
+    assert!(cluster.wait_until(Cluster::has_subject_rejoined) < Duration::from_secs(3));
+    assert_eq!(cluster.installed_snapshot_count, 0);
+}
+
+#[test]
+fn damaged_snapshots_of_a_pruned_store_are_downloaded_again() {
+    let mut cluster =
+        Cluster::with_config(4, |_, config| config.archiver.max_payload_bytes = Some(0));
+    cluster.finalize_blocks(70);
+    cluster.crash_node(SUBJECT);
+    corrupt_files(&cluster, "snapshots/");
+    cluster.rejoin_subject();
+    assert_eq!(cluster.installed_snapshot_count, 1);
+}

@@ -1,0 +1,420 @@
+//! A cluster whose messages take one tick. Validator [`SUBJECT`] is the one that falls behind.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_consensus::Message;
+use saltmarsh_engine::sync::{
+    Request, Response, SyncMessage, SyncPhase, SyncProgress, Synchronizer,
+};
+use saltmarsh_engine::{
+    Activity, Destination, Engine, EngineConfig, EngineError, Now, Services, open_engine,
+};
+use saltmarsh_storage::{BlockStore, MemoryFileSystem, Wal};
+use saltmarsh_types::testing::{
+    TestConfig, TestNetwork, build_batch_id, build_key_rotation, build_transfer,
+    derive_validator_keys,
+};
+use saltmarsh_types::{Batch, Digest, Encode, Height, Parameters, ParticipantId, ValidatorId};
+
+pub const SUBJECT: usize = 0;
+pub const CHECKPOINT_INTERVAL_BLOCKS: u64 = 16;
+pub const TICK: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_secs(200);
+
+pub struct Node {
+    pub engine: Engine,
+    pub synchronizer: Synchronizer,
+    sync_deadline: Duration,
+}
+
+enum Packet {
+    Consensus(Bytes),
+    Sync(SyncMessage),
+}
+
+/// Modifies a response of the validator with the given index. Returns its additional delay, or
+/// `None` to drop it.
+type ResponseFilter = Box<dyn FnMut(usize, &mut Response) -> Option<Duration>>;
+
+pub struct Cluster {
+    network: TestNetwork,
+    pub configs: Vec<EngineConfig>,
+    pub disks: Vec<MemoryFileSystem>,
+    pub nodes: Vec<Option<Node>>,
+    pub elapsed: Duration,
+    /// The sender and the packet, by recipient, arrival time and sequence number.
+    inboxes: Vec<BTreeMap<(Duration, u64), (usize, Packet)>>,
+    sequence: u64,
+    pub response_filter: ResponseFilter,
+    /// The validators that claim a finalized height that does not exist.
+    pub false_claimants: Vec<usize>,
+    /// Every request of the subject, with its recipient.
+    pub requests: Vec<(usize, Request)>,
+    pub sync_message_count: usize,
+    pub suspended_peers: Vec<usize>,
+    pub installed_snapshot_count: usize,
+}
+
+fn build_engine_config(network: &TestNetwork, id: ValidatorId) -> EngineConfig {
+    let scheme = network.validators().scheme();
+    let mut config = EngineConfig::new(
+        Arc::new(network.genesis.clone()),
+        id,
+        Digest::default(),
+        Arc::new(move |public_key| {
+            (0..2)
+                .map(|generation| derive_validator_keys(scheme, id, generation).voting_key)
+                .find(|key| key.public_key() == public_key)
+        }),
+    );
+    config.wal.file_size_bytes = 64 << 10;
+    config.wal.min_file_count = 2;
+    config.block_store.segment_block_count = 8;
+    config.sync.snapshot_threshold_blocks = 2 * CHECKPOINT_INTERVAL_BLOCKS;
+    config.sync.max_range_blocks = 4;
+    config.sync.max_range_bytes = 3_000;
+    config.sync.max_window_size = 4;
+    config
+}
+
+impl Cluster {
+    pub fn new(validator_count: usize) -> Self {
+        Self::with_config(validator_count, |_, _| {})
+    }
+
+    pub fn with_config(
+        validator_count: usize,
+        edit_config: impl Fn(usize, &mut EngineConfig),
+    ) -> Self {
+        let network = TestNetwork::new(&TestConfig {
+            validator_count: validator_count as u32,
+            parameters: Parameters {
+                checkpoint_interval_blocks: CHECKPOINT_INTERVAL_BLOCKS,
+                checkpoint_delay_blocks: 4,
+                ..Parameters::default()
+            },
+            ..TestConfig::default()
+        });
+        let mut cluster = Self {
+            network,
+            configs: Vec::new(),
+            disks: Vec::new(),
+            nodes: (0..validator_count).map(|_| None).collect(),
+            elapsed: Duration::ZERO,
+            inboxes: (0..validator_count).map(|_| BTreeMap::new()).collect(),
+            sequence: 0,
+            response_filter: Box::new(|_, _| Some(Duration::ZERO)),
+            false_claimants: Vec::new(),
+            requests: Vec::new(),
+            sync_message_count: 0,
+            suspended_peers: Vec::new(),
+            installed_snapshot_count: 0,
+        };
+        for index in 0..validator_count {
+            let mut config = build_engine_config(&cluster.network, ValidatorId(index as u32));
+            edit_config(index, &mut config);
+            let disk = MemoryFileSystem::new();
+            Wal::create(Arc::new(disk.clone()), config.wal_owner).unwrap();
+            cluster.configs.push(config);
+            cluster.disks.push(disk);
+            cluster.start_node(index);
+        }
+        cluster.finalize_blocks(2);
+        cluster
+    }
+
+    pub fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.elapsed,
+            unix_ms: self.network.genesis.fields().timestamp_ms + self.elapsed.as_millis() as u64,
+        }
+    }
+
+    fn take_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    pub fn get_node(&self, index: usize) -> &Node {
+        self.nodes[index].as_ref().expect("the validator runs")
+    }
+
+    pub fn get_services(&self, index: usize) -> &Arc<Services> {
+        &self.get_node(index).engine.services
+    }
+
+    pub fn get_store(&self, index: usize) -> &BlockStore {
+        &self.get_services(index).block_store
+    }
+
+    pub fn get_progress(&self) -> SyncProgress {
+        self.get_node(SUBJECT).synchronizer.get_progress()
+    }
+
+    /// Returns the services of the last validator, which is never stopped.
+    pub fn get_reference(&self) -> &Arc<Services> {
+        self.get_services(self.nodes.len() - 1)
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let (now, seed) = (self.get_now(), self.take_sequence());
+        let (config, disk) = (&self.configs[index], Arc::new(self.disks[index].clone()));
+        let mut engine = open_engine(config.clone(), disk, seed.into(), now).unwrap();
+        for (peer_index, peer) in self.nodes.iter_mut().enumerate() {
+            if let Some(peer) = peer {
+                peer.engine.validator.handle_connected(config.own_id);
+                engine
+                    .validator
+                    .handle_connected(ValidatorId(peer_index as u32));
+            }
+        }
+        let synchronizer = Synchronizer::new(config, engine.services.clone(), seed, now);
+        self.nodes[index] = Some(Node {
+            engine,
+            synchronizer,
+            sync_deadline: now.monotonic,
+        });
+    }
+
+    /// Stops a validator by a power loss. Delayed sync responses still reach it after a restart.
+    pub fn crash_node(&mut self, index: usize) {
+        self.nodes[index] = None;
+        let seed = self.take_sequence();
+        self.disks[index].lose_power(seed);
+        self.disks[index].clear_faults();
+        for (recipient, inbox) in self.inboxes.iter_mut().enumerate() {
+            inbox.retain(|_, (sender, packet)| {
+                *sender != index && (recipient != index || matches!(packet, Packet::Sync(_)))
+            });
+        }
+        for peer in self.nodes.iter_mut().flatten() {
+            peer.engine
+                .validator
+                .handle_disconnected(ValidatorId(index as u32));
+        }
+    }
+
+    /// Keeps the subject stopped for `block_count` blocks, and does not restart it.
+    pub fn stop_subject_for(&mut self, block_count: u64) {
+        self.crash_node(SUBJECT);
+        self.finalize_blocks(block_count);
+    }
+
+    pub fn finalize_blocks(&mut self, block_count: u64) {
+        let get_height = |cluster: &Self| cluster.get_reference().ledger.get_finalized_height().0;
+        let expected_height = get_height(self) + block_count;
+        self.wait_until(|cluster| get_height(cluster) >= expected_height);
+    }
+
+    /// Ends the epoch by rotating the keys of validator `id`.
+    pub fn rotate_keys(&mut self, id: u32) {
+        let validators = self
+            .get_reference()
+            .ledger
+            .get_state()
+            .validator_set()
+            .clone();
+        let batch_id = build_batch_id(self.get_now().unix_ms, self.take_sequence());
+        self.submit_batch(
+            &build_key_rotation(&validators, ValidatorId(id), 1)
+                .build_batch(batch_id)
+                .unwrap(),
+        );
+        self.wait_until(|cluster| {
+            cluster.get_reference().block_store.get_tip().epoch > validators.epoch()
+        });
+    }
+
+    fn submit_batch(&self, batch: &Batch) {
+        for node in self.nodes[SUBJECT + 1..].iter().flatten() {
+            node.engine
+                .services
+                .mempool
+                .submit_batch(batch, self.get_now().unix_ms)
+                .unwrap();
+        }
+    }
+
+    /// Runs until `condition` holds, and returns the virtual time that this took.
+    #[track_caller]
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let started_at = self.elapsed;
+        while !condition(self) {
+            assert!(
+                self.elapsed < started_at + TIMEOUT,
+                "timeout at height {}: {:?}",
+                self.get_store(SUBJECT).get_tip().height,
+                self.get_progress()
+            );
+            self.run_tick();
+        }
+        self.elapsed - started_at
+    }
+
+    /// Starts the subject, and returns the time until it votes and serves the current height.
+    #[track_caller]
+    pub fn rejoin_subject(&mut self) -> Duration {
+        self.start_node(SUBJECT);
+        self.wait_until(Self::has_subject_rejoined)
+    }
+
+    pub fn has_subject_rejoined(&self) -> bool {
+        let engine = &self.get_node(SUBJECT).engine;
+        engine.validator.get_activity() == Activity::Voting
+            && engine.services.is_serving()
+            && engine.services.ledger.get_state().digest()
+                == self.get_reference().ledger.get_state().digest()
+    }
+
+    #[track_caller]
+    pub fn wait_for_backfill(&mut self) {
+        self.wait_until(|cluster| {
+            cluster.get_store(SUBJECT).list_missing_ranges().is_empty()
+                && cluster.get_progress().phase == SyncPhase::Idle
+        });
+    }
+
+    /// Waits for backfill, then compares every block of the subject with the reference's.
+    #[track_caller]
+    pub fn assert_complete_history(&mut self) {
+        self.wait_for_backfill();
+        self.wait_until(Self::has_subject_rejoined);
+        for height in (0..=self.get_store(SUBJECT).get_tip().height.0).map(Height) {
+            let [actual, expected] = [self.get_store(SUBJECT), &self.get_reference().block_store]
+                .map(|store| store.get_encoded_block(height).unwrap().into_option());
+            assert!(
+                actual.is_some() && actual == expected,
+                "block {height} differs"
+            );
+        }
+    }
+
+    fn run_tick(&mut self) {
+        self.elapsed += TICK;
+        let now = self.get_now();
+        if now
+            .unix_ms
+            .is_multiple_of(self.network.genesis.parameters().block_interval_ms)
+        {
+            let id = build_batch_id(now.unix_ms, self.take_sequence());
+            self.submit_batch(&self.network.sign_transfers(
+                ParticipantId(0),
+                id,
+                vec![build_transfer(1, 15, 3)],
+            ));
+        }
+        for index in 0..self.nodes.len() {
+            let Some(mut node) = self.nodes[index].take() else {
+                continue;
+            };
+            match self.step_node(index, &mut node) {
+                Ok(()) => self.nodes[index] = Some(node),
+                Err(EngineError::Storage(saltmarsh_storage::StorageError::Io { .. })) => {
+                    self.crash_node(index)
+                }
+                Err(error) => panic!("validator {index} failed: {error}"),
+            }
+        }
+    }
+
+    fn send_packet(&mut self, sender: usize, recipient: usize, delay: Duration, packet: Packet) {
+        if self.nodes[recipient].is_some() {
+            let key = (self.elapsed + TICK + delay, self.take_sequence());
+            self.inboxes[recipient].insert(key, (sender, packet));
+        }
+    }
+
+    fn step_node(&mut self, index: usize, node: &mut Node) -> Result<(), EngineError> {
+        let now = self.get_now();
+        let arrivals = self.inboxes[index].extract_if(..=(now.monotonic, u64::MAX), |_, _| true);
+        for (_, (sender, packet)) in arrivals {
+            let sender = ValidatorId(sender as u32);
+            match packet {
+                Packet::Consensus(bytes) => {
+                    node.engine.validator.handle_message(now, sender, bytes)
+                }
+                Packet::Sync(message) => {
+                    node.synchronizer
+                        .handle_message(now, sender, message.to_bytes().into())?;
+                    node.sync_deadline = now.monotonic;
+                }
+            }
+        }
+        if node.sync_deadline <= now.monotonic {
+            self.step_synchronizer(index, node)?;
+        }
+        let Engine {
+            validator,
+            archiver,
+            ..
+        } = &mut node.engine;
+        let output = validator.step(now)?;
+        for job in output.checkpoint_jobs {
+            let checkpoint = job.run();
+            validator.handle_state_root(checkpoint.block_digest(), checkpoint.state_root());
+            archiver.add_checkpoint(checkpoint);
+        }
+        for (destination, message) in output.messages {
+            self.send_consensus_message(index, destination, message);
+        }
+        archiver.step(now)?;
+        Ok(())
+    }
+
+    fn send_consensus_message(
+        &mut self,
+        sender: usize,
+        destination: Destination,
+        mut message: Message,
+    ) {
+        if self.false_claimants.contains(&sender) {
+            message.status.finalized_height = Height(u64::MAX);
+        }
+        let bytes = Bytes::from(message.to_bytes());
+        for recipient in 0..self.nodes.len() {
+            if [
+                Destination::All,
+                Destination::Peer(ValidatorId(recipient as u32)),
+            ]
+            .contains(&destination)
+            {
+                self.send_packet(
+                    sender,
+                    recipient,
+                    Duration::ZERO,
+                    Packet::Consensus(bytes.clone()),
+                );
+            }
+        }
+    }
+
+    fn step_synchronizer(&mut self, index: usize, node: &mut Node) -> Result<(), EngineError> {
+        let output = node.synchronizer.step(self.get_now())?;
+        node.sync_deadline = output.deadline;
+        self.suspended_peers
+            .extend(output.suspensions.iter().map(|(peer, _)| peer.0 as usize));
+        for (peer, mut message) in output.messages {
+            let recipient = peer.0 as usize;
+            self.sync_message_count += 1;
+            let delay = match &mut message {
+                SyncMessage::Request { request, .. } => {
+                    self.requests
+                        .extend((index == SUBJECT).then_some((recipient, *request)));
+                    Some(Duration::ZERO)
+                }
+                SyncMessage::Response { response, .. } => (self.response_filter)(index, response),
+            };
+            if let Some(delay) = delay {
+                self.send_packet(index, recipient, delay, Packet::Sync(message));
+            }
+        }
+        for import in output.imports {
+            self.installed_snapshot_count += usize::from(import.is_snapshot());
+            node.engine.validator.apply_import(self.get_now(), import)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! Rejoining with peers that lie, delay or stay silent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_engine::sync::{Request, Response};
+use saltmarsh_types::{Decode, Encode, Finalization, HEADER_BYTES};
+
+use crate::cluster::Cluster;
+
+const VALIDATOR_COUNT: usize = 7;
+const HONEST_PEER: usize = VALIDATOR_COUNT - 1;
+
+/// Applies `filter` to the responses of all peers but one, and rejoins across an epoch and a
+/// snapshot. Returns the cluster after backfill, and the time that the rejoin took.
+fn rejoin_with_faulty_peers(
+    filter: impl Fn(&mut Response) -> Option<Duration> + 'static,
+) -> (Cluster, Duration) {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT);
+    cluster.false_claimants = vec![1, 2];
+    cluster.response_filter = Box::new(move |sender, response| match sender {
+        HONEST_PEER => Some(Duration::from_millis(60)),
+        _ => filter(response),
+    });
+    cluster.stop_subject_for(3);
+    cluster.rotate_keys(1);
+    cluster.finalize_blocks(48);
+    let duration = cluster.rejoin_subject();
+    cluster.assert_complete_history();
+    assert!(!cluster.suspended_peers.contains(&HONEST_PEER));
+    (cluster, duration)
+}
+
+fn flip_bit(bytes: &mut Bytes, offset_from_end: usize) {
+    let mut modified = bytes.to_vec();
+    modified[bytes.len() - 1 - offset_from_end] ^= 1;
+    *bytes = modified.into();
+}
+
+fn assert_forgery_is_detected(forge: fn(&mut Response)) {
+    let (cluster, _) = rejoin_with_faulty_peers(move |response| {
+        forge(response);
+        Some(Duration::ZERO)
+    });
+    assert!(!cluster.suspended_peers.is_empty());
+}
+
+#[test]
+fn rejects_finalization_with_a_false_height() {
+    assert_forgery_is_detected(|response| {
+        if let Response::Finalization(bytes) = response {
+            let mut finalization = Finalization::from_slice(bytes).unwrap();
+            finalization.header.height.0 += 1_000;
+            *bytes = finalization.to_bytes().into();
+        }
+    });
+}
+
+#[test]
+fn rejects_transition_with_an_invalid_signature() {
+    assert_forgery_is_detected(|response| {
+        if let Response::Transition(bytes) = response {
+            flip_bit(bytes, bytes.len() - HEADER_BYTES - 200);
+        }
+    });
+}
+
+#[test]
+fn rejects_modified_manifest() {
+    assert_forgery_is_detected(|response| {
+        if let Response::Manifest(bytes) = response {
+            flip_bit(bytes, 3);
+        }
+    });
+}
+
+#[test]
+fn rejects_modified_chunk() {
+    assert_forgery_is_detected(|response| {
+        if let Response::Chunk(bytes) = response {
+            flip_bit(bytes, 0);
+        }
+    });
+}
+
+#[test]
+fn rejects_modified_payload() {
+    assert_forgery_is_detected(|response| {
+        if let Response::Range { items, .. } = response {
+            flip_bit(&mut items[0], 100);
+        }
+    });
+}
+
+#[test]
+fn rejects_modified_header_at_either_end_of_a_range() {
+    fn modify_header(item: &mut Bytes) {
+        flip_bit(item, item.len() - HEADER_BYTES);
+    }
+    assert_forgery_is_detected(|response| {
+        if let Response::Range { items, .. } = response {
+            items.iter_mut().rev().skip(1).for_each(modify_header);
+        }
+    });
+    assert_forgery_is_detected(|response| {
+        if let Response::Range { items, .. } = response {
+            modify_header(items.last_mut().unwrap());
+        }
+    });
+}
+
+#[test]
+fn rejects_empty_range_and_wrong_response_type() {
+    assert_forgery_is_detected(|response| {
+        *response = Response::Range {
+            items: Vec::new(),
+            path: Vec::new(),
+        }
+    });
+}
+
+#[test]
+fn one_responsive_peer_among_silent_or_slow_ones_suffices() {
+    for delay in [None, Some(Duration::from_secs(8))] {
+        let (cluster, duration) = rejoin_with_faulty_peers(move |_| delay);
+        assert!(duration < Duration::from_secs(6), "{duration:?}");
+        assert_eq!(cluster.suspended_peers, [0; 0]);
+    }
+}
+
+#[test]
+fn truncated_and_refused_ranges_are_requested_again() {
+    rejoin_with_faulty_peers(|response| {
+        if matches!(response, Response::Range { .. }) {
+            *response = Response::Busy;
+        }
+        Some(Duration::ZERO)
+    });
+    let mut cluster = Cluster::with_config(4, |index, config| {
+        config.sync.max_range_blocks = [4, 1, 2, 1][index]
+    });
+    cluster.stop_subject_for(25);
+    cluster.rejoin_subject();
+    cluster.assert_complete_history();
+    assert_eq!(cluster.suspended_peers, [0; 0]);
+}
+
+#[test]
+fn blocks_are_replayed_if_no_peer_has_a_snapshot() {
+    let mut cluster = Cluster::new(4);
+    cluster.response_filter = Box::new(|_, response| {
+        if matches!(response, Response::Manifest(_)) {
+            *response = Response::Unavailable;
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.stop_subject_for(60);
+    cluster.rejoin_subject();
+    cluster.assert_complete_history();
+    assert!(
+        cluster
+            .requests
+            .iter()
+            .any(|(_, request)| matches!(request, Request::Manifest(_)))
+    );
+}
+
+#[test]
+fn false_claims_cause_no_request_while_blocks_become_final() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT);
+    cluster.false_claimants = vec![1, 2];
+    cluster.finalize_blocks(20);
+    assert_eq!(cluster.sync_message_count, 0);
+}
+
+#[test]
+fn false_claims_during_a_stall_raise_no_target_and_cause_few_requests() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT);
+    cluster.false_claimants = vec![1, 2];
+    cluster.finalize_blocks(2);
+    (3..6).for_each(|index| cluster.crash_node(index));
+    let end = cluster.elapsed + Duration::from_secs(40);
+    cluster.wait_until(|cluster| cluster.elapsed >= end);
+    assert_eq!(cluster.get_progress().target_height, None);
+    assert!(cluster.has_subject_rejoined());
+    assert!(
+        (2..50).contains(&cluster.requests.len()),
+        "{}",
+        cluster.requests.len()
+    );
+}

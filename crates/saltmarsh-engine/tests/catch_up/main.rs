@@ -1,0 +1,8 @@
+//! Catch-up in clusters of complete engines, on in-memory disks and in virtual time.
+
+mod backfill;
+mod cluster;
+mod faulty_peers;
+mod messages;
+mod rejoin;
+mod server;

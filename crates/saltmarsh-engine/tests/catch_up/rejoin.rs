@@ -1,0 +1,152 @@
+//! Rejoining with honest peers.
+
+use std::time::Duration;
+
+use saltmarsh_engine::sync::{Request, SyncPhase};
+use saltmarsh_storage::MemoryFileSystem;
+use saltmarsh_types::Epoch;
+
+use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
+
+#[test]
+fn healthy_network_sends_no_sync_message() {
+    let mut cluster = Cluster::new(4);
+    cluster.finalize_blocks(60);
+    assert_eq!(cluster.sync_message_count, 0);
+}
+
+#[test]
+fn short_outage_is_replayed_from_several_peers_with_one_certificate() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(28);
+    assert!(cluster.rejoin_subject() < Duration::from_secs(2));
+    cluster.assert_complete_history();
+    assert_eq!(cluster.installed_snapshot_count, 0);
+    let (ranges, others): (Vec<_>, Vec<_>) = cluster
+        .requests
+        .into_iter()
+        .partition(|(_, request)| matches!(request, Request::Range(_)));
+    assert!((1..4).all(|peer| ranges.iter().any(|&(recipient, _)| recipient == peer)));
+    assert!(
+        matches!(others[..], [(_, Request::Finalization { .. })]),
+        "{others:?}"
+    );
+}
+
+#[test]
+fn snapshot_is_installed_at_every_offset_within_a_checkpoint_interval() {
+    for offset in 0..CHECKPOINT_INTERVAL_BLOCKS {
+        let mut cluster = Cluster::new(4);
+        cluster.stop_subject_for(52 + offset);
+        if offset % 2 == 0 {
+            cluster.disks[SUBJECT] = MemoryFileSystem::new();
+        }
+        let duration = cluster.rejoin_subject();
+        assert!(
+            duration < Duration::from_secs(4),
+            "{duration:?} at offset {offset}"
+        );
+        assert_eq!(cluster.installed_snapshot_count, 1);
+        cluster.assert_complete_history();
+        assert_eq!(cluster.suspended_peers, [0; 0]);
+    }
+}
+
+#[test]
+fn missed_epochs_are_followed_by_replay_and_by_snapshot() {
+    for (threshold, expected_snapshot_count) in [(u64::MAX, 0), (16, 1)] {
+        let mut cluster = Cluster::with_config(4, |_, config| {
+            config.sync.snapshot_threshold_blocks = threshold
+        });
+        cluster.stop_subject_for(5);
+        for (id, block_count) in [(1, 20), (2, 0), (0, 21), (3, 2)] {
+            cluster.rotate_keys(id);
+            cluster.finalize_blocks(block_count);
+        }
+        assert!(cluster.rejoin_subject() < Duration::from_secs(3));
+        cluster.assert_complete_history();
+        assert_eq!(cluster.installed_snapshot_count, expected_snapshot_count);
+        let store = cluster.get_store(SUBJECT);
+        assert_eq!(store.get_tip().epoch, Epoch(4));
+        for epoch in (0..4).map(Epoch) {
+            let validators = store
+                .get_validator_set(epoch)
+                .unwrap()
+                .into_option()
+                .unwrap();
+            let finalization = store
+                .get_epoch_finalization(epoch)
+                .unwrap()
+                .into_option()
+                .unwrap();
+            finalization.verify(&validators).unwrap();
+        }
+    }
+}
+
+#[test]
+fn interrupted_snapshot_download_keeps_its_chunks() {
+    let mut cluster = Cluster::with_config(4, |_, config| config.sync.max_window_size = 1);
+    cluster.stop_subject_for(52);
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| cluster.get_progress().stored_chunk_count == 1);
+    let progress = cluster.get_progress();
+    assert_eq!(progress.phase, SyncPhase::Snapshot);
+    assert!(progress.chunk_count > 1 && progress.target_height.is_some());
+    cluster.crash_node(SUBJECT);
+    cluster.requests.clear();
+    cluster.rejoin_subject();
+    assert_eq!(cluster.installed_snapshot_count, 1);
+    assert!(
+        !cluster
+            .requests
+            .iter()
+            .any(|(_, request)| matches!(request, Request::Chunk { index: 0, .. }))
+    );
+}
+
+#[test]
+fn power_loss_in_every_phase_loses_no_history() {
+    let mut interrupted_phases = Vec::new();
+    for operation_count in (0..).step_by(7) {
+        let mut cluster = Cluster::new(4);
+        cluster.stop_subject_for(3);
+        cluster.rotate_keys(1);
+        cluster.finalize_blocks(52);
+        cluster.start_node(SUBJECT);
+        cluster.disks[SUBJECT].fail_after(operation_count);
+        let phase = std::cell::Cell::new(SyncPhase::Idle);
+        cluster.wait_until(|cluster| {
+            cluster.nodes[SUBJECT].is_none()
+                || (phase.replace(cluster.get_progress().phase), phase.get())
+                    == (SyncPhase::Backfill, SyncPhase::Idle)
+        });
+        if cluster.nodes[SUBJECT].is_some() {
+            break;
+        }
+        interrupted_phases.push(phase.get());
+        cluster.rejoin_subject();
+        cluster.assert_complete_history();
+        assert!(cluster.get_reference().evidence.list_evidence().is_empty());
+    }
+    for phase in [SyncPhase::Snapshot, SyncPhase::Blocks, SyncPhase::Backfill] {
+        assert!(
+            interrupted_phases.contains(&phase),
+            "{interrupted_phases:?}"
+        );
+    }
+}
+
+#[test]
+fn response_from_before_a_restart_is_ignored_without_a_penalty() {
+    let mut cluster = Cluster::new(4);
+    cluster.response_filter = Box::new(|_, _| Some(Duration::from_millis(600)));
+    cluster.stop_subject_for(25);
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| matches!(cluster.requests.last(), Some((_, Request::Range(_)))));
+    let message_count = cluster.sync_message_count;
+    cluster.wait_until(|cluster| cluster.sync_message_count > message_count);
+    cluster.crash_node(SUBJECT);
+    cluster.rejoin_subject();
+    assert_eq!(cluster.suspended_peers, [0; 0]);
+}
