@@ -18,6 +18,7 @@ use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use saltmarsh_engine::sync::Synchronizer;
 use saltmarsh_engine::{Engine, EngineConfig, open_engine};
 use saltmarsh_storage::DiskFileSystem;
 use saltmarsh_types::{Genesis, ValidatorId};
@@ -60,7 +61,12 @@ pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNo
         validator,
         archiver,
         services,
-    } = open_engine(engine_config, file_system, rand::random(), read_clocks())?;
+    } = open_engine(
+        engine_config.clone(),
+        file_system,
+        rand::random(),
+        read_clocks(),
+    )?;
     hooks.handle_start(own_id, &services);
 
     let (membership, lanes) =
@@ -106,7 +112,7 @@ pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNo
     };
     let (job_sender, jobs) = channel();
     let (checkpoint_sender, checkpoints) = sync_channel(0);
-    let archive_membership = membership.clone();
+    let (archive_membership, sync_membership) = (membership.clone(), membership.clone());
     node.spawn_thread("consensus", move |state| {
         consensus::ConsensusDriver::new(state, validator, lanes.consensus, &membership, job_sender)
             .run(&commands)
@@ -114,7 +120,15 @@ pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNo
     node.spawn_thread("batch", move |state| {
         batch::run_batch_loop(state, lanes.batch)
     })?;
-    node.spawn_thread("sync", move |state| sync::run_sync_loop(state, lanes.sync))?;
+    node.spawn_thread("sync", move |state| {
+        let synchronizer = Synchronizer::new(
+            &engine_config,
+            state.services.clone(),
+            rand::random(),
+            read_clocks(),
+        );
+        sync::run_sync_loop(state, synchronizer, lanes.sync, &sync_membership)
+    })?;
     node.spawn_thread("checkpoint", move |state| {
         archive::run_checkpoint_loop(state, jobs, checkpoint_sender)
     })?;

@@ -1,29 +1,96 @@
-//! The sync thread: it polls the sync lane.
+//! The sync thread: it joins the sync lane to the engine's synchronizer.
 
-use std::time::Duration;
+use saltmarsh_api::CatchUpProgress;
+use saltmarsh_engine::sync::{SyncMessage, SyncOutput, SyncProgress, Synchronizer};
+use saltmarsh_net::{Event, Lane, PeerId};
+use saltmarsh_types::{Encode, ValidatorId};
 
-use saltmarsh_net::Lane;
-
+use super::membership::Membership;
 use crate::clock::read_clocks;
 use crate::error::Result;
 use crate::hooks::TickTimer;
 use crate::state::NodeState;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer that has left more than this unread gets no further response.
+const MAX_UNREAD_BYTES: usize = 64 << 10;
 
-pub(super) fn run_sync_loop(node: &NodeState, mut lane: Lane) -> Result<()> {
+pub(super) fn run_sync_loop(
+    node: &NodeState,
+    mut synchronizer: Synchronizer,
+    mut lane: Lane,
+    membership: &Membership,
+) -> Result<()> {
     let mut tick_timer = TickTimer::new(&*node.hooks);
     let mut events = Vec::new();
     while !node.is_stopping() {
         let now = read_clocks();
         for event in events.drain(..) {
             node.hooks.observe_sync_event(&mut lane, &event);
+            match event {
+                Event::Connected(_) => {}
+                Event::Disconnected(peer) => {
+                    synchronizer.handle_disconnected(now, ValidatorId(peer.0))
+                }
+                Event::Message(peer, bytes) => {
+                    synchronizer.handle_message(now, ValidatorId(peer.0), bytes)?
+                }
+            }
         }
+        let now = read_clocks();
+        let mut output = synchronizer.step(now)?;
+        for (peer, message) in output.messages.drain(..) {
+            if !send_message(node, &mut lane, PeerId(peer.0), &message) {
+                synchronizer.handle_disconnected(now, peer);
+            }
+        }
+        let deadline = output.deadline;
+        dispatch_output(node, &mut lane, membership, output);
+        *node.catch_up.lock() = convert_progress(synchronizer.get_progress());
         if tick_timer.take_tick(now) {
             node.hooks.handle_sync_tick(now, &mut lane);
         }
-        let timeout = tick_timer.get_timeout(now, now.monotonic + POLL_INTERVAL);
-        lane.poll(Some(timeout), &mut events);
+        lane.poll(
+            Some(tick_timer.get_timeout(read_clocks(), deadline)),
+            &mut events,
+        );
     }
     Ok(())
+}
+
+/// Returns whether the lane accepted `message`.
+fn send_message(node: &NodeState, lane: &mut Lane, peer: PeerId, message: &SyncMessage) -> bool {
+    let message_type = match message {
+        SyncMessage::Request { .. } => "sync_request",
+        SyncMessage::Response { .. } if lane.get_queued_bytes(peer) > MAX_UNREAD_BYTES => {
+            return false;
+        }
+        SyncMessage::Response { .. } => "sync_response",
+    };
+    let bytes = message.to_bytes();
+    let is_accepted = lane.send(peer, &bytes);
+    if is_accepted {
+        node.metrics.record_sent_bytes(message_type, bytes.len());
+    }
+    is_accepted
+}
+
+fn dispatch_output(node: &NodeState, lane: &mut Lane, membership: &Membership, output: SyncOutput) {
+    for import in output.imports {
+        node.send_command(move |validator, now| validator.apply_import(now, import));
+    }
+    for (peer, duration) in output.suspensions {
+        lane.suspend_peer(PeerId(peer.0), duration);
+        node.metrics.record_suspension(peer);
+    }
+    if let Some(set) = output.validator_set {
+        membership.add_validator_set(set);
+    }
+}
+
+fn convert_progress(progress: SyncProgress) -> Option<CatchUpProgress> {
+    Some(CatchUpProgress {
+        target_height: progress.target_height?,
+        downloaded_chunk_count: progress.stored_chunk_count as u64,
+        total_chunk_count: progress.chunk_count as u64,
+    })
 }
