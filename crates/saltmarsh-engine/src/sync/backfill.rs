@@ -311,7 +311,7 @@ fn find_unobtainable_heights(
     requester: &Requester,
     height: Height,
 ) -> Option<RangeInclusive<Height>> {
-    let pruned_ends = requester.list_pruned_ends(Purpose::BackfillBlocks, height);
+    let pruned_claims = requester.list_pruned_claims(Purpose::BackfillBlocks, height);
     let have_all_failed = step.claims.keys().all(|&peer| {
         requester
             .get_record(peer, Purpose::BackfillBlocks)
@@ -320,12 +320,19 @@ fn find_unobtainable_heights(
                     || record.failure_count >= MAX_PAYLOAD_FAILURES
             })
     });
-    let last_height = pruned_ends
-        .iter()
-        .min()?
+    // A peer that keeps extending its claim by a few blocks must not determine the pace.
+    let shortest_claim = pruned_claims.iter().min_by_key(|record| {
+        (
+            record.failure_count > MAX_PAYLOAD_FAILURES,
+            record.pruned_heights.end,
+        )
+    })?;
+    let last_height = shortest_claim
+        .pruned_heights
+        .end
         .previous()
         .min(get_max_prunable_height(step.services));
-    (have_all_failed && pruned_ends.len() > step.validators.max_faulty() && height <= last_height)
+    (have_all_failed && pruned_claims.len() > step.validators.max_faulty() && height <= last_height)
         .then_some(height..=last_height)
 }
 

@@ -166,7 +166,7 @@ impl CatchUp {
 
         let mut needs_target = self.detect_lag(step) && self.target.is_none();
         let mut tasks = Vec::new();
-        if self.target.is_some() || step.find_replay_gap().is_some() {
+        if self.target.is_some() || step.find_replay_gap().is_some() || step.is_replay_pruned()? {
             let mut download = self.download.take().unwrap_or_else(|| {
                 let target_height = self.target.as_ref().map(|target| target.header.height.0);
                 tracing::info!(
@@ -338,7 +338,7 @@ impl CatchUp {
                 skipped_count >= self.config.snapshot_threshold_blocks
                     || download.has_stalled
                     || requester
-                        .list_pruned_ends(Purpose::Blocks, state_height.next())
+                        .list_pruned_claims(Purpose::Blocks, state_height.next())
                         .len()
                         > step.validators.max_faulty()
             }

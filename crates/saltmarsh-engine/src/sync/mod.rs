@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use saltmarsh_storage::{MissingRanges, StorageError};
+use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Decode, Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
 
 use self::backfill::Backfill;
@@ -108,6 +108,18 @@ impl Step<'_> {
     /// Returns the lowest height at which a finalization would be of use.
     fn get_uncertified_height(&self) -> Height {
         Height(self.tip.height.0 + u64::from(self.is_tip_certified))
+    }
+
+    /// Whether the ledger needs a pruned payload, as after the loss of its snapshots.
+    fn is_replay_pruned(&self) -> Result<bool, StorageError> {
+        Ok(self.pending_import_count == 0
+            && self.ledger_height < self.tip.height
+            && matches!(
+                self.services
+                    .block_store
+                    .get_block(self.ledger_height.next())?,
+                Lookup::Pruned
+            ))
     }
 
     /// Returns the first missing blocks that the ledger needs to reach the tip.

@@ -115,12 +115,12 @@ impl Requester {
         self.records.get(&(peer, purpose))
     }
 
-    /// Returns the end of the pruned range of each peer that claims to have pruned `height`.
-    pub fn list_pruned_ends(&self, purpose: Purpose, height: Height) -> Vec<Height> {
+    /// Returns the record of each peer that claims to have pruned `height`.
+    pub fn list_pruned_claims(&self, purpose: Purpose, height: Height) -> Vec<&PeerRecord> {
         self.records
             .iter()
             .filter(|(key, record)| key.1 == purpose && record.pruned_heights.contains(&height))
-            .map(|(_, record)| record.pruned_heights.end)
+            .map(|(_, record)| record)
             .collect()
     }
 

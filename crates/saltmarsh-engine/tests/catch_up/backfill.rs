@@ -191,7 +191,10 @@ fn damaged_snapshots_of_a_pruned_store_are_downloaded_again() {
     let mut cluster =
         Cluster::with_config(4, |_, config| config.archiver.max_payload_bytes = Some(0));
     cluster.finalize_blocks(70);
+    cluster.get_store(SUBJECT).flush().unwrap();
     cluster.crash_node(SUBJECT);
+    // Without a quorum no peer gets ahead, so only the subject's own state can start the download.
+    cluster.crash_node(1);
     corrupt_files(&cluster, "snapshots/");
     cluster.rejoin_subject();
     assert_eq!(cluster.installed_snapshot_count, 1);
