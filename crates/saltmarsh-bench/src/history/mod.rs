@@ -1,0 +1,183 @@
+//! History files: one JSON [`Record`] per line, compressed with zstd.
+//!
+//! Each host and each load generator writes one file, and the checker merges them.
+
+mod record;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+
+pub use record::*;
+
+const FILE_SUFFIX: &str = ".jsonl.zst";
+const COMPRESSION_LEVEL: i32 = 5;
+const WRITE_BUFFER_BYTES: usize = 1 << 16;
+
+type Encoder = BufWriter<zstd::Encoder<'static, File>>;
+
+/// Appends records to a history file. Clones share the file.
+#[derive(Clone)]
+pub struct Recorder {
+    path: Arc<Path>,
+    /// The open file, or the first error.
+    encoder: Arc<Mutex<Result<Encoder>>>,
+}
+
+impl Recorder {
+    /// Creates a file in `output_directory` whose name is unique in the run.
+    pub fn create(output_directory: &Path, start: Start) -> Result<Self> {
+        let first_validator = start.validators.first().copied().unwrap_or_default();
+        let path = output_directory.join(format!(
+            "history-{}-{first_validator}{FILE_SUFFIX}",
+            start.role
+        ));
+        let file = fs::create_dir_all(output_directory)
+            .and_then(|()| File::create(&path))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
+        // A background thread compresses, so that no request waits for it.
+        encoder.multithread(1)?;
+        let encoder = BufWriter::with_capacity(WRITE_BUFFER_BYTES, encoder);
+        let recorder = Self {
+            path: path.into(),
+            encoder: Arc::new(Mutex::new(Ok(encoder))),
+        };
+        recorder.append_record(Record::Start(start));
+        Ok(recorder)
+    }
+
+    /// A write error is returned by [`Self::finish`].
+    pub fn append_record(&self, record: Record) {
+        let mut line = serde_json::to_vec(&record).expect("records have only string keys");
+        line.push(b'\n');
+        let mut state = self.encoder.lock();
+        if let Ok(encoder) = &mut *state
+            && let Err(error) = encoder.write_all(&line)
+        {
+            *state = Err(error.into());
+        }
+    }
+
+    /// Completes the file and returns its path. Later records are discarded.
+    pub fn finish(&self) -> Result<PathBuf> {
+        let encoder = std::mem::replace(
+            &mut *self.encoder.lock(),
+            Err(anyhow::anyhow!("it is closed")),
+        );
+        let close_file = || -> Result<File> {
+            let mut encoder = encoder?;
+            writeln!(encoder, "{}", serde_json::to_string(&Record::End)?)?;
+            Ok(encoder
+                .into_inner()
+                .map_err(|error| error.into_error())?
+                .finish()?)
+        };
+        close_file().with_context(|| format!("cannot write {}", self.path.display()))?;
+        Ok(self.path.to_path_buf())
+    }
+}
+
+/// The records of one load generator. Their times are from one monotonic clock.
+#[derive(Debug, Clone, Default)]
+pub struct ClientHistory {
+    pub submissions: Vec<Submission>,
+    pub failed_attempts: Vec<FailedAttempt>,
+    pub reads: Vec<Read>,
+    pub blocks: Vec<LedgerBlock>,
+}
+
+/// The merged files of one run.
+#[derive(Debug, Clone, Default)]
+pub struct History {
+    pub starts: Vec<Start>,
+    pub clients: Vec<ClientHistory>,
+    pub finalizations: Vec<Finalization>,
+    pub fault_changes: Vec<FaultChange>,
+    pub process_changes: Vec<ProcessChange>,
+    pub resources: Vec<ResourceUsage>,
+}
+
+impl History {
+    /// Reads the history files among `paths`, searching directories recursively.
+    pub fn load(paths: &[PathBuf]) -> Result<Self> {
+        let mut history = Self::default();
+        let entries = paths
+            .iter()
+            .flat_map(|path| walkdir::WalkDir::new(path).sort_by_file_name());
+        for entry in entries {
+            let path = entry?.into_path();
+            if path.to_string_lossy().ends_with(FILE_SUFFIX) {
+                let mut read_file = || {
+                    history.read_records(BufReader::new(zstd::Decoder::new(File::open(&path)?)?))
+                };
+                read_file().with_context(|| format!("cannot read {}", path.display()))?;
+            }
+        }
+        Ok(history)
+    }
+
+    /// Adds the decompressed contents of one file.
+    pub fn read_records(&mut self, input: impl BufRead) -> Result<()> {
+        let mut client = ClientHistory::default();
+        for (line, line_number) in input.lines().zip(1..) {
+            let record = serde_json::from_str(&line?)
+                .with_context(|| format!("line {line_number} is invalid"))?;
+            ensure!(
+                matches!(record, Record::Start(_)) == (line_number == 1),
+                "line {line_number} is invalid: exactly the first line must be a start record"
+            );
+            match record {
+                Record::Start(start) => self.starts.push(start),
+                Record::Submission(submission) => client.submissions.push(submission),
+                Record::FailedAttempt(attempt) => client.failed_attempts.push(attempt),
+                Record::Read(read) => client.reads.push(read),
+                Record::Block(block) => client.blocks.push(block),
+                Record::Finalization(finalization) => self.finalizations.push(finalization),
+                Record::Fault(change) => self.fault_changes.push(change),
+                Record::Process(change) => self.process_changes.push(change),
+                Record::Resources(usage) => self.resources.push(usage),
+                Record::End => {
+                    if self
+                        .starts
+                        .last()
+                        .is_some_and(|start| start.role == Role::Load)
+                    {
+                        self.clients.push(client);
+                    }
+                    return Ok(());
+                }
+            }
+        }
+        bail!("the end record is missing")
+    }
+
+    /// Returns the validators that the files of `role` cover.
+    pub fn list_covered_validators(&self, role: Role) -> BTreeSet<usize> {
+        let starts = self.starts.iter().filter(|start| start.role == role);
+        starts
+            .flat_map(|start| start.validators.iter().copied())
+            .collect()
+    }
+
+    pub fn list_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.clients.iter().flat_map(|client| &client.submissions)
+    }
+
+    pub fn list_reads(&self) -> impl Iterator<Item = &Read> {
+        self.clients.iter().flat_map(|client| &client.reads)
+    }
+
+    /// Returns each proof with the validator that served it.
+    pub fn list_proofs(&self) -> impl Iterator<Item = (usize, &ProofResult)> {
+        self.list_reads().filter_map(|read| match &read.result {
+            ReadResult::Proof(proof) => Some((read.validator, &**proof)),
+            _ => None,
+        })
+    }
+}

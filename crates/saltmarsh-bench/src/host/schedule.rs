@@ -1,0 +1,165 @@
+//! Decides when each fault starts and ends, and what state the active faults require.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltmarsh_consensus::LeaderSchedule;
+use saltmarsh_types::{ValidatorSet, View};
+
+use crate::clock::{Microseconds, SECOND};
+use crate::validator::InjectedFaults;
+use crate::workload::{FaultKind, Selector, Workload};
+
+/// The age of the data that `rollback_disk` restores.
+const ROLLBACK_AGE: Microseconds = 10 * SECOND;
+/// Without a new block for this long, `next_leaders` counts from the last finalized view.
+const LEADER_SELECTION_TIMEOUT: Microseconds = 3 * SECOND;
+
+/// Simultaneous actions happen in the order of these variants. The values are fault indexes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Action {
+    StartMeasurement,
+    EndMeasurement,
+    CopyDisks(usize),
+    UndoFault(usize),
+    ApplyFault(usize),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ValidatorState {
+    pub is_running: bool,
+    pub is_paused: bool,
+    pub injected: InjectedFaults,
+}
+
+pub struct FaultSchedule<'a> {
+    workload: &'a Workload,
+    validators: &'a ValidatorSet,
+    actions: BTreeSet<(Microseconds, Action)>,
+    /// The validators, on all hosts, of each active fault.
+    active_faults: BTreeMap<usize, BTreeSet<usize>>,
+    finalized_view: View,
+}
+
+impl<'a> FaultSchedule<'a> {
+    pub fn new(workload: &'a Workload, validators: &'a ValidatorSet) -> Self {
+        let mut actions = BTreeSet::from([
+            (0, Action::StartMeasurement),
+            (workload.get_duration_us(), Action::EndMeasurement),
+        ]);
+        let mut active_faults = BTreeMap::new();
+        for (index, fault) in workload.faults.iter().enumerate() {
+            let start_us = fault.get_start_us();
+            let max_delay_us = match fault.validators {
+                Selector::NextLeaders(_) => LEADER_SELECTION_TIMEOUT,
+                _ => 0,
+            };
+            actions.insert((start_us + max_delay_us, Action::ApplyFault(index)));
+            if fault.kind == FaultKind::RollbackDisk {
+                actions.insert(((start_us - ROLLBACK_AGE).max(0), Action::CopyDisks(index)));
+            } else if fault.kind == FaultKind::OldDisk {
+                active_faults.insert(index, workload.list_fault_candidates(index));
+            }
+        }
+        Self {
+            workload,
+            validators,
+            actions,
+            active_faults,
+            finalized_view: View(0),
+        }
+    }
+
+    pub fn get_next_time_us(&self) -> Option<Microseconds> {
+        self.actions.first().map(|entry| entry.0)
+    }
+
+    /// Makes `next_leaders` faults due at the first block proposed at or after their start. All
+    /// hosts see the same block, so they select the same leaders.
+    pub fn handle_finalization(
+        &mut self,
+        view: View,
+        proposed_us: Microseconds,
+        now_us: Microseconds,
+    ) {
+        self.finalized_view = self.finalized_view.max(view);
+        for (index, fault) in self.workload.faults.iter().enumerate() {
+            let (start_us, action) = (fault.get_start_us(), Action::ApplyFault(index));
+            if proposed_us >= start_us
+                && self
+                    .actions
+                    .remove(&(start_us + LEADER_SELECTION_TIMEOUT, action))
+            {
+                self.actions.insert((now_us, action));
+            }
+        }
+    }
+
+    /// Returns the next due action with the validators of its fault, and updates the active faults.
+    pub fn pop_action(&mut self, now_us: Microseconds) -> Option<(Action, BTreeSet<usize>)> {
+        self.get_next_time_us()
+            .filter(|&time_us| time_us <= now_us)?;
+        let (time_us, action) = self.actions.pop_first()?;
+        let validators = match action {
+            Action::StartMeasurement | Action::EndMeasurement => {
+                (0..self.workload.network.validators).collect()
+            }
+            Action::CopyDisks(index) => self.workload.list_fault_candidates(index),
+            Action::UndoFault(index) => self.active_faults.remove(&index).unwrap_or_default(),
+            Action::ApplyFault(index) => {
+                let fault = &self.workload.faults[index];
+                // Even a lasting fault ends after the measurement, so that the ledger can be read.
+                let deadline_us = self.workload.get_drain_deadline_us();
+                let end_us = fault.get_duration_us().map_or(deadline_us, |duration_us| {
+                    deadline_us.min(time_us + duration_us)
+                });
+                self.actions.insert((end_us, Action::UndoFault(index)));
+                let validators = match fault.validators {
+                    Selector::NextLeaders(count) => self.list_next_leaders(count),
+                    _ => self.workload.list_fault_candidates(index),
+                };
+                self.active_faults.insert(index, validators.clone());
+                validators
+            }
+        };
+        Some((action, validators))
+    }
+
+    fn list_next_leaders(&self, count: usize) -> BTreeSet<usize> {
+        let schedule = LeaderSchedule::new(self.validators.clone());
+        let (mut view, mut leaders) = (self.finalized_view, BTreeSet::new());
+        while leaders.len() < count {
+            view = view.next();
+            leaders.insert(schedule.get_leader(view).as_usize());
+        }
+        leaders
+    }
+
+    /// Overlapping faults combine: a validator runs only if no active fault stops it.
+    pub fn get_required_state(&self, validator: usize) -> ValidatorState {
+        let mut state = ValidatorState {
+            is_running: true,
+            ..ValidatorState::default()
+        };
+        for (&index, validators) in &self.active_faults {
+            let (fault, is_listed) = (
+                &self.workload.faults[index],
+                validators.contains(&validator),
+            );
+            if fault.kind == FaultKind::Partition {
+                let peers = self.validators.members().iter().enumerate();
+                let blocked_peers =
+                    peers.filter(|(peer, _)| validators.contains(peer) != is_listed);
+                state
+                    .injected
+                    .blocked_addresses
+                    .extend(blocked_peers.map(|(_, member)| member.peer_address.clone()));
+            } else if is_listed && fault.kind.stops_process() {
+                return ValidatorState::default();
+            } else if is_listed {
+                state.is_paused |= fault.kind == FaultKind::Pause;
+                state.injected.behaviors.extend(fault.behavior);
+            }
+        }
+        state
+    }
+}

@@ -1,0 +1,199 @@
+//! The open-loop load generator: no request waits for an earlier one.
+
+mod audit;
+mod reads;
+mod signer;
+mod submit;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use saltmarsh_client::{Client, ClientError, TransportError};
+use saltmarsh_types::ValidatorId;
+use tokio::runtime::Handle;
+use tokio_util::task::TaskTracker;
+
+use self::reads::ReadTargets;
+use self::signer::BatchSigner;
+use self::submit::AttemptObserver;
+use crate::clock::{RunClock, to_seconds};
+use crate::history::{Recorder, Role};
+use crate::interrupt::check_interrupt;
+use crate::network::Network;
+use crate::workload::Workload;
+
+/// Few threads wake each other less often, which leaves more CPU time to local validators.
+const REQUESTS_PER_S_PER_THREAD: f64 = 4000.0;
+const MAX_WORKER_THREADS: usize = 16;
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct LoadGenerator<'a> {
+    network: &'a Network,
+    signer: Arc<BatchSigner>,
+}
+
+/// The state that all requests of a run share.
+struct Session {
+    workload: Workload,
+    signer: Arc<BatchSigner>,
+    client: Client,
+    clock: RunClock,
+    recorder: Recorder,
+    tasks: TaskTracker,
+    read_targets: Mutex<ReadTargets>,
+    /// The highest height in any response.
+    max_height: AtomicU64,
+}
+
+impl<'a> LoadGenerator<'a> {
+    /// The generator sends the requests whose first destination is among `validators`.
+    pub fn new(network: &'a Network, validators: BTreeSet<usize>) -> Result<Self> {
+        let signer = Arc::new(BatchSigner::new(network, validators)?);
+        Ok(Self { network, signer })
+    }
+
+    /// Returns how long before the start [`Self::run`] should be called.
+    pub fn estimate_signing_time(&self) -> Duration {
+        self.signer.estimate_signing_time()
+    }
+
+    /// Sends the load, waits for the results, audits the ledger, and returns the history file.
+    pub fn run(&self, clock: RunClock, output_directory: &Path) -> Result<PathBuf> {
+        let workload = &self.network.workload;
+        eprintln!(
+            "the load starts in {:.1} s and lasts {} s",
+            -to_seconds(clock.get_time_us()),
+            to_seconds(workload.get_duration_us())
+        );
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(count_worker_threads(workload))
+            .enable_all()
+            .build()?;
+        let recorder = self.network.create_recorder(
+            output_directory,
+            Role::Load,
+            &self.signer.validators,
+            &clock,
+        )?;
+        let observer = AttemptObserver {
+            clock,
+            recorder: recorder.clone(),
+        };
+        let session = Arc::new(Session {
+            workload: workload.clone(),
+            signer: self.signer.clone(),
+            client: self.network.create_client(Some(Arc::new(observer)))?,
+            clock,
+            recorder,
+            tasks: TaskTracker::new(),
+            read_targets: Mutex::default(),
+            max_height: AtomicU64::new(0),
+        });
+        std::thread::scope(|scope| {
+            let batches = self.signer.start_signing(scope, clock.start_unix_ms());
+            let dispatch_token = session.tasks.token();
+            scope.spawn(|| {
+                let _dispatch_token = dispatch_token;
+                session.dispatch_batches(batches, runtime.handle())
+            });
+            runtime.block_on(async {
+                tokio::select! {
+                    () = session.run_requests() => check_interrupt(),
+                    error = wait_for_interrupt() => error,
+                }
+            })
+        })?;
+        session.recorder.finish()
+    }
+}
+
+impl Session {
+    fn dispatch_batches(
+        self: &Arc<Self>,
+        batches: impl Iterator<Item = (crate::traffic::BatchPlan, saltmarsh_types::Batch)>,
+        runtime: &Handle,
+    ) -> Result<()> {
+        for (plan, batch) in batches {
+            loop {
+                check_interrupt()?;
+                match self.clock.get_duration_until(plan.scheduled_us) {
+                    Duration::ZERO => break,
+                    delay => std::thread::sleep(delay.min(INTERRUPT_POLL_INTERVAL)),
+                }
+            }
+            let destinations = [Some(plan.ingress), plan.duplicate_ingress]
+                .into_iter()
+                .flatten();
+            for (validator, is_duplicate) in destinations.zip([false, true]) {
+                self.tasks.spawn_on(
+                    self.clone()
+                        .submit_batch(plan, batch.clone(), validator, is_duplicate),
+                    runtime,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_requests(self: &Arc<Self>) {
+        let load_end = tokio::time::sleep(
+            self.clock
+                .get_duration_until(self.workload.get_duration_us()),
+        );
+        tokio::join!(
+            self.client.connect_all(),
+            self.dispatch_reads(),
+            self.dispatch_proof_requests(),
+            load_end
+        );
+        self.tasks.close();
+        self.tasks.wait().await;
+        self.audit_ledger().await;
+    }
+
+    fn pin_validator(&self, validator: usize) -> Client {
+        self.client.pin_validator(ValidatorId(validator as u32))
+    }
+}
+
+fn count_worker_threads(workload: &Workload) -> usize {
+    let traffic = &workload.traffic;
+    let transfers_per_s = workload
+        .phases
+        .iter()
+        .map(|phase| phase.transfers_per_s)
+        .fold(0.0, f64::max);
+    let requests_per_s =
+        transfers_per_s / traffic.batch_size.mean + traffic.reads_per_s + traffic.proofs_per_s;
+    (2 + (requests_per_s / REQUESTS_PER_S_PER_THREAD) as usize).min(MAX_WORKER_THREADS)
+}
+
+async fn wait_for_interrupt() -> Result<()> {
+    loop {
+        check_interrupt()?;
+        tokio::time::sleep(INTERRUPT_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns a label without request-specific details, so that equal errors can be counted.
+fn classify_error(error: &ClientError) -> String {
+    match error {
+        ClientError::Api { response, .. } => response.code.to_string(),
+        ClientError::Transport { cause, .. } => classify_transport_error(cause).into(),
+        ClientError::Timeout { .. } => "timeout".into(),
+        other => other.to_string(),
+    }
+}
+
+fn classify_transport_error(error: &TransportError) -> &'static str {
+    match error {
+        TransportError::Connect { .. } => "connect_failed",
+        TransportError::Cancelled => "cancelled",
+        _ => "stream_failed",
+    }
+}

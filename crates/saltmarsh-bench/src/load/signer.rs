@@ -1,0 +1,108 @@
+//! Signs batches ahead of their scheduled times, on background threads with bounded queues.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::sync::mpsc::sync_channel;
+use std::thread::{self, Scope};
+use std::time::{Duration, Instant};
+
+use saltmarsh_crypto::{SecretKey, Signature};
+use saltmarsh_types::{Batch, NetworkId};
+
+use crate::network::Network;
+use crate::traffic::{BatchPlan, Traffic};
+
+/// Approximate bound on the memory of signed batches that wait for their time.
+const MAX_QUEUED_BYTES: f64 = (512 << 20) as f64;
+const BYTES_PER_BATCH: f64 = 1000.0;
+const BYTES_PER_TRANSFER: f64 = 80.0;
+const CALIBRATION_BATCHES_PER_THREAD: usize = 64;
+const ESTIMATE_MARGIN: f64 = 1.3;
+
+pub struct BatchSigner {
+    pub traffic: Traffic,
+    /// The ingress validators whose batches this signer produces.
+    pub validators: BTreeSet<usize>,
+    network_id: NetworkId,
+    /// Indexed by participant.
+    keys: Vec<SecretKey>,
+    thread_count: usize,
+    max_queued_count: usize,
+}
+
+impl BatchSigner {
+    pub fn new(network: &Network, validators: BTreeSet<usize>) -> anyhow::Result<Self> {
+        let batch_bytes =
+            BYTES_PER_BATCH + BYTES_PER_TRANSFER * network.workload.traffic.batch_size.mean;
+        Ok(Self {
+            traffic: network.create_traffic(),
+            validators,
+            network_id: *network.genesis.network_id(),
+            keys: network.read_participant_keys()?,
+            thread_count: thread::available_parallelism().map_or(1, NonZeroUsize::get),
+            max_queued_count: (MAX_QUEUED_BYTES / batch_bytes) as usize,
+        })
+    }
+
+    /// Returns how long [`Self::start_signing`] needs to fill its queues, from a timed sample.
+    pub fn estimate_signing_time(&self) -> Duration {
+        let batch_count = self.list_plans().take(self.max_queued_count).count();
+        let count_per_thread = batch_count.div_ceil(self.thread_count);
+        let sample_count = count_per_thread.clamp(1, CALIBRATION_BATCHES_PER_THREAD);
+        let started_at = Instant::now();
+        thread::scope(|scope| {
+            for _ in 0..self.thread_count {
+                scope.spawn(|| {
+                    self.list_plans()
+                        .take(sample_count)
+                        .for_each(|plan| drop(self.sign_batch(&plan, 0)))
+                });
+            }
+        });
+        started_at
+            .elapsed()
+            .mul_f64(ESTIMATE_MARGIN * count_per_thread as f64 / sample_count as f64)
+    }
+
+    /// Returns the signed batches in order of time. Dropping the iterator ends the threads.
+    pub fn start_signing<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        start_unix_ms: u64,
+    ) -> impl Iterator<Item = (BatchPlan, Batch)> + use<> {
+        let start_thread = |thread_index| {
+            let (sender, receiver) = sync_channel(self.max_queued_count / self.thread_count);
+            scope.spawn(move || {
+                let mut plans = self
+                    .list_plans()
+                    .skip(thread_index)
+                    .step_by(self.thread_count);
+                plans
+                    .try_for_each(|plan| sender.send((plan, self.sign_batch(&plan, start_unix_ms))))
+            });
+            receiver
+        };
+        let receivers: Vec<_> = (0..self.thread_count).map(start_thread).collect();
+        (0..receivers.len())
+            .cycle()
+            .map_while(move |index| receivers[index].recv().ok())
+    }
+
+    fn list_plans(&self) -> impl Iterator<Item = BatchPlan> {
+        self.traffic
+            .list_plans()
+            .filter(|plan| self.validators.contains(&plan.ingress))
+    }
+
+    fn sign_batch(&self, plan: &BatchPlan, start_unix_ms: u64) -> Batch {
+        let batch = self.traffic.build_batch(plan, start_unix_ms);
+        let mut message = batch
+            .attach_signature(Signature::new())
+            .get_signing_message(&self.network_id);
+        if !plan.has_valid_signature {
+            // A real signature of another message is well formed, so it costs a whole verification.
+            message.push(0);
+        }
+        batch.attach_signature(self.keys[batch.key.participant.0 as usize].sign(&message))
+    }
+}

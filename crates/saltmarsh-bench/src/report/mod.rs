@@ -1,0 +1,354 @@
+//! The report of a run. `docs/benchmarking.md` defines each figure.
+
+mod plot;
+mod resources;
+mod statistics;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+pub use resources::PerValidator;
+pub use statistics::{Latency, Spread};
+
+use self::statistics::round_to_thousandths;
+use crate::check::Analysis;
+use crate::clock::{Microseconds, SECOND, to_milliseconds, to_seconds};
+use crate::history::{BatchResult, History, ReadResult, Role};
+use crate::workload::{Behavior, FaultKind};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    pub violations: Vec<String>,
+    pub warnings: Vec<String>,
+    pub transfers: TransferCounts,
+    pub refusal_count: usize,
+    pub transfers_per_s: f64,
+    pub blocks_per_s: f64,
+    pub ack_latency_ms: Latency,
+    pub finality_latency_ms: Latency,
+    pub max_finality_gap_ms: f64,
+    pub max_proof_bytes: usize,
+    pub faults: Vec<FaultReport>,
+    pub per_validator: PerValidator,
+    pub generator_delay_ms: Latency,
+    /// Retried submission requests, by error.
+    pub failed_attempts: BTreeMap<String, usize>,
+    pub reads: BTreeMap<&'static str, ReadReport>,
+    pub timeline: Vec<TimelineEntry>,
+}
+
+/// Transfers of validly signed batches, each counted once.
+#[derive(Debug, Default, Serialize)]
+pub struct TransferCounts {
+    pub submitted: u64,
+    pub acknowledged: u64,
+    pub expired: u64,
+    pub unanswered: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultReport {
+    pub kind: FaultKind,
+    pub resume_ms: Option<f64>,
+    pub rejoin_ms: Option<f64>,
+    pub ack_p99_ms: f64,
+    pub validator_count: usize,
+    pub applied_at_s: Option<f64>,
+    pub undone_at_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub behavior: Option<Behavior>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub action_count: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ReadReport {
+    pub count: usize,
+    pub latency_ms: Latency,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TimelineEntry {
+    pub second: i64,
+    pub acknowledged: u64,
+    pub ack_p99_ms: f64,
+    pub finalized_height: u64,
+}
+
+/// The first submission of a validly signed batch.
+struct BatchSample<'a> {
+    scheduled_us: Microseconds,
+    delay_us: Microseconds,
+    latency_us: Microseconds,
+    transfer_count: u64,
+    result: &'a BatchResult,
+}
+
+impl BatchSample<'_> {
+    fn get_ack_time_us(&self) -> Option<Microseconds> {
+        matches!(self.result, BatchResult::Final(_)).then_some(self.scheduled_us + self.latency_us)
+    }
+}
+
+fn compute_ack_latency<'a>(samples: impl IntoIterator<Item = &'a BatchSample<'a>>) -> Latency {
+    Latency::from_weighted(
+        samples
+            .into_iter()
+            .map(|sample| (sample.latency_us, sample.transfer_count)),
+    )
+}
+
+impl Report {
+    pub fn new(analysis: &Analysis) -> Self {
+        let history = analysis.history;
+        let violations = analysis.find_violations().list_messages();
+        let samples = list_samples(analysis);
+        let duration_us = analysis.workload.get_duration_us();
+        let compute_rate =
+            |count: u64| round_to_thousandths(count as f64 / to_seconds(duration_us.max(1)));
+        let timely_samples = samples.iter().filter(|sample| {
+            sample
+                .get_ack_time_us()
+                .is_some_and(|time_us| time_us <= duration_us)
+        });
+        let attempts = history
+            .clients
+            .iter()
+            .flat_map(|client| &client.failed_attempts);
+        let mut failed_attempts = BTreeMap::new();
+        for attempt in attempts.clone() {
+            *failed_attempts.entry(attempt.error.clone()).or_default() += 1;
+        }
+        Self {
+            passed: violations.is_empty(),
+            violations,
+            warnings: list_warnings(analysis, &samples),
+            transfers: count_transfers(&samples),
+            refusal_count: attempts.filter(|attempt| attempt.is_refusal).count(),
+            transfers_per_s: compute_rate(timely_samples.map(|sample| sample.transfer_count).sum()),
+            blocks_per_s: compute_rate(
+                analysis
+                    .get_height_at(duration_us)
+                    .saturating_sub(analysis.get_height_at(0)),
+            ),
+            ack_latency_ms: compute_ack_latency(&samples),
+            finality_latency_ms: compute_finality_latency(analysis),
+            max_finality_gap_ms: to_milliseconds(analysis.find_longest_gap(0, duration_us).1),
+            max_proof_bytes: history
+                .list_proofs()
+                .map(|(_, proof)| proof.size_bytes)
+                .max()
+                .unwrap_or(0),
+            faults: (0..analysis.workload.faults.len())
+                .map(|index| build_fault_report(analysis, &samples, index))
+                .collect(),
+            per_validator: PerValidator::new(analysis),
+            generator_delay_ms: Latency::from_weighted(
+                samples
+                    .iter()
+                    .map(|sample| (sample.delay_us, sample.transfer_count)),
+            ),
+            failed_attempts,
+            reads: build_read_reports(history),
+            timeline: build_timeline(analysis, &samples),
+        }
+    }
+
+    /// Writes `report.json` and `timeline.svg`.
+    pub fn write_files(&self, output_directory: &Path) -> Result<()> {
+        let files = [
+            ("report.json", serde_json::to_string_pretty(self)? + "\n"),
+            ("timeline.svg", plot::TimelinePlot(self).to_string()),
+        ];
+        for (name, contents) in files {
+            let path = output_directory.join(name);
+            std::fs::create_dir_all(output_directory)
+                .and_then(|()| std::fs::write(&path, contents))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+fn list_samples<'a>(analysis: &Analysis<'a>) -> Vec<BatchSample<'a>> {
+    let samples = analysis
+        .history
+        .list_submissions()
+        .filter_map(|submission| {
+            let plan = &analysis.plans[submission.sequence as usize];
+            (plan.has_valid_signature && !submission.is_duplicate).then_some(BatchSample {
+                scheduled_us: plan.scheduled_us,
+                delay_us: submission.delay_us,
+                latency_us: submission.latency_us,
+                transfer_count: plan.transfer_count as u64,
+                result: &submission.result,
+            })
+        });
+    samples.collect()
+}
+
+fn list_warnings(analysis: &Analysis, samples: &[BatchSample]) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let validator_count = analysis.workload.network.validators;
+    let covered_count = analysis.history.list_covered_validators(Role::Host).len();
+    if covered_count < validator_count {
+        warnings.push(format!(
+            "host histories cover {covered_count} of {validator_count} validators; check 6 treats the others as down"
+        ));
+    }
+    if let Some(sample) = samples
+        .iter()
+        .find(|sample| matches!(sample.result, BatchResult::Rejected(_)))
+    {
+        warnings.push(format!(
+            "a valid batch counts as unanswered after {:?}",
+            sample.result
+        ));
+    }
+    warnings
+}
+
+fn count_transfers(samples: &[BatchSample]) -> TransferCounts {
+    let mut counts = TransferCounts::default();
+    for sample in samples {
+        counts.submitted += sample.transfer_count;
+        *match sample.result {
+            BatchResult::Final(_) => &mut counts.acknowledged,
+            BatchResult::Expired => &mut counts.expired,
+            _ => &mut counts.unanswered,
+        } += sample.transfer_count;
+    }
+    counts
+}
+
+fn compute_finality_latency(analysis: &Analysis) -> Latency {
+    let load_period = 0..analysis.workload.get_duration_us();
+    let mut samples: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+    for event in analysis.list_honest_finalizations() {
+        if load_period.contains(&event.proposed_us) {
+            samples
+                .entry(event.validator)
+                .or_default()
+                .push((event.time_us - event.proposed_us, 1));
+        }
+    }
+    Latency::from_medians(&Vec::from_iter(
+        samples.into_values().map(Latency::from_weighted),
+    ))
+}
+
+fn build_fault_report(
+    analysis: &Analysis,
+    samples: &[BatchSample],
+    fault_index: usize,
+) -> FaultReport {
+    let (history, fault) = (analysis.history, &analysis.workload.faults[fault_index]);
+    let list_changes = |is_active| {
+        history.fault_changes.iter().filter(move |change| {
+            change.fault_index == fault_index && change.is_active == is_active
+        })
+    };
+    let validators: Vec<_> = list_changes(true)
+        .flat_map(|change| change.validators.clone())
+        .collect();
+    let [applied_us, undone_us] =
+        [true, false].map(|is_active| list_changes(is_active).map(|change| change.time_us).min());
+    let resumed_us = undone_us.and_then(|undone_us| {
+        analysis
+            .progress
+            .iter()
+            .map(|event| event.0)
+            .find(|&time_us| time_us >= undone_us)
+    });
+    let rejoined_us = undone_us.and_then(|undone_us| {
+        validators
+            .iter()
+            .try_fold(undone_us, |latest_us, &validator| {
+                Some(latest_us.max(analysis.find_next_vote(validator, undone_us)?))
+            })
+    });
+    let [resume_ms, rejoin_ms] =
+        [resumed_us, rejoined_us].map(|time_us| Some(to_milliseconds(time_us? - undone_us?)));
+    let period = applied_us.unwrap_or(Microseconds::MAX)..rejoined_us.unwrap_or(Microseconds::MAX);
+    let usages = history
+        .resources
+        .iter()
+        .filter(|usage| validators.contains(&usage.validator));
+    FaultReport {
+        kind: fault.kind,
+        resume_ms,
+        rejoin_ms,
+        ack_p99_ms: compute_ack_latency(
+            samples
+                .iter()
+                .filter(|sample| period.contains(&sample.scheduled_us)),
+        )
+        .p99,
+        validator_count: validators.len(),
+        applied_at_s: applied_us.map(to_seconds),
+        undone_at_s: undone_us.map(to_seconds),
+        behavior: fault.behavior,
+        action_count: fault.behavior.map(|behavior| {
+            usages
+                .filter_map(|usage| usage.byzantine_actions.get(&behavior))
+                .sum()
+        }),
+    }
+}
+
+fn build_read_reports(history: &History) -> BTreeMap<&'static str, ReadReport> {
+    let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for read in history.list_reads() {
+        let kind = match read.result {
+            ReadResult::Header { .. } => "header",
+            ReadResult::Balance { .. } => "balance",
+            ReadResult::Supply { .. } => "supply",
+            ReadResult::Batch { .. } => "batch",
+            ReadResult::Proof(_) => "proof",
+            ReadResult::Failed(_) | ReadResult::AuditTimeout { .. } => "failed",
+        };
+        samples.entry(kind).or_default().push((read.latency_us, 1));
+    }
+    let reports = samples.into_iter().map(|(kind, samples)| {
+        (
+            kind,
+            ReadReport {
+                count: samples.len(),
+                latency_ms: Latency::from_weighted(samples),
+            },
+        )
+    });
+    reports.collect()
+}
+
+fn build_timeline(analysis: &Analysis, samples: &[BatchSample]) -> Vec<TimelineEntry> {
+    let mut samples_by_second: BTreeMap<i64, Vec<_>> = BTreeMap::new();
+    for sample in samples {
+        if let Some(time_us) = sample.get_ack_time_us() {
+            samples_by_second
+                .entry(time_us / SECOND)
+                .or_default()
+                .push(sample);
+        }
+    }
+    let last_load_second = (analysis.workload.get_duration_us() - 1) / SECOND;
+    let last_second = samples_by_second
+        .keys()
+        .copied()
+        .fold(last_load_second, Ord::max);
+    let entries = (0..=last_second).map(|second| {
+        let samples = samples_by_second.remove(&second).unwrap_or_default();
+        TimelineEntry {
+            second,
+            acknowledged: samples.iter().map(|sample| sample.transfer_count).sum(),
+            ack_p99_ms: compute_ack_latency(samples).p99,
+            finalized_height: analysis.get_height_at((second + 1) * SECOND),
+        }
+    });
+    entries.collect()
+}

@@ -1,0 +1,238 @@
+//! Seeded traffic.
+//!
+//! A batch is a pure function of the workload, its sequence number and the start time. Histories
+//! therefore store sequence numbers, and the checker derives the transfers again.
+
+mod distribution;
+
+use rand::Rng;
+use saltmarsh_crypto::Signature;
+use saltmarsh_types::{
+    AccountId, AccountRange, Batch, BatchContent, BatchId, BatchKey, MAX_TRANSFERS, ParticipantId,
+    Reference, Transfer,
+};
+
+pub use distribution::{ClampedLogNormal, ZipfIndex, list_arrivals};
+
+use crate::clock::{MILLISECOND, Microseconds};
+use crate::random::{Generator, Stream, create_generator};
+use crate::workload::Workload;
+
+/// A prime above `MAX_ACCOUNTS`. Multiplying by it permutes any range of accounts, so that the
+/// most frequent accounts do not share cache lines.
+const SCATTER_PRIME: u64 = 2_654_435_761;
+/// The last bytes of a batch ID are its sequence number.
+const SEQUENCE_BYTES: usize = 6;
+
+/// When and where one batch is submitted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchPlan {
+    pub sequence: u64,
+    pub scheduled_us: Microseconds,
+    pub transfer_count: usize,
+    pub ingress: usize,
+    pub duplicate_ingress: Option<usize>,
+    pub has_valid_signature: bool,
+}
+
+/// A batch before signing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct UnsignedBatch {
+    pub key: BatchKey,
+    pub transfers: Vec<Transfer>,
+}
+
+impl UnsignedBatch {
+    pub fn attach_signature(&self, signature: Signature) -> Batch {
+        let content = BatchContent::Transfers(self.transfers.clone());
+        Batch::assemble(self.key, &content, |_| signature).expect("batch_size is validated")
+    }
+}
+
+/// Consecutive accounts, drawn with Zipf frequencies.
+struct AccountSampler {
+    first_account: u32,
+    account_count: u32,
+    ranks: ZipfIndex,
+}
+
+impl AccountSampler {
+    fn new(first_account: u32, account_count: u32, exponent: f64) -> Self {
+        let ranks = ZipfIndex::new(account_count as usize, exponent);
+        Self {
+            first_account,
+            account_count,
+            ranks,
+        }
+    }
+
+    fn sample(&self, generator: &mut Generator) -> AccountId {
+        let rank = self.ranks.sample(generator) as u64 + 1;
+        let offset = rank * SCATTER_PRIME % u64::from(self.account_count);
+        AccountId(self.first_account + offset as u32)
+    }
+}
+
+pub struct Traffic {
+    workload: Workload,
+    ingresses: ZipfIndex,
+    payer_range_indexes: ZipfIndex,
+    payer_ranges: Vec<(ParticipantId, AccountSampler)>,
+    accounts: AccountSampler,
+    batch_sizes: ClampedLogNormal,
+    amounts: ClampedLogNormal,
+    overdraft_amount: u64,
+}
+
+impl Traffic {
+    /// `account_ranges` are those of genesis: one per participant.
+    pub fn new(workload: &Workload, account_ranges: &[AccountRange]) -> Self {
+        let (network, settings) = (&workload.network, &workload.traffic);
+        let mut payer_ranges = Vec::new();
+        let mut first_account = 0;
+        for range in account_ranges {
+            let sampler =
+                AccountSampler::new(first_account, range.account_count, settings.account_zipf);
+            payer_ranges.push((range.owner, sampler));
+            first_account += range.account_count;
+        }
+        let total_balance = network
+            .initial_balance
+            .saturating_mul(network.accounts.into());
+        Self {
+            workload: workload.clone(),
+            ingresses: ZipfIndex::new(network.validators, settings.ingress_zipf),
+            payer_range_indexes: ZipfIndex::new(payer_ranges.len(), settings.participant_zipf),
+            payer_ranges,
+            accounts: AccountSampler::new(0, network.accounts, settings.account_zipf),
+            batch_sizes: ClampedLogNormal::new(settings.batch_size),
+            amounts: ClampedLogNormal::new(settings.amount),
+            overdraft_amount: total_balance.saturating_add(1),
+        }
+    }
+
+    /// Returns every batch of the run, in order of sequence number and time.
+    pub fn list_plans(&self) -> impl Iterator<Item = BatchPlan> + '_ {
+        let settings = &self.workload.traffic;
+        let batches_per_transfer =
+            (1.0 + settings.invalid_signature_ratio) / settings.batch_size.mean;
+        let phases = self.workload.phases.iter();
+        let periods = phases.map(|phase| {
+            (
+                phase.duration_s,
+                phase.transfers_per_s * batches_per_transfer,
+            )
+        });
+        let generator = create_generator(self.workload.seed, Stream::BatchArrivals, 0);
+        list_arrivals(periods.collect(), generator)
+            .zip(0..)
+            .map(|(scheduled_us, sequence)| self.plan_batch(sequence, scheduled_us))
+    }
+
+    fn plan_batch(&self, sequence: u64, scheduled_us: Microseconds) -> BatchPlan {
+        let settings = &self.workload.traffic;
+        let validator_count = self.workload.network.validators;
+        let mut generator = create_generator(self.workload.seed, Stream::BatchPlan, sequence);
+        let has_valid_signature =
+            generator.random_bool(1.0 / (1.0 + settings.invalid_signature_ratio));
+        let ingress = self.sample_ingress(&mut generator);
+        let is_duplicated = has_valid_signature && generator.random_bool(settings.duplicate_ratio);
+        let duplicate_offset = generator.random_range(1..validator_count.max(2));
+        BatchPlan {
+            sequence,
+            scheduled_us,
+            transfer_count: self.batch_sizes.sample(&mut generator) as usize,
+            ingress,
+            duplicate_ingress: is_duplicated
+                .then_some((ingress + duplicate_offset) % validator_count),
+            has_valid_signature,
+        }
+    }
+
+    /// Returns the batch of `plan`, whose ID carries its scheduled time.
+    pub fn build_batch(&self, plan: &BatchPlan, start_unix_ms: u64) -> UnsignedBatch {
+        let mut generator =
+            create_generator(self.workload.seed, Stream::BatchContent, plan.sequence);
+        let timestamp_ms = start_unix_ms + (plan.scheduled_us / MILLISECOND) as u64;
+        let mut id_bytes: [u8; 10] = generator.random();
+        id_bytes[10 - SEQUENCE_BYTES..]
+            .copy_from_slice(&plan.sequence.to_be_bytes()[8 - SEQUENCE_BYTES..]);
+        self.sample_batch(
+            BatchId::new(timestamp_ms, id_bytes),
+            plan.transfer_count,
+            &mut generator,
+        )
+    }
+
+    /// Returns the batches of the generated block at `height`; see `network.history_blocks`.
+    pub fn build_generated_block(&self, height: u64, timestamp_ms: u64) -> Vec<UnsignedBatch> {
+        let mut batches = Vec::new();
+        if height <= self.workload.network.empty_history_blocks {
+            return batches;
+        }
+        let mut generator = create_generator(self.workload.seed, Stream::GeneratedBlock, height);
+        let mut remaining_count = MAX_TRANSFERS;
+        while remaining_count > 0 {
+            let transfer_count =
+                remaining_count.min(self.batch_sizes.sample(&mut generator) as usize);
+            let id = BatchId::new(timestamp_ms, generator.random());
+            batches.push(self.sample_batch(id, transfer_count, &mut generator));
+            remaining_count -= transfer_count;
+        }
+        batches
+    }
+
+    pub fn sample_ingress(&self, generator: &mut Generator) -> usize {
+        self.ingresses.sample(generator)
+    }
+
+    pub fn sample_account(&self, generator: &mut Generator) -> AccountId {
+        self.accounts.sample(generator)
+    }
+
+    fn sample_batch(
+        &self,
+        id: BatchId,
+        transfer_count: usize,
+        generator: &mut Generator,
+    ) -> UnsignedBatch {
+        let (participant, payers) = &self.payer_ranges[self.payer_range_indexes.sample(generator)];
+        UnsignedBatch {
+            key: BatchKey {
+                id,
+                participant: *participant,
+            },
+            transfers: (0..transfer_count)
+                .map(|_| self.sample_transfer(payers, generator))
+                .collect(),
+        }
+    }
+
+    fn sample_transfer(&self, payers: &AccountSampler, generator: &mut Generator) -> Transfer {
+        let settings = &self.workload.traffic;
+        let payer = payers.sample(generator);
+        let mut payee = self.sample_account(generator);
+        if payee == payer {
+            payee.0 = (payee.0 + 1) % self.accounts.account_count;
+        }
+        let amount = if generator.random_bool(settings.overdraft_ratio) {
+            self.overdraft_amount
+        } else {
+            self.amounts.sample(generator)
+        };
+        let reference = generator
+            .random_bool(settings.reference_ratio)
+            .then(|| Reference(uuid::Builder::from_random_bytes(generator.random()).into_uuid()));
+        Transfer {
+            payer,
+            payee,
+            amount,
+            reference,
+        }
+    }
+}
+
+/// Returns the sequence number in the ID of a batch from [`Traffic::build_batch`].
+pub fn get_sequence(id: &BatchId) -> u64 {
+    (u128::from_be_bytes(*id.as_bytes()) % (1 << (8 * SEQUENCE_BYTES))) as u64
+}

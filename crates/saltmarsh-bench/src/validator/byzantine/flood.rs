@@ -1,0 +1,75 @@
+//! `junk_signatures` and `request_flood`: messages sent to every connected peer on each tick.
+
+use saltmarsh_consensus::{Body, Message, VoteMessage};
+use saltmarsh_node::HookContext;
+use saltmarsh_types::{Bitmap, Certificate, Encode, SignedVote, ValidatorIndex, Vote};
+
+use super::Adversary;
+use crate::workload::Behavior;
+
+const JUNK_VOTES_PER_TICK: usize = 2;
+const TICKS_PER_JUNK_CERTIFICATE: u64 = 10;
+
+impl Adversary {
+    /// The messages copy a peer's latest status and vote, so no receiver discards them as obsolete.
+    pub(super) fn flood_consensus_lane(&mut self, context: &mut HookContext<'_>) {
+        let Some((status, vote)) = self.latest_peer_vote else {
+            return;
+        };
+        for behavior in self.behaviors.clone() {
+            let bodies = match behavior {
+                Behavior::JunkSignatures => self.build_junk_messages(context, vote),
+                Behavior::RequestFlood => self.build_repair_requests(),
+                _ => continue,
+            };
+            for body in bodies {
+                self.count_actions(behavior, context.lane.get_peers_by_distance().len());
+                context.lane.broadcast(&Message { status, body }.to_bytes());
+            }
+        }
+    }
+
+    fn build_junk_messages(&self, context: &HookContext<'_>, vote: Vote) -> Vec<Body> {
+        let signed = SignedVote {
+            vote,
+            signer: ValidatorIndex(context.own_id.0 as u16),
+            signature: self.junk_signature.clone(),
+        };
+        let mut bodies = vec![
+            Body::Vote(VoteMessage {
+                signed,
+                shard: None
+            });
+            JUNK_VOTES_PER_TICK
+        ];
+        if self.tick_count.is_multiple_of(TICKS_PER_JUNK_CERTIFICATE) {
+            let validators = context.validator.validators();
+            let signers = validators.list_indexes().take(validators.quorum());
+            let signatures = signers.map(|signer| (signer, self.junk_signature.as_ref()));
+            bodies.push(Body::Signatures(Certificate::assemble(
+                vote,
+                validators.scheme(),
+                signatures,
+            )));
+        }
+        bodies
+    }
+
+    /// Asks for the largest responses: a whole finalization and a whole block.
+    fn build_repair_requests(&self) -> Vec<Body> {
+        let (header, digest) = (
+            &self.finalized_header,
+            self.finalized_header.compute_digest(),
+        );
+        vec![
+            Body::CertificateRequest {
+                vote: Vote::finalize(header.epoch, header.view, digest),
+                held_signers: Bitmap::default(),
+            },
+            Body::BlockRequest {
+                digest,
+                held_shards: Bitmap::default(),
+            },
+        ]
+    }
+}

@@ -1,0 +1,53 @@
+//! Messages between a host's supervisor and a validator process: JSON lines on a socket pair, one
+//! end of which is the process's standard input.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
+use saltmarsh_types::View;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Microseconds;
+use crate::history::Fingerprint;
+use crate::workload::Behavior;
+
+/// The faults that a validator process injects itself. Each message replaces the previous one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InjectedFaults {
+    pub behaviors: BTreeSet<Behavior>,
+    /// The peer addresses of the validators beyond a partition.
+    pub blocked_addresses: BTreeSet<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ValidatorEvent {
+    Started {
+        unix_us: Microseconds,
+    },
+    Finalized(FinalizedBlock),
+    /// Byzantine actions since the previous such event.
+    Actions(BTreeMap<Behavior, u64>),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FinalizedBlock {
+    pub height: u64,
+    pub view: View,
+    pub block: Fingerprint,
+    pub timestamp_ms: u64,
+    pub voted_unix_us: Option<Microseconds>,
+    pub unix_us: Microseconds,
+}
+
+pub fn send_message(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all((serde_json::to_string(message)? + "\n").as_bytes())
+}
+
+/// Returns the messages until the other process ends, which may truncate its last line.
+pub fn receive_messages<T: DeserializeOwned>(socket: UnixStream) -> impl Iterator<Item = T> {
+    BufReader::new(socket)
+        .lines()
+        .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+}

@@ -1,0 +1,94 @@
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use saltmarsh_bench::workload::{Selector, Workload};
+
+use crate::{get_workload_directory, load_workload};
+
+#[test]
+fn every_shipped_workload_survives_a_round_trip() {
+    let entries: Vec<_> = get_workload_directory().read_dir().unwrap().collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        let workload = Workload::load(&entry.unwrap().path(), &[]).unwrap();
+        assert_eq!(
+            Workload::parse(&toml::to_string(&workload).unwrap(), &[]).unwrap(),
+            workload
+        );
+    }
+}
+
+#[test]
+fn overrides_set_nested_fields_and_array_items() {
+    let overrides = [
+        "traffic.batch_size.mean=2.5",
+        "phase.0.duration_s = 7",
+        "fault.0.validators=3",
+        "node.log.level=debug",
+    ];
+    let workload = load_workload("outage", &overrides).unwrap();
+    assert_eq!(workload.traffic.batch_size.mean, 2.5);
+    assert_eq!(workload.get_duration_us(), 7_000_000);
+    assert_eq!(workload.faults[0].validators, Selector::Indexes([3].into()));
+    assert_eq!(workload.node["log"]["level"].as_str(), Some("debug"));
+}
+
+#[test]
+fn errors_name_the_invalid_field() {
+    for (assignment, expected) in [
+        ("network.validator=4", "unknown field `validator`"),
+        (
+            "network.validators=10",
+            "validator index 10 is outside the range 0 to 9",
+        ),
+        (
+            "network.accounts=199",
+            "network.accounts 199 is outside the range 200",
+        ),
+        ("traffic.batch_size.max=4001", "traffic.batch_size.max 4001"),
+        ("traffic.amount.mean=0", "traffic.amount.mean 0"),
+        ("traffic.duplicate_ratio=nan", "traffic.duplicate_ratio NaN"),
+        ("phase.1.duration_s=1", "not an index below 1"),
+        ("fault.0.kind=byzantine", "kind byzantine requires behavior"),
+        (
+            "fault.0.behavior=censor",
+            "behavior requires kind byzantine",
+        ),
+        ("fault.0.validators=9-3", "descending"),
+        ("fault.0.validators=random:152", "validator count 152"),
+        ("fault.0.validators=some", "next_leaders:N"),
+    ] {
+        let message = format!("{:#}", load_workload("outage", &[assignment]).unwrap_err());
+        assert!(message.contains(expected), "{assignment}: {message}");
+    }
+}
+
+#[test]
+fn selectors_depend_only_on_the_seed() {
+    let list_validators = |selector: &str, seed: &str| {
+        load_workload("outage", &[&format!("fault.0.validators={selector}"), seed])
+            .unwrap()
+            .list_fault_candidates(0)
+    };
+    assert_eq!(
+        list_validators("3, 7,10-12", "seed=1"),
+        BTreeSet::from([3, 7, 10, 11, 12])
+    );
+    assert_eq!(list_validators("all", "seed=1").len(), 151);
+    let selected = list_validators("random:50", "seed=1");
+    assert_eq!(selected.len(), 50);
+    assert_eq!(selected, list_validators("random:50", "seed=1"));
+    assert_ne!(selected, list_validators("random:50", "seed=2"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn parsed_selectors_survive_a_round_trip(text in "(random:|next_leaders:)?([0-9]{1,4}[-, é]?){0,3}") {
+        if let Ok(selector) = Selector::try_from(text) {
+            prop_assert_eq!(Selector::try_from(String::from(selector.clone())).unwrap(), selector);
+        }
+    }
+}
