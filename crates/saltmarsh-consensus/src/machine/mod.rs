@@ -190,6 +190,11 @@ impl Consensus {
         self.counters
     }
 
+    /// Returns the number of rounds, inboxes and unfinalized blocks in memory.
+    pub fn count_retained_items(&self) -> usize {
+        self.rounds.len() + self.inboxes.len() + self.candidates.len()
+    }
+
     /// Whether the epoch's last block is final. The caller then starts the next epoch (E2).
     pub fn has_epoch_ended(&self) -> bool {
         self.is_last_of_epoch(&self.finalized)

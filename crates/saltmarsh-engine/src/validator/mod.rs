@@ -312,6 +312,13 @@ impl Validator {
         self.counters
     }
 
+    /// Returns [`Consensus::count_retained_items`] of the current epoch.
+    pub fn count_retained_items(&self) -> usize {
+        self.consensus
+            .as_ref()
+            .map_or(0, Consensus::count_retained_items)
+    }
+
     pub fn get_wal_size_bytes(&self) -> u64 {
         self.wal.get_size_bytes()
     }

@@ -1,0 +1,285 @@
+//! The one finalized chain (P1), and a sequential model of its execution (P6).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use saltmarsh_types::{
+    AccountId, Batch, BatchContent, BatchKey, Epoch, ExecutedBlock, Genesis, Header, Height,
+    Operation, Outcome, ParticipantId, Transfer, ValidatorSet, apply_validator_change,
+};
+
+use crate::coverage::CodePath;
+use crate::{Coverage, NodeIndex};
+
+/// Balances are signed and wider than the ledger's, so that an overdraft or overflow is visible.
+#[derive(Clone)]
+pub(super) struct Accounts {
+    pub balances: Vec<i128>,
+    /// The opening balances plus issuances minus redemptions.
+    pub supply: i128,
+}
+
+/// It models transfers and validator set changes. Other operations are not supported.
+pub struct ChainModel {
+    genesis: Arc<Genesis>,
+    owners: Vec<ParticipantId>,
+    /// Indexed by height.
+    blocks: Vec<(Arc<ExecutedBlock>, Accounts)>,
+    /// Each epoch's set, with the height of the block that appointed it.
+    epochs: Vec<(ValidatorSet, Height)>,
+    batch_heights: BTreeMap<BatchKey, Height>,
+    /// The highest reading of any honest clock.
+    pub(super) max_clock_ms: u64,
+}
+
+impl ChainModel {
+    pub(super) fn new(genesis: Arc<Genesis>) -> Self {
+        let (owners, balances): (Vec<_>, Vec<_>) = genesis
+            .fields()
+            .accounts
+            .iter()
+            .flat_map(|range| {
+                (0..range.account_count).map(|_| (range.owner, i128::from(range.initial_balance)))
+            })
+            .unzip();
+        let accounts = Accounts {
+            supply: balances.iter().sum(),
+            balances,
+        };
+        Self {
+            owners,
+            blocks: vec![(Arc::new(genesis.build_block()), accounts)],
+            epochs: vec![(genesis.validator_set().clone(), Height(0))],
+            batch_heights: BTreeMap::new(),
+            max_clock_ms: genesis.fields().timestamp_ms,
+            genesis,
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.blocks.len() as u64 - 1)
+    }
+
+    /// Panics if `height` is above [`Self::get_height`].
+    pub fn get_block(&self, height: Height) -> &Arc<ExecutedBlock> {
+        &self.blocks[height.0 as usize].0
+    }
+
+    /// Returns the height at which the batch with `key` executed.
+    pub fn find_batch(&self, key: &BatchKey) -> Option<Height> {
+        self.batch_heights.get(key).copied()
+    }
+
+    /// Panics if `epoch` has not started.
+    pub fn get_validator_set(&self, epoch: Epoch) -> &ValidatorSet {
+        let entry = self.epochs.get(epoch.0 as usize);
+        &entry
+            .unwrap_or_else(|| {
+                panic!("E2: epoch {epoch} is in use before its predecessor has ended")
+            })
+            .0
+    }
+
+    pub fn get_latest_validator_set(&self) -> &ValidatorSet {
+        &self.epochs[self.epochs.len() - 1].0
+    }
+
+    /// Returns the parent of the first block of `epoch`.
+    pub fn get_epoch_base(&self, epoch: Epoch) -> &Arc<ExecutedBlock> {
+        self.get_block(self.epochs[epoch.0 as usize].1)
+    }
+
+    pub(super) fn get_accounts(&self, height: Height) -> &Accounts {
+        &self.blocks[height.0 as usize].1
+    }
+
+    /// Checks that `header`, which is final at `node`, is on the chain.
+    pub(super) fn check_header(&self, node: NodeIndex, header: &Header) {
+        let expected = self
+            .blocks
+            .get(header.height.0 as usize)
+            .map(|entry| &entry.0);
+        assert!(
+            expected.is_some_and(|block| block.header == *header),
+            "P1: node {node} has block {} at height {}; expected {:?}",
+            header.compute_digest(),
+            header.height,
+            expected.map(|block| block.digest),
+        );
+    }
+
+    /// Checks that `block`, which is final at `node`, is on the chain or extends it.
+    pub(super) fn check_block(
+        &mut self,
+        node: NodeIndex,
+        block: &Arc<ExecutedBlock>,
+        coverage: &mut Coverage,
+    ) {
+        let height = block.header.height;
+        if height == self.get_height().next() {
+            self.check_extension(node, block);
+            self.execute_block(block, coverage);
+        }
+        self.check_header(node, &block.header);
+        assert!(
+            block == self.get_block(height),
+            "P1: node {node} has other contents or outcomes at height {height}"
+        );
+    }
+
+    fn check_extension(&self, node: NodeIndex, block: &ExecutedBlock) {
+        let (header, parent) = (&block.header, self.get_block(self.get_height()));
+        let (height, validators) = (header.height, self.get_latest_validator_set());
+        assert!(
+            header.parent == parent.digest,
+            "P1: node {node} has parent {} at height {height}; expected {}",
+            header.parent,
+            parent.digest
+        );
+        let max_timestamp_ms = self.max_clock_ms + self.genesis.parameters().max_clock_skew_ms;
+        let transfer_count: usize = block
+            .batches
+            .iter()
+            .map(|batch| batch.transfers().len())
+            .sum();
+        for (field, is_valid) in [
+            ("view", header.view > parent.header.view),
+            ("epoch", header.epoch == validators.epoch()),
+            ("validator_set", header.validator_set == validators.digest()),
+            (
+                "timestamp_ms",
+                (parent.header.timestamp_ms..=max_timestamp_ms).contains(&header.timestamp_ms),
+            ),
+            (
+                "total_transfer_count",
+                header.total_transfer_count
+                    == parent.header.total_transfer_count + transfer_count as u64,
+            ),
+            (
+                "payload_digest or receipts_root",
+                block.verify_contents().is_ok(),
+            ),
+        ] {
+            assert!(
+                is_valid,
+                "invalid block: {field} is wrong in the final {header:?}"
+            );
+        }
+    }
+
+    fn execute_block(&mut self, block: &Arc<ExecutedBlock>, coverage: &mut Coverage) {
+        let header = &block.header;
+        let mut accounts = self.get_accounts(self.get_height()).clone();
+        for executed in block.list_batches() {
+            let batch = executed.batch;
+            self.admit_batch(batch, header);
+            if let BatchContent::Operation(operation) = batch.content() {
+                self.execute_operation(operation, header.height);
+                coverage.record_event(CodePath::EpochChange);
+            }
+            for (transfer, &outcome) in batch.transfers().iter().zip(executed.outcomes) {
+                let expected =
+                    self.execute_transfer(&mut accounts, batch.key().participant, transfer);
+                assert!(
+                    outcome == expected,
+                    "P6: {transfer:?} at height {} has outcome {outcome}; expected {expected}",
+                    header.height
+                );
+                coverage.record_event(if outcome.is_settled() {
+                    CodePath::SettledTransfer
+                } else {
+                    CodePath::RejectedTransfer
+                });
+            }
+        }
+        assert!(
+            header.next_validator_set == self.get_latest_validator_set().digest(),
+            "invalid block: next_validator_set is wrong in the final {header:?}"
+        );
+        self.blocks.push((block.clone(), accounts));
+    }
+
+    fn admit_batch(&mut self, batch: &Batch, header: &Header) {
+        let (key, height, fields) = (batch.key(), header.height, self.genesis.fields());
+        if let Some(first_height) = self.batch_heights.insert(key, height) {
+            panic!(
+                "P6: batch {} executes at heights {first_height} and {height}",
+                key.id
+            );
+        }
+        let age_ms = header.timestamp_ms as i64 - key.id.timestamp_ms() as i64;
+        assert!(
+            (-(fields.parameters.max_clock_skew_ms as i64)..=fields.parameters.batch_ttl_ms as i64)
+                .contains(&age_ms),
+            "P6: batch {} executes at height {height} with age {age_ms} ms",
+            key.id
+        );
+        let public_key = match key.participant {
+            ParticipantId::GOVERNANCE => return,
+            ParticipantId::AUTHORITY => &fields.authority_key,
+            ParticipantId(index) => &fields.participants[index as usize].public_key,
+        };
+        assert!(
+            public_key.verify(
+                &batch.get_signing_message(self.genesis.network_id()),
+                batch.signature()
+            ),
+            "P6: batch {} executes at height {height} with an invalid signature",
+            key.id
+        );
+    }
+
+    fn execute_operation(&mut self, operation: &Operation, height: Height) {
+        let Operation::ChangeValidators(change) = operation else {
+            panic!("the chain model does not support {operation:?}");
+        };
+        let result = apply_validator_change(
+            self.get_latest_validator_set(),
+            change,
+            height,
+            self.genesis.parameters(),
+        );
+        self.epochs.push((
+            result.expect("invalid block: a final validator change applies"),
+            height,
+        ));
+    }
+
+    fn execute_transfer(
+        &self,
+        accounts: &mut Accounts,
+        signer: ParticipantId,
+        transfer: &Transfer,
+    ) -> Outcome {
+        let (payer, payee, amount) = (transfer.payer, transfer.payee, i128::from(transfer.amount));
+        let changes: &[_] = match (signer, payer, payee, self.owners.get(payer.0 as usize)) {
+            (ParticipantId::AUTHORITY, AccountId::ISSUANCE, _, _) => &[(payee, amount)],
+            (ParticipantId::AUTHORITY, _, AccountId::ISSUANCE, _) => &[(payer, -amount)],
+            (_, AccountId::ISSUANCE, _, _) => return Outcome::PayerNotOwned,
+            (_, _, _, None) => return Outcome::UnknownAccount,
+            (_, _, _, Some(&owner)) if owner != signer => return Outcome::PayerNotOwned,
+            (_, _, AccountId::ISSUANCE, _) => return Outcome::NotAuthorized,
+            _ => &[(payer, -amount), (payee, amount)],
+        };
+        let mut updated = accounts.clone();
+        for &(account, change) in changes {
+            if changes
+                .iter()
+                .any(|entry| entry.0.0 as usize >= self.owners.len())
+            {
+                return Outcome::UnknownAccount;
+            }
+            let balance = &mut updated.balances[account.0 as usize];
+            *balance += change;
+            updated.supply += change;
+            if *balance < 0 {
+                return Outcome::InsufficientFunds;
+            }
+            if *balance > u64::MAX.into() {
+                return Outcome::Overflow;
+            }
+        }
+        *accounts = updated;
+        Outcome::Settled
+    }
+}

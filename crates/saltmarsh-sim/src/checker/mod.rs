@@ -1,0 +1,182 @@
+//! The oracle. It observes what validators send, store and serve, and compares that with models
+//! that share no logic with consensus or the ledger.
+//!
+//! A violation is a panic whose message starts with the name of the promise or rule and a colon.
+
+mod chain;
+mod reads;
+mod recovery;
+mod resources;
+mod votes;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use saltmarsh_consensus::{Body, Counters, VoteHistory};
+use saltmarsh_engine::sync::{Response, SyncMessage};
+use saltmarsh_engine::{Activity, EngineConfig, Services, StepOutput, Validator};
+use saltmarsh_types::{Decode, Finalization, Genesis, Height, ValidatorId, Vote};
+
+pub use self::chain::ChainModel;
+use self::recovery::RecoveryModel;
+use self::resources::ResourceUsage;
+use self::votes::VoteModel;
+use crate::coverage::CodePath;
+use crate::{Coverage, NodeIndex, Payload};
+
+/// Returns the largest f with 3f < `validator_count`.
+pub(crate) fn compute_fault_budget(validator_count: usize) -> usize {
+    validator_count.div_ceil(3) - 1
+}
+
+pub(crate) fn compute_quorum(validator_count: usize) -> usize {
+    validator_count * 2 / 3 + 1
+}
+
+/// What is known about one node, across restarts and disk losses.
+struct NodeModel {
+    config: EngineConfig,
+    is_byzantine: bool,
+    votes: BTreeSet<Vote>,
+    /// The highest height that clients could see.
+    served_height: Height,
+    /// The ledger height, and whether it was served, at the last check of this process.
+    checked_state: Option<(Height, bool)>,
+    counters: Counters,
+    recovery: RecoveryModel,
+    usage: ResourceUsage,
+}
+
+pub(crate) struct Checker {
+    pub chain: ChainModel,
+    pub coverage: Coverage,
+    are_rules_checked: bool,
+    nodes: Vec<NodeModel>,
+    byzantine_ids: BTreeSet<ValidatorId>,
+    votes: VoteModel,
+    /// Selects the reads to sample, without affecting the run.
+    random: ChaCha8Rng,
+}
+
+impl Checker {
+    pub fn new(genesis: Arc<Genesis>, are_rules_checked: bool) -> Self {
+        Self {
+            random: ChaCha8Rng::from_seed(genesis.network_id().0.0),
+            chain: ChainModel::new(genesis),
+            coverage: Coverage::default(),
+            are_rules_checked,
+            nodes: Vec::new(),
+            byzantine_ids: BTreeSet::new(),
+            votes: VoteModel::default(),
+        }
+    }
+
+    pub fn add_node(&mut self, config: EngineConfig) {
+        self.nodes.push(NodeModel {
+            config,
+            is_byzantine: false,
+            votes: BTreeSet::new(),
+            served_height: Height(0),
+            checked_state: None,
+            counters: Counters::default(),
+            recovery: RecoveryModel::default(),
+            usage: ResourceUsage::default(),
+        });
+    }
+
+    pub fn mark_byzantine(&mut self, node: NodeIndex) {
+        self.nodes[node].is_byzantine = true;
+        self.byzantine_ids.insert(self.nodes[node].config.own_id);
+    }
+
+    pub fn is_byzantine(&self, node: NodeIndex) -> bool {
+        self.nodes[node].is_byzantine
+    }
+
+    /// Counts `path` if `node` is honest.
+    pub fn record_path(&mut self, node: NodeIndex, path: CodePath) {
+        self.coverage
+            .record_event_if(!self.nodes[node].is_byzantine, path);
+    }
+
+    /// Checks a successful step of `validator`, before its messages are checked.
+    pub fn check_step(
+        &mut self,
+        node: NodeIndex,
+        validator: &Validator,
+        services: &Services,
+        output: &StepOutput,
+    ) {
+        for block in &output.finalized {
+            self.chain.check_block(node, block, &mut self.coverage);
+        }
+        self.check_recovery(node, validator);
+        self.check_state(node, services);
+        self.check_retention(node, validator, services);
+
+        let counters = validator.counters();
+        let earlier = std::mem::replace(&mut self.nodes[node].counters, counters);
+        let is_lost = validator.vote_history() == VoteHistory::Lost;
+        let latest_epoch = self.chain.get_latest_validator_set().epoch();
+        for (has_occurred, path) in [
+            (counters.timeouts > earlier.timeouts, CodePath::Timeout),
+            (
+                counters.immediate_skips > earlier.immediate_skips,
+                CodePath::ImmediateSkip,
+            ),
+            (
+                counters.invalid_blocks > earlier.invalid_blocks,
+                CodePath::InvalidBlock,
+            ),
+            (
+                counters.refused_requests > earlier.refused_requests,
+                CodePath::RefusedRequest,
+            ),
+            (
+                validator.get_activity() == Activity::AwaitingBlocks,
+                CodePath::AwaitingBlocks,
+            ),
+            (
+                is_lost && output.validator_set.is_some(),
+                CodePath::EpochChangeWhileLost,
+            ),
+            (
+                validator.validators().epoch().next() < latest_epoch,
+                CodePath::SeveralEpochsBehind,
+            ),
+        ] {
+            if has_occurred {
+                self.record_path(node, path);
+            }
+        }
+    }
+
+    /// Checks a message of the engine of `node`.
+    pub fn check_output(&mut self, node: NodeIndex, payload: &Payload) {
+        self.record_proposal(payload);
+        if let Some(signed) = payload.get_vote() {
+            self.check_vote(node, signed.vote);
+        } else if let Some(Body::Signatures(signatures)) = payload.get_body() {
+            self.check_signatures(node, signatures);
+        } else if let Some(SyncMessage::Response { response, .. }) = payload.decode_sync_message() {
+            match response {
+                Response::Finalization(bytes) => {
+                    let finalization =
+                        Finalization::from_bytes(bytes).expect("P3: a served finalization decodes");
+                    self.check_finalization(node, &finalization);
+                }
+                Response::Pruned { .. } => self.record_path(node, CodePath::PrunedResponse),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn check_suspension(&self, node: NodeIndex, peer: NodeIndex) {
+        assert!(
+            self.is_byzantine(node) || self.is_byzantine(peer),
+            "honest peer blocked: node {node} suspends node {peer}"
+        );
+    }
+}

@@ -1,0 +1,242 @@
+//! What must survive a restart (D1, D2), and how a validator must react to a disk loss (R1 to R4).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use saltmarsh_consensus::{Body, Message, Record, VoteHistory};
+use saltmarsh_engine::{Activity, Services, Validator};
+use saltmarsh_storage::{MemoryFileSystem, Wal};
+use saltmarsh_types::{Decode, Epoch, Header, Height, View, Vote, VoteKind};
+
+use super::Checker;
+use crate::coverage::CodePath;
+use crate::payload::describe_vote;
+use crate::{NodeIndex, Payload};
+
+fn get_position(vote: &Vote) -> (Epoch, View) {
+    (vote.epoch, vote.view)
+}
+
+#[derive(Default)]
+pub(super) struct RecoveryModel {
+    /// Whether the disk was ever wiped, rolled back or corrupted.
+    has_lost_data: bool,
+    /// Whether the disk was wiped or rolled back, and no recovery from a lost WAL has ended since.
+    has_lost_votes: bool,
+    /// Corruption can stay undetected for any time, so only a wipe clears this.
+    is_corrupted: bool,
+    /// Whether the disk was rolled back, and the validator has neither detected that nor voted.
+    is_rollback_pending: bool,
+    /// The position of the highest vote before an undetectable rollback.
+    faulty_position: Option<(Epoch, View)>,
+    process: ProcessModel,
+}
+
+#[derive(Default)]
+struct ProcessModel {
+    nonce: u128,
+    is_lost: bool,
+    /// The position of the highest vote of earlier processes.
+    earlier_position: Option<(Epoch, View)>,
+    journaled_votes: BTreeSet<Vote>,
+    answering_peers: BTreeSet<(Epoch, NodeIndex)>,
+    has_received_forgotten_vote: bool,
+}
+
+impl RecoveryModel {
+    pub fn permits_conflict(&self, vote: &Vote) -> bool {
+        Some(get_position(vote)) <= self.faulty_position
+    }
+
+    /// Checks a vote that `node` has not sent before.
+    pub fn check_abstention(&self, node: NodeIndex, vote: &Vote) {
+        assert!(
+            !self.process.is_lost || Some(get_position(vote)) > self.process.earlier_position,
+            "R4: node {node} signs {} with a lost WAL, after a vote in {:?}",
+            describe_vote(vote),
+            self.process.earlier_position
+        );
+    }
+}
+
+impl Checker {
+    /// Whether `node` is honest, and its disk holds everything that it has synced since its last
+    /// completed recovery. Other nodes count among the f faults for liveness.
+    pub fn is_intact(&self, node: NodeIndex) -> bool {
+        let recovery = &self.nodes[node].recovery;
+        !(self.is_byzantine(node) || recovery.has_lost_votes || recovery.is_corrupted)
+    }
+
+    pub fn has_lost_data(&self, node: NodeIndex) -> bool {
+        self.nodes[node].recovery.has_lost_data
+    }
+
+    pub fn record_wipe(&mut self, node: NodeIndex) {
+        let recovery = &mut self.nodes[node].recovery;
+        (recovery.has_lost_data, recovery.has_lost_votes) = (true, true);
+        (recovery.is_corrupted, recovery.is_rollback_pending) = (false, false);
+    }
+
+    pub fn record_rollback(&mut self, node: NodeIndex) {
+        let recovery = &mut self.nodes[node].recovery;
+        // The backup may contain corruption from before a wipe.
+        recovery.is_corrupted |= recovery.has_lost_data;
+        (recovery.has_lost_data, recovery.has_lost_votes) = (true, true);
+        recovery.is_rollback_pending = true;
+    }
+
+    pub fn record_corruption(&mut self, node: NodeIndex) {
+        let recovery = &mut self.nodes[node].recovery;
+        (recovery.has_lost_data, recovery.is_corrupted) = (true, true);
+    }
+
+    /// Checks what a process that has just opened `disk` has restored.
+    pub fn check_start(
+        &mut self,
+        node: NodeIndex,
+        nonce: u128,
+        services: &Services,
+        disk: &MemoryFileSystem,
+    ) {
+        let model = &mut self.nodes[node];
+        model.checked_state = None;
+        model.counters = Default::default();
+        model.recovery.process = ProcessModel {
+            nonce,
+            ..ProcessModel::default()
+        };
+        let config = &model.config;
+        let (_, encodings) = Wal::open(
+            Arc::new(disk.deep_copy()),
+            *config.genesis.network_id(),
+            config.wal_owner,
+            config.wal,
+        )
+        .expect("the engine has opened the WAL");
+        let records: Result<Vec<_>, _> = encodings.into_iter().map(Record::from_bytes).collect();
+        let records = records.expect("the engine has decoded the records");
+        self.check_state(node, services);
+        for record in &records {
+            match record {
+                // A vote that was journaled but not sent can still enter a certificate.
+                Record::Vote(message) => {
+                    self.check_vote(node, message.signed.vote);
+                    self.nodes[node]
+                        .recovery
+                        .process
+                        .journaled_votes
+                        .insert(message.signed.vote);
+                }
+                Record::Certificate(certificate) => {
+                    self.check_signer_count(node, certificate);
+                    self.check_signatures(node, certificate);
+                }
+                Record::Block(_) => {}
+            }
+        }
+        let model = &mut self.nodes[node];
+        model.recovery.process.earlier_position = model.votes.last().map(get_position);
+        if self.are_rules_checked && self.is_intact(node) {
+            self.check_durability(node, &services.block_store.get_tip(), &records);
+        }
+    }
+
+    /// Checks that `records` hold every sent vote and every served block above the stored `tip`.
+    fn check_durability(&mut self, node: NodeIndex, tip: &Header, records: &[Record]) {
+        let model = &self.nodes[node];
+        for vote in model
+            .votes
+            .iter()
+            .rev()
+            .take_while(|vote| get_position(vote) > (tip.epoch, tip.view))
+        {
+            assert!(
+                model.recovery.process.journaled_votes.contains(vote)
+                    || (tip.is_epoch_boundary() && vote.epoch == tip.epoch),
+                "D1: node {node} restarts without its sent vote {}",
+                describe_vote(vote)
+            );
+        }
+        for height in (tip.height.0 + 1..=model.served_height.0).map(Height) {
+            let served = self.chain.get_block(height);
+            let has_block = records.iter().any(
+                |record| matches!(record, Record::Block(block) if block.header == served.header),
+            );
+            let has_finalization = records.iter().any(|record| {
+                matches!(record, Record::Certificate(certificate)
+                    if certificate.vote.kind == VoteKind::Finalize && certificate.vote.view >= served.header.view)
+            });
+            assert!(
+                has_block && has_finalization,
+                "D2: node {node} restarts without the block or a finalization of its served height {height}"
+            );
+        }
+        self.coverage
+            .record_event_if(!model.votes.is_empty(), CodePath::DurabilityAudit);
+    }
+
+    /// Notes whether `payload`, which `node` is about to handle, proves that it was rolled back.
+    pub fn record_recovery_answer(
+        &mut self,
+        node: NodeIndex,
+        sender: NodeIndex,
+        payload: &Payload,
+        validator: &Validator,
+    ) {
+        let Some(Message {
+            status,
+            body: Body::RecoveryResponse { nonce, latest_vote },
+        }) = &payload.message
+        else {
+            return;
+        };
+        let is_sender_honest = !self.is_byzantine(sender);
+        let model = &mut self.nodes[node];
+        let process = &mut model.recovery.process;
+        if is_sender_honest
+            && *nonce == process.nonce
+            && status.epoch == validator.validators().epoch()
+            && validator.get_activity() == Activity::Recovering
+            && process.answering_peers.insert((status.epoch, sender))
+            && let Some((signed, (height, _))) = latest_vote.as_ref().zip(model.checked_state)
+        {
+            process.has_received_forgotten_vote |= signed.vote.view
+                > self.chain.get_block(height).header.view
+                && !process.journaled_votes.contains(&signed.vote);
+        }
+    }
+
+    pub(super) fn check_recovery(&mut self, node: NodeIndex, validator: &Validator) {
+        if self.is_byzantine(node) {
+            return;
+        }
+        let is_lost = validator.vote_history() == VoteHistory::Lost;
+        assert!(
+            !(self.are_rules_checked && is_lost && self.is_intact(node)),
+            "R1: node {node} treats the WAL of an intact disk as lost"
+        );
+        let recovery = &mut self.nodes[node].recovery;
+        if std::mem::replace(&mut recovery.process.is_lost, is_lost) && !is_lost {
+            recovery.has_lost_votes = false;
+            self.coverage.record_event(CodePath::LostWalRecovery);
+        }
+        if !recovery.is_rollback_pending {
+            return;
+        }
+        if is_lost || recovery.process.has_received_forgotten_vote {
+            assert!(
+                is_lost || !self.are_rules_checked,
+                "R2: node {node} ignores a vote that is absent from its WAL"
+            );
+            recovery.is_rollback_pending = false;
+            self.coverage.record_event(CodePath::DetectedRollback);
+        } else if validator.get_activity() == Activity::Voting
+            || validator.counters().signed_votes > 0
+        {
+            recovery.is_rollback_pending = false;
+            recovery.faulty_position = recovery.process.earlier_position;
+            self.nodes[node].served_height = Height(0);
+            self.coverage.record_event(CodePath::UndetectedRollback);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Reading a cluster's state, and building inputs for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_consensus::LeaderSchedule;
+use saltmarsh_engine::sync::SyncProgress;
+use saltmarsh_engine::{EngineError, Services, Validator};
+use saltmarsh_types::testing::{TestNetwork, build_batch_id, sign_vote};
+use saltmarsh_types::{Batch, Digest, Height, SignedVote, Transfer, ValidatorId, View, Vote};
+
+use super::{Cluster, ClusterConfig, NodeIndex};
+use crate::{ChainModel, Coverage};
+
+impl Cluster {
+    pub fn config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// The genesis and its secret keys.
+    pub fn test_network(&self) -> &TestNetwork {
+        &self.test_network
+    }
+
+    /// The longest chain that any node has finalized.
+    pub fn chain(&self) -> &ChainModel {
+        &self.checker.chain
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.checker.coverage
+    }
+
+    /// Returns the virtual time since the cluster was created.
+    pub fn get_time(&self) -> Duration {
+        self.time
+    }
+
+    /// Returns the Unix time of a correct clock.
+    pub fn get_true_unix_ms(&self) -> u64 {
+        self.config.genesis.timestamp_ms + self.time.as_millis() as u64
+    }
+
+    pub fn get_unix_ms(&self, node: NodeIndex) -> u64 {
+        self.get_true_unix_ms()
+            .saturating_add_signed(self.nodes[node].clock_offset_ms)
+    }
+
+    /// Returns the hash of the time, sender and bytes of every message of an engine.
+    pub fn get_trace_digest(&self) -> Digest {
+        self.trace_hasher.clone().finalize()
+    }
+
+    pub fn list_nodes(&self) -> Range<NodeIndex> {
+        0..self.nodes.len()
+    }
+
+    pub fn get_id(&self, node: NodeIndex) -> ValidatorId {
+        self.nodes[node].config.own_id
+    }
+
+    pub fn is_running(&self, node: NodeIndex) -> bool {
+        self.nodes[node].process.is_some()
+    }
+
+    pub fn is_paused(&self, node: NodeIndex) -> bool {
+        self.nodes[node]
+            .process
+            .as_ref()
+            .is_some_and(|process| process.deferred_inputs.is_some())
+    }
+
+    /// Returns the error that stopped `node`, until its next start.
+    pub fn get_exit_error(&self, node: NodeIndex) -> Option<&EngineError> {
+        self.nodes[node].exit_error.as_ref()
+    }
+
+    pub fn get_validator(&self, node: NodeIndex) -> Option<&Validator> {
+        Some(&self.nodes[node].process.as_ref()?.validator)
+    }
+
+    pub fn get_services(&self, node: NodeIndex) -> Option<&Arc<Services>> {
+        Some(&self.nodes[node].process.as_ref()?.services)
+    }
+
+    pub fn get_sync_progress(&self, node: NodeIndex) -> Option<SyncProgress> {
+        Some(
+            self.nodes[node]
+                .process
+                .as_ref()?
+                .synchronizer
+                .get_progress(),
+        )
+    }
+
+    pub fn get_view(&self, node: NodeIndex) -> Option<View> {
+        self.get_validator(node)?.get_view()
+    }
+
+    /// Returns the height that clients of `node` see, if it serves them.
+    pub fn get_served_height(&self, node: NodeIndex) -> Option<Height> {
+        let services = self.get_services(node)?;
+        services
+            .is_serving()
+            .then(|| services.ledger.get_finalized_height())
+    }
+
+    /// Returns the distinct votes that the engine of `node` ever sent or replayed, in ascending order.
+    pub fn list_votes(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Vote> {
+        self.checker.list_votes(node)
+    }
+
+    /// Returns the bytes that the engine of `node` has sent over open connections.
+    pub fn get_sent_bytes(&self, node: NodeIndex) -> u64 {
+        self.checker.get_sent_bytes(node)
+    }
+
+    /// Returns the first node of the leader of `view` in the latest epoch.
+    pub fn get_leader(&self, view: View) -> NodeIndex {
+        let validators = self.chain().get_latest_validator_set();
+        let index = LeaderSchedule::new(validators.clone()).get_leader(view);
+        self.find_nodes(validators.members()[index.as_usize()].id)[0]
+    }
+
+    /// Signs `vote` as `node`, a Byzantine member of the vote's epoch.
+    pub fn sign_vote(&self, node: NodeIndex, vote: Vote) -> SignedVote {
+        assert!(
+            self.checker.is_byzantine(node),
+            "node {node} is not marked as Byzantine"
+        );
+        let validators = self.chain().get_validator_set(vote.epoch);
+        let index = validators
+            .find_index(self.get_id(node))
+            .expect("the node is a member");
+        sign_vote(validators, vote, index)
+    }
+
+    /// Returns a batch with a new, current ID, signed by the owner of the first payer.
+    pub fn build_batch(&mut self, transfers: Vec<Transfer>) -> Batch {
+        let id = build_batch_id(self.get_true_unix_ms(), self.allocate_id());
+        self.test_network.sign_transfers(
+            self.test_network.get_owner(transfers[0].payer),
+            id,
+            transfers,
+        )
+    }
+
+    /// Returns one line of state per node.
+    pub fn describe_nodes(&self) -> String {
+        let lines = self.list_nodes().map(|node| {
+            let Some(process) = &self.nodes[node].process else {
+                return format!("  node {node}: stopped");
+            };
+            let (validator, services) = (&process.validator, &process.services);
+            format!(
+                "  node {node}: id={} is_byzantine={} {:?} {:?} view={}/{} height={} tip={} is_serving={} sync={:?}",
+                self.get_id(node),
+                self.checker.is_byzantine(node),
+                validator.get_activity(),
+                validator.vote_history(),
+                validator.validators().epoch(),
+                validator.get_view().unwrap_or_default(),
+                services.ledger.get_finalized_height(),
+                services.block_store.get_tip().height,
+                services.is_serving(),
+                process.synchronizer.get_progress().phase,
+            )
+        });
+        lines.collect::<Vec<_>>().join("\n")
+    }
+}
