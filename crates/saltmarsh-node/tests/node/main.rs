@@ -1,4 +1,11 @@
 //! Tests of validators with real keys, files and sockets, through their HTTP API.
 
+mod access;
+mod configuration;
+mod epochs;
+mod limits;
+mod proofs;
+mod reads;
+mod recovery;
 mod submission;
 mod support;

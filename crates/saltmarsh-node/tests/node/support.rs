@@ -247,3 +247,8 @@ pub fn configure_client() -> reqwest::ClientBuilder {
         .tls_certs_only([])
         .timeout(TIMEOUT)
 }
+
+pub fn configure_frequent_checkpoints(spec: &mut NetworkSpec) {
+    spec.parameters.checkpoint_interval_blocks = 16;
+    spec.parameters.checkpoint_delay_blocks = 4;
+}

@@ -1,0 +1,160 @@
+//! TLS and access tokens.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use reqwest::header::AUTHORIZATION;
+use reqwest::{Certificate, Version};
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_api::{ErrorCode, Readiness, paths};
+use saltmarsh_node::{AccessTokens, Endpoints, PortReservation};
+use saltmarsh_types::ParticipantId;
+
+use crate::support::*;
+
+/// Generates the files of a public validator, and then runs it on loopback.
+async fn start_protected_validator() -> TestCluster {
+    let reservation = PortReservation::new(2).unwrap();
+    let endpoints = reservation.list_endpoints().remove(0);
+    let loopback_address = endpoints.api_listen_address;
+    let api_listen_address = (Ipv4Addr::UNSPECIFIED, loopback_address.port()).into();
+    let mut cluster = TestCluster::generate(1, |spec| {
+        spec.endpoints = Some(vec![Endpoints {
+            api_listen_address,
+            ..endpoints
+        }])
+    });
+    cluster.network.port_reservation = Some(reservation);
+    let mut config = cluster.load_config(0);
+    config.api.listen_address = loopback_address;
+    config
+        .save(&cluster.network.layout.get_node_config_file(0))
+        .unwrap();
+    cluster.start_validator(0);
+    let operator = build_endpoint(
+        &cluster,
+        Some(cluster.network.layout.get_client_config_file()),
+    );
+    operator.wait_for_readiness(Readiness::Ready).await;
+    cluster
+}
+
+/// Returns an endpoint that sends the token named by `client_file`.
+fn build_endpoint(cluster: &TestCluster, client_file: Option<PathBuf>) -> Endpoint {
+    let authority =
+        Certificate::from_pem(&fs::read(cluster.network.layout.get_tls_ca_file()).unwrap())
+            .unwrap();
+    let header = client_file.map(|path| {
+        let token_file = ClientFile::read(&path)
+            .unwrap()
+            .endpoints
+            .remove(0)
+            .token_file
+            .unwrap();
+        (
+            AUTHORIZATION,
+            format!("Bearer {}", fs::read_to_string(token_file).unwrap())
+                .parse()
+                .unwrap(),
+        )
+    });
+    let builder = configure_client()
+        .tls_certs_only([authority])
+        .default_headers(header.into_iter().collect());
+    Endpoint {
+        client: builder.build().unwrap(),
+        ..cluster.get_endpoint(0)
+    }
+}
+
+#[tokio::test]
+async fn requires_a_current_token_except_for_health() {
+    let cluster = start_protected_validator().await;
+    let anonymous = build_endpoint(&cluster, None);
+    let health = anonymous
+        .build_get(paths::LIVENESS, &[])
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(
+        (health.status().as_u16(), health.version()),
+        (200, Version::HTTP_2)
+    );
+    expect_error(
+        anonymous.build_get(paths::STATUS, &[]),
+        ErrorCode::Unauthenticated,
+    )
+    .await;
+    expect_error(
+        anonymous
+            .build_get(paths::METRICS, &[])
+            .bearer_auth("mistyped"),
+        ErrorCode::Unauthenticated,
+    )
+    .await;
+
+    let layout = &cluster.network.layout;
+    let token = fs::read_to_string(layout.get_operator_token_file()).unwrap();
+    assert!(
+        !fs::read_to_string(layout.get_access_tokens_file())
+            .unwrap()
+            .contains(&token)
+    );
+    let build_request = || anonymous.build_get(paths::METRICS, &[]).bearer_auth(&token);
+    fetch_bytes(build_request()).await;
+    AccessTokens::default()
+        .save(&layout.get_access_tokens_file())
+        .unwrap();
+    wait_until("the token is revoked", async || {
+        build_request().send().await.unwrap().status() == 401
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn participant_sees_only_its_own_data() {
+    let cluster = start_protected_validator().await;
+    let [payer, payee, third_party] = [0, 1, 2].map(|id| {
+        build_endpoint(
+            &cluster,
+            Some(
+                cluster
+                    .network
+                    .layout
+                    .get_participant_config_file(ParticipantId(id)),
+            ),
+        )
+    });
+    let batch = cluster.sign_batch(&[(0, 10, 5), (0, 1, 5)]);
+    expect_error(
+        third_party.build_transfer_proof_get(&batch, 0),
+        ErrorCode::Forbidden,
+    )
+    .await;
+    let height = payer.finalize_batch(&batch).await.height;
+
+    assert_eq!(payee.get_balance(10).await, INITIAL_BALANCE + 5);
+    fetch_bytes(payer.build_batch_get(paths::BATCH_PROOF, &batch)).await;
+    fetch_bytes(payee.build_transfer_proof_get(&batch, 0)).await;
+    fetch_bytes(third_party.build_get(paths::BLOCK, &[&height])).await;
+    for request in [
+        third_party.build_transfer_proof_get(&batch, 0),
+        payee.build_transfer_proof_get(&batch, 1),
+        payee.build_batch_get(paths::BATCH, &batch),
+        payee.build_batch_get(paths::BATCH_PROOF, &batch),
+        payee.build_submission(&batch, 0),
+        payee.build_get(paths::ACCOUNT, &[&0]),
+        payee.build_get(paths::BALANCE_PROOF, &[&0]),
+        payee.build_get(paths::PARTICIPANT, &[&0]),
+        payee
+            .build_get(paths::BLOCK, &[&height])
+            .query(&[("include_batches", true)]),
+        payee
+            .build_get(paths::BLOCK, &[&height])
+            .query(&[("format", "binary")]),
+        payee.build_get(paths::METRICS, &[]),
+    ] {
+        expect_error(request, ErrorCode::Forbidden).await;
+    }
+}

@@ -1,0 +1,90 @@
+//! Key rotation without a restart, and the routes that describe epochs.
+
+use std::fs;
+
+use saltmarsh_api::{Readiness, ValidatorsResponse, paths};
+use saltmarsh_node::{KeyDirectory, NoHooks, start_node};
+use saltmarsh_types::{
+    DescriptorContext, DescriptorFields, Encode, Epoch, Proof, Transition, TransitionChain,
+    ValidatorChange, ValidatorDescriptor,
+};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn uses_rotated_keys_without_a_restart() {
+    // With two validators, no block becomes final without the votes of both.
+    let mut cluster = TestCluster::start(2, configure_frequent_checkpoints).await;
+    let (endpoint, first_set) = (
+        cluster.get_endpoint(0),
+        cluster.network.genesis.validator_set().clone(),
+    );
+    let member = &first_set.members()[1];
+    let administration_key = cluster.network.validator_keys[1].administration_key.clone();
+    let key_directory = KeyDirectory::new(cluster.network.layout.get_key_directory(1));
+    let keys = key_directory
+        .generate_next_keys(first_set.scheme())
+        .unwrap()
+        .with_administration_key(administration_key.clone());
+    let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
+    let descriptor = ValidatorDescriptor::sign(
+        DescriptorContext::for_update(&first_set, member),
+        fields,
+        &keys,
+    );
+    endpoint.wait_for_height(16).await;
+    let change = ValidatorChange::sign_update(descriptor, &administration_key);
+    endpoint
+        .finalize_batch(&change.build_batch(generate_batch_id()).unwrap())
+        .await;
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    endpoint.finalize_batch(&batch).await;
+
+    let chain: TransitionChain = fetch_binary(endpoint.build_get(paths::TRANSITIONS, &[])).await;
+    let second_set = chain.get_validator_set(Epoch(1)).unwrap();
+    assert_eq!(
+        second_set.members()[1].voting_key,
+        *keys.voting_key.public_key()
+    );
+    fetch_binary::<Proof>(endpoint.build_transfer_proof_get(&batch, 0))
+        .await
+        .verify(second_set)
+        .unwrap();
+    fetch_binary::<Transition>(endpoint.build_get(paths::TRANSITION, &[&0]))
+        .await
+        .verify(&first_set)
+        .unwrap();
+    let response: ValidatorsResponse = fetch_json(
+        endpoint
+            .build_get(paths::VALIDATORS, &[])
+            .query(&[("epoch", 0)]),
+    )
+    .await;
+    assert_eq!(response.validators, first_set);
+
+    // Without its first keys, the validator needs the chain to find its ID, and the new transport
+    // key to connect.
+    cluster.stop_validator(1);
+    for name in ["voting-0.key", "transport-0.key"] {
+        fs::remove_file(key_directory.path().join(name)).unwrap();
+    }
+    let mut config = cluster.load_config(1);
+    config.validator_id = None;
+    let error = start_node(config.clone(), NoHooks).err().unwrap();
+    assert!(
+        error.to_string().contains("transition_chain_file"),
+        "{error}"
+    );
+    let chain_file = config
+        .transition_chain_file
+        .insert(cluster.network.layout.directory().join("chain.bin"));
+    fs::write(chain_file, chain.to_bytes()).unwrap();
+    let _node = start_node(config, NoHooks).unwrap();
+    cluster
+        .get_endpoint(1)
+        .wait_for_readiness(Readiness::Ready)
+        .await;
+    endpoint
+        .finalize_batch(&cluster.sign_batch(&[(0, 10, 6)]))
+        .await;
+}

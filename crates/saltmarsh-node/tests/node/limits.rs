@@ -1,0 +1,98 @@
+//! Limits on size, rate, concurrency and arrival time.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use reqwest::header::RETRY_AFTER;
+use saltmarsh_api::{BatchStatus, ErrorCode, paths};
+
+use crate::support::*;
+
+/// Sends `request` without closing the connection, and returns what arrives until the server does.
+fn send_raw_request(cluster: &TestCluster, request: &str) -> String {
+    let mut stream = TcpStream::connect(cluster.load_config(0).api.listen_address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn format_submission_head(content_length: usize) -> String {
+    format!(
+        "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: {content_length}\r\n\r\n"
+    )
+}
+
+#[tokio::test]
+async fn refuses_an_oversized_body_before_it_arrives() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let response = send_raw_request(&cluster, &format_submission_head((12 << 20) + 1));
+    assert!(
+        response.starts_with("HTTP/1.1 413") && response.contains("limit of 12582912"),
+        "{response}"
+    );
+}
+
+#[tokio::test]
+async fn closes_connections_whose_request_does_not_arrive() {
+    let cluster = TestCluster::start(1, |spec| spec.node_config.api.read_timeout_ms = 1500).await;
+    assert_eq!(send_raw_request(&cluster, ""), "");
+    assert_eq!(
+        send_raw_request(&cluster, "GET /v1/status HTTP/1.1\r\n"),
+        ""
+    );
+    let response = send_raw_request(&cluster, &format_submission_head(100));
+    assert!(response.starts_with("HTTP/1.1 408"), "{response}");
+}
+
+#[tokio::test]
+async fn limits_the_request_rate_except_for_health() {
+    let cluster = TestCluster::start(1, |spec| spec.node_config.api.max_requests_per_s = 1).await;
+    let endpoint = cluster.get_endpoint(0);
+    let get_status = async || endpoint.build_get(paths::STATUS, &[]).send().await.unwrap();
+    wait_until("the rate limit applies", async || {
+        let response = get_status().await;
+        response.status() == 429 && response.headers().contains_key(RETRY_AFTER)
+    })
+    .await;
+    endpoint.get_health().await;
+    wait_until("requests are admitted again", async || {
+        get_status().await.status() == 200
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_waiters_beyond_the_limit_until_one_disconnects() {
+    let cluster =
+        TestCluster::start(1, |spec| spec.node_config.api.max_concurrent_requests = 1).await;
+    let endpoint = cluster.get_endpoint(0);
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    let waiter = endpoint
+        .build_batch_get(paths::BATCH, &batch)
+        .query(&[("wait_ms", 60_000)])
+        .send()
+        .await
+        .unwrap();
+    expect_error(
+        endpoint.build_submission(&batch, 1000),
+        ErrorCode::Overloaded,
+    )
+    .await;
+    assert_eq!(
+        endpoint.get_batch_status(&batch).await,
+        BatchStatus::Unknown
+    );
+    drop(waiter);
+    let is_accepted = async || {
+        endpoint
+            .build_submission(&batch, 1000)
+            .send()
+            .await
+            .unwrap()
+            .status()
+            == 200
+    };
+    wait_until("the submission is accepted", is_accepted).await;
+}

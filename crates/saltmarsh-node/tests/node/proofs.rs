@@ -1,0 +1,128 @@
+//! Every kind of proof verifies offline and proves what was requested.
+
+use saltmarsh_api::{BundleRequest, ClaimRequest, ErrorCode, paths};
+use saltmarsh_types::{
+    Claims, Encode, Finalization, Height, Proof, VerifiedFinalization, get_max_proof_bytes,
+};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn proves_transfers_batches_blocks_and_bundles() {
+    let cluster = TestCluster::start(2, |_| {}).await;
+    let (endpoint, validators) = (
+        cluster.get_endpoint(0),
+        cluster.network.genesis.validator_set(),
+    );
+    let batch = cluster.sign_batch(&[(0, 10, 5), (1, 11, 6)]);
+    let height = endpoint.finalize_batch(&batch).await.height;
+    let later_batch = cluster.sign_batch(&[(2, 12, 7)]);
+    endpoint.finalize_batch(&later_batch).await;
+
+    let proof: Proof = fetch_binary(endpoint.build_transfer_proof_get(&batch, 1)).await;
+    assert!(proof.to_bytes().len() <= get_max_proof_bytes(2, validators.scheme()));
+    let verified = proof.verify(validators).unwrap();
+    let transfers: Vec<_> = verified
+        .list_receipts()
+        .map(|receipt| receipt.receipt().transfer)
+        .collect();
+    assert_eq!(transfers, [Some(batch.transfers()[1])]);
+
+    let proof: Proof = fetch_binary(endpoint.build_get(paths::BLOCK_PROOF, &[&height])).await;
+    assert_eq!(
+        proof.verify(validators).unwrap().blocks()[0].height(),
+        height
+    );
+
+    let claims = vec![
+        ClaimRequest::for_transfer(later_batch.key(), 0),
+        ClaimRequest::for_batch(batch.key()),
+        ClaimRequest::Block { height: Height(0) },
+    ];
+    let proof: Proof = fetch_binary(
+        endpoint
+            .build_post(paths::BUNDLE_PROOF)
+            .json(&BundleRequest { claims }),
+    )
+    .await;
+    let verified = proof.verify(validators).unwrap();
+    assert_eq!(
+        (verified.blocks().len(), verified.list_receipts().count()),
+        (3, 3)
+    );
+
+    let finalization: Finalization =
+        fetch_binary(endpoint.build_get(paths::FINALIZATION, &[&"latest"])).await;
+    let request = endpoint.build_batch_get(paths::BATCH_PROOF, &batch);
+    let claims: Claims =
+        fetch_binary(request.query(&[("certified_height", finalization.header.height)])).await;
+    let verified = VerifiedFinalization::new(&finalization, validators)
+        .unwrap()
+        .verify_claims(&claims)
+        .unwrap();
+    assert_eq!(
+        verified.find_batch(&batch.key()).unwrap().digest(),
+        batch.digest()
+    );
+}
+
+#[tokio::test]
+async fn refuses_claims_that_are_not_final() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let endpoint = cluster.get_endpoint(0);
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    expect_error(
+        endpoint.build_transfer_proof_get(&batch, 0),
+        ErrorCode::BatchNotFound,
+    )
+    .await;
+    let height = endpoint.finalize_batch(&batch).await.height;
+    expect_error(
+        endpoint.build_transfer_proof_get(&batch, 1),
+        ErrorCode::TransferNotFound,
+    )
+    .await;
+    let request = endpoint
+        .build_transfer_proof_get(&batch, 0)
+        .query(&[("certified_height", height.previous())]);
+    expect_error(request, ErrorCode::InvalidRequest).await;
+    let empty_bundle = BundleRequest { claims: Vec::new() };
+    expect_error(
+        endpoint.build_post(paths::BUNDLE_PROOF).json(&empty_bundle),
+        ErrorCode::InvalidRequest,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn proves_a_balance_at_a_certified_checkpoint() {
+    let cluster = TestCluster::start(1, configure_frequent_checkpoints).await;
+    let endpoint = cluster.get_endpoint(0);
+    let height = endpoint
+        .finalize_batch(&cluster.sign_batch(&[(0, 10, 5)]))
+        .await
+        .height;
+    wait_until("a checkpoint covers the transfer", async || {
+        let response = endpoint
+            .build_get(paths::BALANCE_PROOF, &[&10])
+            .send()
+            .await
+            .unwrap();
+        if !response.status().is_success() {
+            return false;
+        }
+        let proof: Proof =
+            saltmarsh_types::Decode::from_bytes(response.bytes().await.unwrap()).unwrap();
+        let verified = proof
+            .verify(cluster.network.genesis.validator_set())
+            .unwrap();
+        let balance = verified.list_balances().next().unwrap();
+        let is_covered = balance.checkpoint_height() >= height;
+        assert_eq!(
+            balance.record().balance,
+            INITIAL_BALANCE + if is_covered { 5 } else { 0 }
+        );
+        is_covered
+    })
+    .await;
+}
