@@ -88,7 +88,7 @@ impl BlockStore {
         Ok(start)
     }
 
-    /// Durably removes every segment below `end_id`.
+    /// Removes every segment below `end_id`, the last only after the others are durably removed.
     fn remove_segments_below(&self, end_id: u64) -> Result<()> {
         let file_system = &self.0.directory.file_system;
         for segment_id in segment::list_segment_ids(&self.0.directory)? {
@@ -99,7 +99,7 @@ impl BlockStore {
                 file_system.remove_file(&segment::get_path(segment_id))?;
             }
         }
-        file_system.sync_directory(segment::DIRECTORY)
+        Ok(())
     }
 
     /// Completes an interrupted removal, which always leaves the segment before `end_id`.

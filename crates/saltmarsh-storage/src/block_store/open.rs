@@ -112,8 +112,9 @@ impl BlockStore {
                     locations.write_slots(&segment::scan_segment(directory, id)?)
                 });
             }
-            locations.set_initialized(false)?;
         }
+        // After a failed sync, the index can read as uninitialized although it is not on disk.
+        locations.set_initialized(false)?;
         for segment_id in segment_ids {
             let segment_locations = segment::scan_segment(directory, segment_id)?;
             locations.write_slots(&segment_locations)?;

@@ -2,7 +2,7 @@ use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Epoch, Header, Height};
 
 use crate::chain::{CHAIN, TIP, create_store, open_store};
-use crate::faults::inject_every_fault;
+use crate::faults::{inject_every_fault, truncate_file};
 
 #[test]
 fn base_serves_new_blocks_and_lists_gap() {
@@ -116,4 +116,36 @@ fn rejects_data_that_contradicts_stored_chain() {
         assert!(matches!(result, Err(StorageError::InvalidArgument { .. })));
     }
     assert_eq!(store.list_missing_ranges(), expected);
+}
+
+#[test]
+fn blocks_after_base_stay_provable_after_power_loss() {
+    for seed in 0..16 {
+        let (file_system, store) = create_store(0);
+        CHAIN.install_base(&store, 22).unwrap();
+        CHAIN.extend_store(&store, TIP);
+        store.flush().unwrap();
+        file_system.lose_power(seed);
+        CHAIN.assert_blocks(&open_store(&file_system).unwrap(), 23..=TIP);
+    }
+}
+
+#[test]
+fn interrupted_index_rebuild_finds_backfilled_blocks() {
+    let (initial, store) = create_store(0);
+    CHAIN.install_base(&store, 24).unwrap();
+    CHAIN.extend_store(&store, TIP);
+    CHAIN.backfill_store(&store).unwrap();
+    truncate_file(&initial, "blocks/locations.index", 100);
+    inject_every_fault(
+        &initial,
+        |file_system, (): &mut ()| open_store(file_system).map(drop),
+        |file_system| drop(open_store(file_system)),
+        |file_system, ()| {
+            assert_eq!(
+                CHAIN.assert_complete(&open_store(file_system).unwrap()),
+                TIP
+            )
+        },
+    );
 }

@@ -36,12 +36,15 @@ pub fn inject_every_fault<P: Default>(
 ) {
     let reference = initial.deep_copy();
     run_workload(&reference, &mut P::default()).unwrap();
+    let operation_count = reference.get_operation_count() - initial.get_operation_count();
+    // A short workload gets more power loss seeds per fault.
+    let variant_count = (2000 / operation_count).max(8);
     let mut seed = 0;
     let mut run_with_fault = |inject_fault: &dyn Fn(&MemoryFileSystem)| {
         let (failed, mut progress) = (initial.deep_copy(), P::default());
         inject_fault(&failed);
         let error = run_workload(&failed, &mut progress).expect_err("the fault is reported");
-        for variant in 0..8 {
+        for variant in 0..variant_count {
             let file_system = failed.deep_copy();
             seed += 1;
             println!("seed {seed} after: {error}");
@@ -58,7 +61,7 @@ pub fn inject_every_fault<P: Default>(
         }
         error
     };
-    for count in 0..reference.get_operation_count() - initial.get_operation_count() {
+    for count in 0..operation_count {
         run_with_fault(&|file_system| file_system.fail_after(count));
     }
     for count in 0..reference.get_sync_count() - initial.get_sync_count() {

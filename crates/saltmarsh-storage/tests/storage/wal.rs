@@ -359,3 +359,13 @@ fn refuses_intact_manifest_of_later_format_version() {
         assert_eq!(result, expected);
     }
 }
+
+#[test]
+fn clearing_lost_flag_syncs_earlier_records() {
+    let file_system = MemoryFileSystem::new();
+    let (mut wal, _) = open_wal(&file_system).unwrap();
+    wal.append(1, |output| output.push(7));
+    wal.clear_lost().unwrap();
+    file_system.lose_power(0);
+    assert_eq!(open_wal(&file_system).unwrap().1, [vec![7]]);
+}
