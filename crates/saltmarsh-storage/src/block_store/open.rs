@@ -106,12 +106,11 @@ impl BlockStore {
             ..
         } = &*self.0;
         let mut segment_ids = commit.segments_start.segment_id..commit.segments_end.segment_id;
-        if locations.was_initialized {
-            if locations.get_slot_count()? >= commit.synced_location_count {
-                return segment_ids.next_back().map_or(Ok(()), |id| {
-                    locations.write_slots(&segment::scan_segment(directory, id)?)
-                });
-            }
+        if locations.was_initialized && locations.get_slot_count()? >= commit.synced_location_count
+        {
+            return segment_ids.next_back().map_or(Ok(()), |id| {
+                locations.write_slots(&segment::scan_segment(directory, id)?)
+            });
         }
         // After a failed sync, the index can read as uninitialized although it is not on disk.
         locations.set_initialized(false)?;
