@@ -39,6 +39,7 @@ pub(crate) enum CodePath {
     RejectedTransfer,
     VerifiedProof,
     DurabilityAudit,
+    Twins,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -1,15 +1,20 @@
 //! A deterministic simulator of a whole network. `docs/testing.md` is its manual.
 //!
 //! [`Cluster`] runs the engine's components in virtual time under a script's control, and panics
-//! as soon as a promise is violated.
+//! as soon as a promise is violated. [`run_seed`] drives one with random faults, and [`Campaign`]
+//! runs many seeds.
 
+mod adversary;
+mod campaign;
 mod checker;
 mod cluster;
 mod coverage;
 mod payload;
 mod scheme;
+mod swarm;
 mod trace;
 
+pub use campaign::{Campaign, CampaignReport};
 pub use checker::ChainModel;
 pub use cluster::{
     Cluster, ClusterConfig, DiskFault, Envelope, FilterAction, FilterId, LinkState, NodeIndex,
@@ -18,3 +23,4 @@ pub use cluster::{
 pub use coverage::Coverage;
 pub use payload::{Lane, Payload};
 pub use scheme::get_schemes;
+pub use swarm::{RunOptions, RunReport, run_seed};

@@ -55,6 +55,8 @@ pub(crate) struct Checker {
     are_rules_checked: bool,
     nodes: Vec<NodeModel>,
     byzantine_ids: BTreeSet<ValidatorId>,
+    /// Honest validators that voted after a rollback that they could not detect.
+    rolled_back_ids: BTreeSet<ValidatorId>,
     votes: VoteModel,
     /// Selects the reads to sample, without affecting the run.
     random: ChaCha8Rng,
@@ -69,6 +71,7 @@ impl Checker {
             are_rules_checked,
             nodes: Vec::new(),
             byzantine_ids: BTreeSet::new(),
+            rolled_back_ids: BTreeSet::new(),
             votes: VoteModel::default(),
         }
     }
@@ -93,6 +96,11 @@ impl Checker {
 
     pub fn is_byzantine(&self, node: NodeIndex) -> bool {
         self.nodes[node].is_byzantine
+    }
+
+    /// Returns the number of validators that count among the f faults for safety.
+    pub fn count_faulty_validators(&self) -> usize {
+        self.byzantine_ids.len() + self.rolled_back_ids.len()
     }
 
     /// Counts `path` if `node` is honest.
@@ -160,6 +168,14 @@ impl Checker {
             self.check_vote(node, signed.vote);
         } else if let Some(Body::Signatures(signatures)) = payload.get_body() {
             self.check_signatures(node, signatures);
+            let paths = [
+                CodePath::NotarizationRepair,
+                CodePath::NullificationRepair,
+                CodePath::FinalizationRepair,
+            ];
+            self.record_path(node, paths[signatures.vote.kind as usize]);
+        } else if let Some(Body::Shards { .. }) = payload.get_body() {
+            self.record_path(node, CodePath::BlockRepair);
         } else if let Some(SyncMessage::Response { response, .. }) = payload.decode_sync_message() {
             match response {
                 Response::Finalization(bytes) => {

@@ -67,10 +67,6 @@ impl Checker {
         !(self.is_byzantine(node) || recovery.has_lost_votes || recovery.is_corrupted)
     }
 
-    pub fn has_lost_data(&self, node: NodeIndex) -> bool {
-        self.nodes[node].recovery.has_lost_data
-    }
-
     pub fn record_wipe(&mut self, node: NodeIndex) {
         let recovery = &mut self.nodes[node].recovery;
         (recovery.has_lost_data, recovery.has_lost_votes) = (true, true);
@@ -236,6 +232,7 @@ impl Checker {
             recovery.is_rollback_pending = false;
             recovery.faulty_position = recovery.process.earlier_position;
             self.nodes[node].served_height = Height(0);
+            self.rolled_back_ids.insert(self.nodes[node].config.own_id);
             self.coverage.record_event(CodePath::UndetectedRollback);
         }
     }

@@ -37,6 +37,10 @@ impl Checker {
         votes.filter(|vote| vote.kind == VoteKind::Notarize && self.is_certifiable(vote))
     }
 
+    pub fn get_proposed_header(&self, digest: &Digest) -> Option<&Header> {
+        self.votes.proposed_headers.get(digest).map(Box::as_ref)
+    }
+
     pub fn record_proposal(&mut self, payload: &Payload) {
         if let Some(Body::Proposal(proposal)) = payload.get_body()
             && !self
