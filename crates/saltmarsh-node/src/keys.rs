@@ -92,25 +92,30 @@ impl KeyDirectory {
 
     /// Returns the keys of the highest generation.
     pub fn read_latest_keys(&self) -> Result<NodeKeys> {
-        let read_latest_key = |prefix| {
-            self.read_keys(prefix)?.pop().ok_or_else(|| {
-                NodeError::from_invalid_file(&self.0, format!("it has no {prefix}N{KEY_SUFFIX}"))
-            })
-        };
+        let take_latest_key = |mut keys: Vec<SecretKey>| keys.pop().expect("keys is not empty");
         Ok(NodeKeys {
-            voting_key: read_latest_key(VOTING_PREFIX)?,
-            transport_key: read_latest_key(TRANSPORT_PREFIX)?,
+            voting_key: take_latest_key(self.read_voting_keys()?),
+            transport_key: take_latest_key(self.read_transport_keys()?),
         })
     }
 
-    /// Returns the voting keys in ascending order of generation.
+    /// Returns at least one voting key, in ascending order of generation.
     pub fn read_voting_keys(&self) -> Result<Vec<SecretKey>> {
         self.read_keys(VOTING_PREFIX)
     }
 
-    /// Returns the transport keys in ascending order of generation.
+    /// Returns at least one transport key, in ascending order of generation.
     pub fn read_transport_keys(&self) -> Result<Vec<SecretKey>> {
-        self.read_keys(TRANSPORT_PREFIX)
+        let keys = self.read_keys(TRANSPORT_PREFIX)?;
+        let expected = Scheme::ml_dsa44();
+        if let Some(key) = keys.iter().find(|key| key.scheme() != expected) {
+            let reason = format!(
+                "a transport key has scheme {}, expected {expected}",
+                key.scheme()
+            );
+            return Err(NodeError::from_invalid_file(&self.0, reason));
+        }
+        Ok(keys)
     }
 
     /// Returns the `owner` of this validator's WAL: the hash of its first voting public key.
@@ -148,6 +153,10 @@ impl KeyDirectory {
 
     fn read_keys(&self, prefix: &str) -> Result<Vec<SecretKey>> {
         let files = self.list_key_files(prefix)?;
+        if files.is_empty() {
+            let reason = format!("it has no {prefix}N{KEY_SUFFIX}");
+            return Err(NodeError::from_invalid_file(&self.0, reason));
+        }
         files
             .values()
             .map(|path| Ok(read_secret_key(path)?))

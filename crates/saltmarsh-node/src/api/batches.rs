@@ -68,7 +68,7 @@ pub(super) async fn submit_batch(
             return context.build_json_response(&response);
         }
     }
-    Ok(stream_status(permit, async move {
+    Ok(stream_status(context.clone(), permit, async move {
         let response = request.wait_for_status(&context, timeout).await?;
         if matches!(response.status, BatchStatus::Final(_)) {
             context
@@ -102,7 +102,7 @@ pub(super) async fn get_batch(
     if timeout.is_zero() || !can_change_soon(&response.status) {
         return context.build_json_response(&response);
     }
-    Ok(stream_status(permit, async move {
+    Ok(stream_status(context.clone(), permit, async move {
         request.wait_for_status(&context, timeout).await
     }))
 }
@@ -122,13 +122,15 @@ fn reserve_waiter(
 /// Returns a response whose head is sent at once. If `status` fails, as it does when the validator
 /// is catching up at the deadline, the body is aborted.
 fn stream_status(
+    context: RequestContext,
     permit: OwnedSemaphorePermit,
     status: impl Future<Output = ApiResult<BatchResponse>> + Send + 'static,
 ) -> Response {
     let body = Body::from_stream(stream::once(async move {
         let _permit = permit;
         let response = status.await.map_err(|error| error.0)?;
-        Ok::<_, axum::BoxError>(serde_json::to_vec(&response)?)
+        let bytes = context.reserve_response_bytes(serde_json::to_vec(&response)?);
+        Ok::<_, axum::BoxError>(bytes.map_err(|error| error.0)?)
     }));
     ([(CONTENT_TYPE, JSON_CONTENT_TYPE)], body).into_response()
 }

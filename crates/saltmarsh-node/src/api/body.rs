@@ -106,14 +106,18 @@ impl RequestContext {
         Ok(buffer)
     }
 
-    /// Returns a response whose body counts against the memory bound until it has been sent.
+    /// Returns `bytes`, which count against the memory bound until they have been sent.
+    pub fn reserve_response_bytes(&self, bytes: Vec<u8>) -> ApiResult<Bytes> {
+        let permit = self.api.response_bytes.reserve_units(bytes.len())?;
+        Ok(Bytes::from_owner(ReservedBytes { bytes, permit }))
+    }
+
     pub fn build_response(
         &self,
         content_type: &'static str,
         bytes: Vec<u8>,
     ) -> ApiResult<Response> {
-        let permit = self.api.response_bytes.reserve_units(bytes.len())?;
-        let body = Bytes::from_owner(ReservedBytes { bytes, permit });
+        let body = self.reserve_response_bytes(bytes)?;
         Ok(([(CONTENT_TYPE, content_type)], body).into_response())
     }
 

@@ -55,7 +55,7 @@ pub(super) fn run_archive_loop(
     loop {
         let deadline = archiver.step(read_clocks())?;
         node.measure_free_space()?;
-        membership.retry_missing_key();
+        membership.refresh_key(&node.services);
         match checkpoints.recv_timeout(deadline.saturating_sub(read_clocks().monotonic)) {
             Ok(checkpoint) => archiver.add_checkpoint(checkpoint),
             Err(RecvTimeoutError::Timeout) => {}

@@ -4,15 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_engine::Services;
-use saltmarsh_net::{
-    Lanes, Peer, PeerId, Transport, TransportConfig, TransportKey, start_transport,
-};
+use saltmarsh_net::{Lanes, Peer, PeerId, Transport, TransportConfig, start_transport};
 use saltmarsh_types::{Decode, Epoch, Genesis, TransitionChain, ValidatorId, ValidatorSet};
 
+use super::transport_keys::TransportKeys;
+use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::error::{IoContext, NodeError, Result};
 use crate::keys::KeyDirectory;
@@ -96,39 +96,19 @@ impl LatestSets {
         peers
     }
 
-    /// Returns the best transport key of `keys`, and whether the latest entry of `own_id` names
-    /// another one.
-    fn select_key(&self, own_id: ValidatorId, keys: &KeyDirectory) -> Result<(TransportKey, bool)> {
-        let transport_keys = keys.read_transport_keys()?;
-        let entries = self
-            .0
-            .values()
-            .rev()
-            .filter_map(|set| set.find_member(own_id));
-        let matches: Vec<_> = entries
-            .map(|entry| {
-                transport_keys
-                    .iter()
-                    .find(|key| key.public_key().as_bytes() == entry.transport_key)
-            })
-            .collect();
-        let key = match matches.iter().flatten().next() {
-            Some(&key) => key.clone(),
-            None => keys.read_latest_keys()?.transport_key,
-        };
-        Ok((
-            TransportKey::decode(&key.to_bytes())?,
-            matches!(matches.first(), Some(None)),
-        ))
+    /// Returns the transport keys of `own_id` from `first_epoch` on, the latest first.
+    fn list_named_keys(&self, own_id: ValidatorId, first_epoch: Epoch) -> Vec<Bytes> {
+        let sets = self.0.range(first_epoch..).rev();
+        sets.filter_map(|(_, set)| Some(set.find_member(own_id)?.transport_key.clone()))
+            .collect()
     }
 }
 
 pub(super) struct Membership {
     own_id: ValidatorId,
-    keys: KeyDirectory,
+    keys: Mutex<TransportKeys>,
     transport: Transport,
     sets: Mutex<LatestSets>,
-    is_key_missing: AtomicBool,
 }
 
 impl Membership {
@@ -147,7 +127,8 @@ impl Membership {
         }
         let mut sets = LatestSets::default();
         sets.insert_sets(known_sets);
-        let (key, is_key_missing) = sets.select_key(own_id, &keys)?;
+        let mut keys = TransportKeys::load(keys, read_clocks().monotonic)?;
+        let key = keys.select_initial_key(&sets.list_named_keys(own_id, tip_epoch));
         let network_id = *services.genesis.network_id().0.as_bytes();
         let (transport, lanes) = start_transport(TransportConfig {
             source_address: config.peer.source_address,
@@ -162,12 +143,10 @@ impl Membership {
         })?;
         let membership = Self {
             own_id,
-            keys,
+            keys: Mutex::new(keys),
             transport,
             sets: Mutex::new(sets),
-            is_key_missing: false.into(),
         };
-        membership.set_key_missing(is_key_missing);
         Ok((membership, lanes))
     }
 
@@ -180,35 +159,19 @@ impl Membership {
         let mut sets = self.sets.lock();
         sets.insert_sets([set]);
         self.transport.set_peers(sets.list_peers());
-        self.update_key(&sets);
     }
 
-    /// Reads the key directory again if it lacked the transport key.
-    pub fn retry_missing_key(&self) {
-        if self.is_key_missing.load(Ordering::Relaxed) {
-            self.update_key(&self.sets.lock());
-        }
-    }
-
-    fn update_key(&self, sets: &LatestSets) {
-        match sets.select_key(self.own_id, &self.keys) {
-            Ok((key, is_key_missing)) => {
-                self.transport.set_key(key);
-                self.set_key_missing(is_key_missing);
-            }
-            Err(error) => {
-                if !self.is_key_missing.swap(true, Ordering::Relaxed) {
-                    tracing::error!(%error, "cannot read the transport keys");
-                }
-            }
-        }
-    }
-
-    fn set_key_missing(&self, is_key_missing: bool) {
-        if !self.is_key_missing.swap(is_key_missing, Ordering::Relaxed) && is_key_missing {
-            tracing::error!(
-                "key_directory lacks the transport key that the latest known validator set names"
-            );
+    /// Selects the key of future handshakes. Call it periodically; it may read the key directory.
+    pub fn refresh_key(&self, services: &Services) {
+        let tip_epoch = services.block_store.get_tip().epoch;
+        let named_keys = self.sets.lock().list_named_keys(self.own_id, tip_epoch);
+        let now = read_clocks().monotonic;
+        if let Some(key) =
+            self.keys
+                .lock()
+                .select_next_key(now, &named_keys, !services.is_serving())
+        {
+            self.transport.set_key(key);
         }
     }
 }

@@ -10,6 +10,7 @@ mod membership;
 mod process;
 mod publisher;
 mod sync;
+mod transport_keys;
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};

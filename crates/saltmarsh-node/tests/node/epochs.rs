@@ -6,10 +6,51 @@ use saltmarsh_api::{Readiness, ValidatorsResponse, paths};
 use saltmarsh_node::{KeyDirectory, NoHooks, start_node};
 use saltmarsh_types::{
     DescriptorContext, DescriptorFields, Encode, Epoch, Proof, Transition, TransitionChain,
-    ValidatorChange, ValidatorDescriptor,
+    ValidatorChange, ValidatorDescriptor, ValidatorKeys,
 };
 
 use crate::support::*;
+
+/// Replaces the voting and transport keys of validator `index`, through validator 0.
+async fn rotate_keys(cluster: &TestCluster, index: usize) -> ValidatorKeys {
+    let endpoint = cluster.get_endpoint(0);
+    let ValidatorsResponse { validators, .. } =
+        fetch_json(endpoint.build_get(paths::VALIDATORS, &[])).await;
+    let member = &validators.members()[index];
+    let administration_key = &cluster.network.validator_keys[index].administration_key;
+    let key_directory = KeyDirectory::new(cluster.network.layout.get_key_directory(index));
+    let keys = key_directory
+        .generate_next_keys(validators.scheme())
+        .unwrap()
+        .with_administration_key(administration_key.clone());
+    let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
+    let descriptor = ValidatorDescriptor::sign(
+        DescriptorContext::for_update(&validators, member),
+        fields,
+        &keys,
+    );
+    endpoint.wait_for_height(member.changed_height.0 + 16).await;
+    let change = ValidatorChange::sign_update(descriptor, administration_key);
+    endpoint
+        .finalize_batch(&change.build_batch(generate_batch_id()).unwrap())
+        .await;
+    keys
+}
+
+#[tokio::test]
+async fn rejoins_from_an_empty_disk_after_its_genesis_key_was_retired() {
+    let mut cluster = TestCluster::start(4, configure_frequent_checkpoints).await;
+    rotate_keys(&cluster, 3).await;
+    rotate_keys(&cluster, 2).await;
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    cluster.get_endpoint(0).finalize_batch(&batch).await;
+    cluster.stop_validator(3);
+    fs::remove_dir_all(cluster.network.layout.get_data_directory(3)).unwrap();
+    cluster.start_validator(3);
+    let endpoint = cluster.get_endpoint(3);
+    endpoint.wait_for_readiness(Readiness::Ready).await;
+    assert_eq!(endpoint.get_balance(10).await, INITIAL_BALANCE + 5);
+}
 
 #[tokio::test]
 async fn uses_rotated_keys_without_a_restart() {
@@ -19,24 +60,8 @@ async fn uses_rotated_keys_without_a_restart() {
         cluster.get_endpoint(0),
         cluster.network.genesis.validator_set().clone(),
     );
-    let member = &first_set.members()[1];
-    let administration_key = cluster.network.validator_keys[1].administration_key.clone();
     let key_directory = KeyDirectory::new(cluster.network.layout.get_key_directory(1));
-    let keys = key_directory
-        .generate_next_keys(first_set.scheme())
-        .unwrap()
-        .with_administration_key(administration_key.clone());
-    let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
-    let descriptor = ValidatorDescriptor::sign(
-        DescriptorContext::for_update(&first_set, member),
-        fields,
-        &keys,
-    );
-    endpoint.wait_for_height(16).await;
-    let change = ValidatorChange::sign_update(descriptor, &administration_key);
-    endpoint
-        .finalize_batch(&change.build_batch(generate_batch_id()).unwrap())
-        .await;
+    let keys = rotate_keys(&cluster, 1).await;
     let batch = cluster.sign_batch(&[(0, 10, 5)]);
     endpoint.finalize_batch(&batch).await;
 

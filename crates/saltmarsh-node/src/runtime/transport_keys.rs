@@ -1,0 +1,175 @@
+//! Selects the transport key that new handshakes present.
+//!
+//! A peer accepts the keys of the two latest epochs that it knows, and its epoch is unknown until it
+//! is connected. Whenever several keys may be the right one, they are therefore presented in turn:
+//! - until a block of a new epoch is final, peers may know only the previous key;
+//! - while this validator is behind, peers may accept only a later generation than it knows of.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_crypto::SecretKey;
+use saltmarsh_net::TransportKey;
+
+use crate::error::Result;
+use crate::keys::KeyDirectory;
+
+/// Longer than two of the transport's longest delays between dials.
+const ALTERNATION_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) struct TransportKeys {
+    directory: KeyDirectory,
+    /// In ascending order of generation, and never empty.
+    keys: Vec<SecretKey>,
+    selected_key: SecretKey,
+    selected_at: Duration,
+    is_key_missing: bool,
+}
+
+impl TransportKeys {
+    pub fn load(directory: KeyDirectory, now: Duration) -> Result<Self> {
+        let keys = directory.read_transport_keys()?;
+        Ok(Self {
+            directory,
+            selected_key: keys[0].clone(),
+            keys,
+            selected_at: now,
+            is_key_missing: false,
+        })
+    }
+
+    /// `named_keys` are the public keys that validator sets name, the latest first.
+    pub fn select_initial_key(&mut self, named_keys: &[Bytes]) -> TransportKey {
+        self.select_key(self.list_candidates(named_keys, false)[0])
+    }
+
+    /// Returns the key to present from `now` on, if it differs from the current one.
+    pub fn select_next_key(
+        &mut self,
+        now: Duration,
+        named_keys: &[Bytes],
+        may_be_behind: bool,
+    ) -> Option<TransportKey> {
+        if let Some(latest_key) = named_keys.first() {
+            self.load_missing_key(latest_key);
+        }
+        let candidates = self.list_candidates(named_keys, may_be_behind);
+        let selected_index = self.find_index(self.selected_key.public_key().as_bytes());
+        let position = candidates
+            .iter()
+            .position(|&index| Some(index) == selected_index);
+        if position.is_some()
+            && (candidates.len() == 1 || now < self.selected_at + ALTERNATION_INTERVAL)
+        {
+            return None;
+        }
+        self.selected_at = now;
+        Some(self.select_key(
+            candidates[position.map_or(0, |position| (position + 1) % candidates.len())],
+        ))
+    }
+
+    fn select_key(&mut self, index: usize) -> TransportKey {
+        self.selected_key = self.keys[index].clone();
+        TransportKey::decode(&self.selected_key.to_bytes())
+            .expect("the key directory checks the scheme")
+    }
+
+    fn find_index(&self, public_key: &[u8]) -> Option<usize> {
+        self.keys
+            .iter()
+            .position(|key| key.public_key().as_bytes() == public_key)
+    }
+
+    /// Returns at least one index of `keys`, the most likely first.
+    fn list_candidates(&self, named_keys: &[Bytes], may_be_behind: bool) -> Vec<usize> {
+        let mut indexes: Vec<_> = named_keys
+            .iter()
+            .filter_map(|key| self.find_index(key))
+            .collect();
+        indexes.dedup();
+        match indexes.iter().max() {
+            None => indexes.extend((0..self.keys.len()).rev()),
+            Some(&index) if may_be_behind => indexes.extend((index + 1..self.keys.len()).rev()),
+            Some(_) => {}
+        }
+        indexes
+    }
+
+    fn load_missing_key(&mut self, public_key: &[u8]) {
+        let mut result = Ok(());
+        if self.find_index(public_key).is_none() {
+            result = self
+                .directory
+                .read_transport_keys()
+                .map(|keys| self.keys = keys);
+        }
+        let is_key_missing = self.find_index(public_key).is_none();
+        if !std::mem::replace(&mut self.is_key_missing, is_key_missing) && is_key_missing {
+            let error = result.err().map(tracing::field::display);
+            tracing::error!(
+                error,
+                "key_directory lacks the transport key that the latest known validator set names"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_crypto::Scheme;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// Returns which of three key generations is presented in each of the first five intervals.
+    fn list_presented_generations(named_generations: &[usize], may_be_behind: bool) -> Vec<usize> {
+        let root = TempDir::new().unwrap();
+        let directory = KeyDirectory::new(root.path().join("keys"));
+        let scheme = Scheme::falcon512();
+        let public_keys = [
+            directory.initialize(scheme, &root.path().join("data")),
+            directory.generate_next_keys(scheme),
+            directory.generate_next_keys(scheme),
+        ]
+        .map(|keys| Bytes::copy_from_slice(keys.unwrap().transport_key.public_key().as_bytes()));
+        let named_keys: Vec<_> = named_generations
+            .iter()
+            .map(|&index| public_keys[index].clone())
+            .collect();
+        let mut keys = TransportKeys::load(directory, Duration::ZERO).unwrap();
+        let mut presented_key = keys.select_initial_key(&named_keys);
+        (0..5)
+            .map(|interval_index| {
+                if let Some(key) = keys.select_next_key(
+                    ALTERNATION_INTERVAL * interval_index,
+                    &named_keys,
+                    may_be_behind,
+                ) {
+                    presented_key = key;
+                }
+                public_keys
+                    .iter()
+                    .position(|key| key == presented_key.public_key())
+                    .unwrap()
+            })
+            .collect()
+    }
+
+    #[test]
+    fn presents_only_the_named_key_within_an_epoch() {
+        assert_eq!(list_presented_generations(&[1], false), [1; 5]);
+        assert_eq!(list_presented_generations(&[2, 2], true), [2; 5]);
+    }
+
+    #[test]
+    fn alternates_with_the_previous_key_at_an_epoch_boundary() {
+        assert_eq!(list_presented_generations(&[1, 0], false), [1, 0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn tries_later_generations_while_behind() {
+        assert_eq!(list_presented_generations(&[0], true), [0, 2, 1, 0, 2]);
+        assert_eq!(list_presented_generations(&[], true), [2, 1, 0, 2, 1]);
+    }
+}
