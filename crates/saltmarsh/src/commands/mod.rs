@@ -10,6 +10,7 @@ mod export;
 mod feed;
 mod issuance;
 mod key;
+mod node;
 mod participant;
 mod proof;
 mod statement;
@@ -30,6 +31,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Run a local network, each validator in its own process, until interrupted
     Devnet(devnet::Arguments),
+    /// Run one validator
+    Node(node::Arguments),
     /// Sign and submit a transfer, and wait until it is final
     Transfer(transfer::Arguments),
     /// Show an account's balance
@@ -69,6 +72,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => run_async(demo::run_command(arguments)),
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
+            Self::Node(arguments) => node::run_command(arguments).map(Termination::report),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),
