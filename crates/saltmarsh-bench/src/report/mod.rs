@@ -58,6 +58,8 @@ pub struct FaultReport {
     pub rejoin_ms: Option<f64>,
     pub ack_p99_ms: f64,
     pub validator_count: usize,
+    pub rejoined_count: usize,
+    pub median_rejoin_ms: f64,
     pub applied_at_s: Option<f64>,
     pub undone_at_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -265,13 +267,13 @@ fn build_fault_report(
             .map(|event| event.0)
             .find(|&time_us| time_us >= undone_us)
     });
-    let rejoined_us = undone_us.and_then(|undone_us| {
-        validators
-            .iter()
-            .try_fold(undone_us, |latest_us, &validator| {
-                Some(latest_us.max(analysis.find_next_vote(validator, undone_us)?))
-            })
-    });
+    let rejoin_delays: Vec<_> = validators
+        .iter()
+        .filter_map(|&validator| Some(analysis.find_next_vote(validator, undone_us?)? - undone_us?))
+        .collect();
+    let rejoined_us = undone_us
+        .filter(|_| rejoin_delays.len() == validators.len())
+        .map(|undone_us| undone_us + rejoin_delays.iter().max().unwrap_or(&0));
     let [resume_ms, rejoin_ms] =
         [resumed_us, rejoined_us].map(|time_us| Some(to_milliseconds(time_us? - undone_us?)));
     let period = applied_us.unwrap_or(Microseconds::MAX)..rejoined_us.unwrap_or(Microseconds::MAX);
@@ -290,6 +292,8 @@ fn build_fault_report(
         )
         .p99,
         validator_count: validators.len(),
+        rejoined_count: rejoin_delays.len(),
+        median_rejoin_ms: Spread::from_iter(rejoin_delays.into_iter().map(to_milliseconds)).median,
         applied_at_s: applied_us.map(to_seconds),
         undone_at_s: undone_us.map(to_seconds),
         behavior: fault.behavior,

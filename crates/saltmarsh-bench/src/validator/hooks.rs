@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use saltmarsh_consensus::Message;
 use saltmarsh_engine::{Destination, Now, Services};
 use saltmarsh_ledger::ForwardMessage;
-use saltmarsh_net::Event;
+use saltmarsh_net::{Event, Lane};
 use saltmarsh_node::{HookContext, NodeHooks};
 use saltmarsh_types::{Batch, Digest, ExecutedBlock, ValidatorId};
 
@@ -109,6 +109,10 @@ impl NodeHooks for BenchmarkHooks {
             voted_unix_us: vote.map(|entry| entry.1),
             unix_us: get_unix_us(),
         }));
+    }
+
+    fn handle_sync_tick(&self, _now: Now, lane: &mut Lane) {
+        self.call_adversary(|adversary| adversary.flood_sync_lane(lane));
     }
 
     fn should_keep_submitted_batch(&self, _batch: &Batch) -> bool {

@@ -1,8 +1,10 @@
 //! `junk_signatures` and `request_flood`: messages sent to every connected peer on each tick.
 
 use saltmarsh_consensus::{Body, Message, VoteMessage};
+use saltmarsh_engine::sync::{RangeRequest, Request, SyncMessage};
+use saltmarsh_net::Lane;
 use saltmarsh_node::HookContext;
-use saltmarsh_types::{Bitmap, Certificate, Encode, SignedVote, ValidatorIndex, Vote};
+use saltmarsh_types::{Bitmap, Certificate, Encode, Height, SignedVote, ValidatorIndex, Vote};
 
 use super::Adversary;
 use crate::workload::Behavior;
@@ -13,6 +15,10 @@ const TICKS_PER_JUNK_CERTIFICATE: u64 = 10;
 impl Adversary {
     /// The messages copy a peer's latest status and vote, so no receiver discards them as obsolete.
     pub(super) fn flood_consensus_lane(&mut self, context: &mut HookContext<'_>) {
+        context
+            .lane
+            .get_peers_by_distance()
+            .clone_into(&mut self.connected_peers);
         let Some((status, vote)) = self.latest_peer_vote else {
             return;
         };
@@ -27,6 +33,32 @@ impl Adversary {
                 context.lane.broadcast(&Message { status, body }.to_bytes());
             }
         }
+    }
+
+    /// Requests the whole chain with payloads, up to the largest size that the peer serves.
+    pub fn flood_sync_lane(&mut self, lane: &mut Lane) {
+        if !self.behaviors.contains(&Behavior::RequestFlood) {
+            return;
+        }
+        let height = self.finalized_header.height;
+        let request = Request::Range(RangeRequest {
+            first_height: Height(1),
+            last_height: height,
+            anchor_height: height,
+            max_bytes: u32::MAX,
+            has_payloads: true,
+        });
+        let bytes = SyncMessage::Request {
+            id: self.tick_count,
+            request,
+        }
+        .to_bytes();
+        let sent_count = self
+            .connected_peers
+            .iter()
+            .filter(|&&peer| lane.send(peer, &bytes))
+            .count();
+        self.count_actions(Behavior::RequestFlood, sent_count);
     }
 
     fn build_junk_messages(&self, context: &HookContext<'_>, vote: Vote) -> Vec<Body> {

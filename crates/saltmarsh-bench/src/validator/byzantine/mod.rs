@@ -34,6 +34,7 @@ pub struct Adversary {
     junk_signature: Signature,
     timeout_floor_ms: u64,
     tick_count: u64,
+    connected_peers: Vec<PeerId>,
     /// The latest vote from any peer, with that peer's status.
     latest_peer_vote: Option<(Status, Vote)>,
     latest_proposal_timestamp_ms: u64,
@@ -56,6 +57,7 @@ impl Adversary {
             voting_key,
             timeout_floor_ms: config.peer.timeout_floor_ms,
             tick_count: 0,
+            connected_peers: Vec::new(),
             latest_peer_vote: None,
             latest_proposal_timestamp_ms: 0,
             finalized_header: Header::default(),
