@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use saltmarsh_engine::Services;
 use saltmarsh_ledger::{ExecutionStatus, FinalizedState};
-use saltmarsh_storage::{BlockStore, Lookup};
+use saltmarsh_storage::{BlockStore, Lookup, StorageError};
 use saltmarsh_types::{
     AccountId, ClaimsBuilder, Decode, Encode, Finalization, Height, Proof, get_max_proof_bytes,
 };
@@ -17,9 +17,12 @@ use crate::coverage::CodePath;
 const PROOF_SAMPLE_INTERVAL: u32 = 8;
 
 fn get_available<T>(result: saltmarsh_storage::Result<Lookup<T>>) -> Option<T> {
-    result
-        .expect("P4: a read of the block store succeeds")
-        .into_option()
+    match result {
+        Ok(lookup) => lookup.into_option(),
+        // A read that rebuilds an index entry writes, and so can hit an injected disk fault.
+        Err(StorageError::Io { .. } | StorageError::DiskFull { .. }) => None,
+        Err(error) => panic!("P4: a read of the block store fails: {error}"),
+    }
 }
 
 impl Checker {

@@ -68,6 +68,7 @@ impl Run {
                 Vec::from_iter(self.cluster.list_nodes().step_by(2)),
                 self.draw_link_failure(),
             );
+            self.cluster.heal_network();
             self.cluster.partition_nodes(&half, state);
             let duration = self.draw_delay(Duration::from_secs(600));
             let max_height = self.cluster.chain().get_height().0 + 20;
@@ -75,6 +76,7 @@ impl Run {
             self.poll_until(duration, |run| {
                 run.cluster.chain().get_height().0 > max_height
             })?;
+            // The transport closes a connection that is silent for this long.
             self.cluster.partition_nodes(&half, LinkState::Disconnected);
         }
         if self.random.random() {
