@@ -115,7 +115,10 @@ impl Archiver {
                 .map(|age| now.unix_ms.saturating_sub(age.as_millis() as u64)),
             max_size_bytes: self.config.max_payload_bytes,
         };
-        if let Some(&oldest_snapshot) = self.services.snapshots.list_heights().first() {
+        // A peer cannot authenticate a snapshot before a final header contains its state root.
+        if let Some(&oldest_snapshot) = self.services.snapshots.list_heights().first()
+            && oldest_snapshot <= self.services.block_store.get_tip().checkpoint_height
+        {
             self.services
                 .block_store
                 .prune_payloads(policy, oldest_snapshot)?;

@@ -1,0 +1,47 @@
+//! Scripted reproductions of defects that seeded runs found.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use saltmarsh_sim::{Cluster, ClusterConfig};
+use saltmarsh_types::Height;
+use saltmarsh_types::testing::build_transfer;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns a configuration of four validators that prune as early as they may.
+fn build_pruning_config(interval_blocks: u64, delay_blocks: u64) -> ClusterConfig {
+    let mut config = ClusterConfig::new(4);
+    config.genesis.parameters.checkpoint_interval_blocks = interval_blocks;
+    config.genesis.parameters.checkpoint_delay_blocks = delay_blocks;
+    config.configure_engine = Rc::new(|engine| {
+        engine.archiver.max_payload_bytes = Some(0);
+        engine.block_store.segment_block_count = 1;
+    });
+    config
+}
+
+/// Runs nodes 0 to 2 up to `height` with nonempty blocks. Node 3 is never started.
+fn run_without_last_node(config: ClusterConfig, height: u64) -> Cluster {
+    let mut cluster = Cluster::new(config);
+    (0..3).for_each(|node| cluster.start_node(node));
+    for height in (0..=height).map(Height) {
+        cluster.wait_for_height(TIMEOUT, &[0, 1, 2], height);
+        let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+        cluster.submit_batch(0, &batch).unwrap().unwrap();
+    }
+    cluster
+}
+
+#[test]
+fn payloads_are_retained_until_a_final_header_certifies_the_snapshot() {
+    let mut cluster = run_without_last_node(build_pruning_config(8, 4), 9);
+    cluster.kill_node(2);
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(
+        cluster.get_services(0).unwrap().snapshots.list_heights(),
+        [Height(8)]
+    );
+    cluster.start_node(3);
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(11));
+}
