@@ -3,7 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use saltmarsh_sim::{Cluster, ClusterConfig};
+use saltmarsh_engine::sync::{Request, SyncMessage};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
 use saltmarsh_types::Height;
 use saltmarsh_types::testing::build_transfer;
 
@@ -44,4 +45,23 @@ fn payloads_are_retained_until_a_final_header_certifies_the_snapshot() {
     );
     cluster.start_node(3);
     cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(11));
+}
+
+#[test]
+fn catch_up_follows_snapshots_that_peers_replace_within_the_stall_timeout() {
+    let mut config = build_pruning_config(8, 8);
+    config.genesis.parameters.block_interval_ms = 100;
+    let mut cluster = run_without_last_node(config, 40);
+    let filter = cluster.add_filter(|envelope| match envelope.payload.decode_sync_message() {
+        Some(SyncMessage::Request {
+            request: Request::Manifest(_),
+            ..
+        }) => FilterAction::Delay(Duration::from_secs(3)),
+        _ => FilterAction::Deliver,
+    });
+    cluster.start_node(3);
+    cluster.run_for(Duration::from_secs(50));
+    assert_eq!(cluster.get_served_height(3), None);
+    cluster.remove_filter(filter);
+    cluster.wait_for_height(TIMEOUT, &[3], Height(40));
 }

@@ -324,6 +324,24 @@ impl CatchUp {
             .snapshot
             .take_if(|snapshot| snapshot.checkpoint_height() <= state_height);
         let skipped_count = anchor.checkpoint_height.0.saturating_sub(state_height.0);
+        if let Some(snapshot) = download
+            .snapshot
+            .as_mut()
+            .filter(|snapshot| !snapshot.has_manifest())
+        {
+            // Peers may have removed this snapshot, and a newer one discards no progress.
+            let (height, parameters) = (
+                snapshot.checkpoint_height(),
+                step.services.genesis.parameters(),
+            );
+            download.needs_newer_target |=
+                anchor.checkpoint_height < parameters.get_checkpoint_height(step.credible_height);
+            if height < anchor.checkpoint_height
+                && !requester.expects_response(step.now, Request::Manifest(height))
+            {
+                *snapshot = SnapshotDownload::new(step.now, anchor);
+            }
+        }
         let should_start = match &download.snapshot {
             Some(snapshot) => {
                 let exponent = download

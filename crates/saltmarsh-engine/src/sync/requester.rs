@@ -175,6 +175,20 @@ impl Requester {
             .unwrap_or(self.config.min_hedge_delay / 2)
     }
 
+    fn compute_hedge_delay(&self, median_response_time: Duration) -> Duration {
+        (median_response_time * 4)
+            .min(self.config.request_timeout / 4)
+            .max(self.config.min_hedge_delay)
+    }
+
+    /// Whether `request` is outstanding at a peer for less than the hedge delay.
+    pub fn expects_response(&self, now: Duration, request: Request) -> bool {
+        let hedge_delay = self.compute_hedge_delay(self.get_median_response_time());
+        self.outstanding
+            .values()
+            .any(|sent| sent.task.request == request && now < sent.sent_at + hedge_delay)
+    }
+
     /// Returns the verified contents of a solicited response. Others are ignored without a penalty.
     pub fn handle_response(
         &mut self,
@@ -245,10 +259,7 @@ impl Requester {
             _ => (1, send_times.len().max(1) as u32),
         };
         let median = self.get_median_response_time();
-        let hedge_delay = (median * 4)
-            .min(self.config.request_timeout / 4)
-            .max(self.config.min_hedge_delay)
-            * delay_factor;
+        let hedge_delay = self.compute_hedge_delay(median) * delay_factor;
         if let Some(&sent_at) = send_times.iter().max()
             && step.now < sent_at + hedge_delay
         {

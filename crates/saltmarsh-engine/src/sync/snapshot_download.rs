@@ -49,8 +49,12 @@ impl SnapshotDownload {
         (chunk_count - self.missing_chunks.len(), chunk_count)
     }
 
+    pub fn has_manifest(&self) -> bool {
+        self.manifest.is_some()
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.manifest.is_some() && self.missing_chunks.is_empty()
+        self.has_manifest() && self.missing_chunks.is_empty()
     }
 
     /// Adopts `manifest`, and the valid chunks that an interrupted download left in `snapshots`.
