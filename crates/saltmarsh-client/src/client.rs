@@ -3,14 +3,16 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_types::{Genesis, Height, ValidatorId, ValidatorSet};
 
+use crate::budget::HedgeBudgets;
 use crate::finality::Finality;
 use crate::pool::Pool;
-use crate::submit::HedgeState;
 use crate::{ClientOptions, ConfigError, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -26,7 +28,9 @@ pub(crate) struct SharedState {
     pub options: ClientOptions,
     pub pool: Arc<Pool>,
     pub finality: Finality,
-    pub hedge_state: parking_lot::Mutex<HedgeState>,
+    pub budgets: HedgeBudgets,
+    /// The latest start of a submission that is now final.
+    pub last_delivery_at: Mutex<Option<Instant>>,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -39,7 +43,8 @@ impl Client {
             finality: Finality::new(genesis.clone()),
             genesis,
             options,
-            hedge_state: HedgeState::new(std::time::Instant::now()).into(),
+            budgets: HedgeBudgets::new(Instant::now()),
+            last_delivery_at: Mutex::default(),
             min_height: AtomicU64::new(0),
         };
         Ok(Self {

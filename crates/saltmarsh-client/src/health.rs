@@ -41,7 +41,7 @@ pub(crate) struct Health {
     slow_until: Option<Instant>,
     suspected_until: Option<Instant>,
     suspicion_count: u32,
-    /// The latest acceptance of a batch that became final through this validator alone.
+    /// The latest start of a submission that became final through this validator alone.
     last_delivery_at: Option<Instant>,
     is_probing: bool,
     last_probe_at: Option<Instant>,
@@ -64,9 +64,9 @@ impl Health {
         }
     }
 
-    pub fn record_delivery(&mut self, accepted_at: Instant) {
-        self.last_delivery_at = self.last_delivery_at.max(Some(accepted_at));
-        if self.suspected_until < Some(accepted_at) {
+    pub fn record_delivery(&mut self, started_at: Instant) {
+        self.last_delivery_at = self.last_delivery_at.max(Some(started_at));
+        if self.suspected_until < Some(started_at) {
             self.suspicion_count = 0;
         }
     }
@@ -123,6 +123,12 @@ impl Health {
         self.round_trip
             .map_or(DEFAULT_ROUND_TRIP, |round_trip| round_trip.mean)
             + SLOW_COST * (self.slow_until > Some(now)).into()
+    }
+
+    /// Returns the expected delay of a validator that is available and has no penalty.
+    pub fn get_delay_if_healthy(&self, now: Instant) -> Option<Duration> {
+        (self.is_available(now) && self.get_penalty(now).is_zero())
+            .then(|| self.get_expected_delay(now))
     }
 
     /// Returns how long to wait for a response head before also asking another validator.

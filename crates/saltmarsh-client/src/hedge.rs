@@ -60,6 +60,13 @@ pub(crate) fn is_validator_specific(code: ErrorCode) -> bool {
     )
 }
 
+/// An attempt for which no hedged request has been sent.
+struct TimelyAttempt {
+    endpoint: Arc<Endpoint>,
+    started_at: Instant,
+    deadline: Instant,
+}
+
 impl Client {
     /// Returns the first result of `check_response` that is `Ok`.
     pub(crate) async fn execute_read<T, F>(
@@ -124,9 +131,9 @@ impl Client {
         let error_confirmations = policy
             .error_confirmations
             .min(self.get_confirmation_count());
+        self.shared.budgets.reads.record_request();
         let mut attempts = FuturesUnordered::new();
-        // The attempts that are not yet overdue: endpoint, start time and deadline.
-        let mut timely: Vec<(Arc<Endpoint>, Instant, Instant)> = Vec::new();
+        let mut timely: Vec<TimelyAttempt> = Vec::new();
         let mut results = Vec::new();
         let mut definitive_errors: Vec<ClientError> = Vec::new();
         let (mut hedge_count, mut failure_count) = (0, 0);
@@ -159,14 +166,18 @@ impl Client {
                 let delay = endpoint.health().get_response_timeout()
                     + request.service_time
                     + HEDGE_DELAY_INCREMENT * hedge_count;
-                timely.push((endpoint.clone(), now, now + delay));
+                timely.push(TimelyAttempt {
+                    endpoint: endpoint.clone(),
+                    started_at: now,
+                    deadline: now + delay,
+                });
                 attempts.push(async move {
                     let result =
                         async { check_response(endpoint.send_request(request).await?).await }.await;
                     (endpoint, result)
                 });
             }
-            let deadlines = timely.iter().map(|(_, _, deadline)| *deadline);
+            let deadlines = timely.iter().map(|attempt| attempt.deadline);
             let wake_at = deadlines
                 .chain((timely.len() < parallelism).then_some(next_attempt_at))
                 .min();
@@ -176,18 +187,13 @@ impl Client {
                 biased;
                 Some(completed) = attempts.next() => completed,
                 () = tokio::time::sleep_until(wake_at.into()), if has_deadline => {
-                    for (endpoint, started_at, _) in timely.extract_if(.., |(_, _, deadline)| *deadline <= wake_at) {
-                        // A healthy validator may be waiting for `min_height`, so it is not marked down.
-                        let mut health = endpoint.health();
-                        if !health.has_responded_since(started_at) {
-                            health.mark_slow(wake_at);
-                        }
-                        hedge_count += 1;
-                    }
+                    let timely_count = timely.len();
+                    timely.retain_mut(|attempt| attempt.deadline > wake_at || !self.permit_hedge(attempt, policy));
+                    hedge_count += (timely_count - timely.len()) as u32;
                     continue;
                 }
             };
-            timely.retain(|(other, _, _)| other.validator != endpoint.validator);
+            timely.retain(|attempt| attempt.endpoint.validator != endpoint.validator);
             let error = match result {
                 Ok(value) => {
                     results.push(value);
@@ -218,6 +224,19 @@ impl Client {
                 return Err(error);
             }
         }
+    }
+
+    /// Returns whether to hedge the overdue `attempt`, and otherwise extends its deadline.
+    fn permit_hedge(&self, attempt: &mut TimelyAttempt, policy: ReadPolicy) -> bool {
+        let now = Instant::now();
+        // A healthy validator may be waiting for `min_height`, so it is not marked down.
+        let mut health = attempt.endpoint.health();
+        if !health.has_responded_since(attempt.started_at) {
+            health.mark_slow(now);
+        }
+        attempt.deadline = now + (now - attempt.started_at);
+        // Many acknowledgements can wait for one download from a preferred validator.
+        policy.preferred.is_some() || self.shared.budgets.reads.take_token(now)
     }
 }
 

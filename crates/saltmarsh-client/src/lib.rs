@@ -17,6 +17,7 @@
 //! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping
 //! a future cancels its requests, but a batch that was already sent may still execute.
 
+mod budget;
 mod client;
 mod connection;
 mod endpoint;

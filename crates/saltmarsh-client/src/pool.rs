@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 use tokio::task::AbortHandle;
 
 use crate::connection::TlsSettings;
 use crate::endpoint::{Endpoint, parse_destination};
+use crate::health::Health;
 use crate::{ClientError, ClientOptions, ConfigError, EndpointOptions, Observer};
 
 const PROBE_TICK: Duration = Duration::from_millis(50);
@@ -25,6 +27,9 @@ pub(crate) struct Pool {
     observer: Option<Arc<dyn Observer>>,
     /// In ascending order of validator ID.
     endpoints: RwLock<Arc<[Arc<Endpoint>]>>,
+    /// The endpoints that were within [`SELECTION_JITTER_US`] of the nearest one at the last probe
+    /// tick, and the upper bound of their expected delay.
+    nearest: RwLock<(Vec<Arc<Endpoint>>, Duration)>,
     prober: Mutex<Option<AbortHandle>>,
 }
 
@@ -44,6 +49,7 @@ impl Pool {
             tls: Arc::new(tls.unwrap_or_default()),
             observer: options.observer.clone(),
             endpoints: RwLock::default(),
+            nearest: RwLock::default(),
             prober: Mutex::default(),
         };
         pool.set_validators(validators);
@@ -95,6 +101,7 @@ impl Pool {
         }
         endpoints.sort_by_key(|endpoint| endpoint.validator);
         *self.endpoints.write() = endpoints.into();
+        self.update_nearest(Instant::now());
     }
 
     pub fn list_endpoints(&self) -> Arc<[Arc<Endpoint>]> {
@@ -109,12 +116,59 @@ impl Pool {
         Some(endpoints[index].clone())
     }
 
+    /// Returns `preferred` or, without one, a random near endpoint, if it is healthy. Unlike
+    /// [`Self::select_endpoint`], it does not visit every endpoint.
+    pub fn select_first_endpoint(
+        &self,
+        preferred: Option<ValidatorId>,
+        now: Instant,
+    ) -> Option<Arc<Endpoint>> {
+        let (endpoint, max_delay) = match preferred {
+            Some(validator) => (self.find_endpoint(validator)?, Duration::MAX),
+            None => {
+                let (endpoints, max_delay) = &*self.nearest.read();
+                (endpoints.choose(&mut rand::rng())?.clone(), *max_delay)
+            }
+        };
+        let delay = endpoint.health().get_delay_if_healthy(now)?;
+        (delay <= max_delay).then_some(endpoint)
+    }
+
+    fn update_nearest(&self, now: Instant) {
+        let endpoints = self.list_endpoints();
+        let delays: Vec<_> = endpoints
+            .iter()
+            .filter_map(|endpoint| Some((endpoint.health().get_delay_if_healthy(now)?, endpoint)))
+            .collect();
+        let min_delay = delays.iter().map(|(delay, _)| *delay).min();
+        let max_delay =
+            min_delay.unwrap_or_default() + Duration::from_micros(SELECTION_JITTER_US.into());
+        let nearest = delays
+            .into_iter()
+            .filter(|(delay, _)| *delay <= max_delay)
+            .map(|(_, endpoint)| endpoint.clone());
+        *self.nearest.write() = (nearest.collect(), max_delay);
+    }
+
+    /// Suspects `endpoint` on circumstantial evidence, unless `max_faulty` others are suspected.
+    pub fn suspect_endpoint(&self, endpoint: &Endpoint, max_faulty: usize) {
+        let (now, endpoints) = (Instant::now(), self.list_endpoints());
+        if endpoints
+            .iter()
+            .filter(|other| other.health().is_suspected(now))
+            .count()
+            < max_faulty
+        {
+            endpoint.mark_suspected();
+        }
+    }
+
     /// Returns the available endpoint with the lowest cost. `preferred` counts as the nearest one.
     /// `get_extra_cost` returns `None` for a validator to exclude.
     pub fn select_endpoint(
         &self,
         preferred: Option<ValidatorId>,
-        get_extra_cost: impl Fn(ValidatorId) -> Option<Duration>,
+        get_extra_cost: impl Fn(ValidatorId, &Health) -> Option<Duration>,
     ) -> Option<Arc<Endpoint>> {
         let now = Instant::now();
         let mut random = rand::rng();
@@ -123,18 +177,13 @@ impl Pool {
             if !health.is_available(now) {
                 return None;
             }
-            let mut cost = health.get_penalty(now) + get_extra_cost(endpoint.validator)?;
+            let mut cost = health.get_penalty(now) + get_extra_cost(endpoint.validator, &health)?;
             if preferred != Some(endpoint.validator) {
                 let jitter_us = random.random_range(0..SELECTION_JITTER_US);
                 cost += health.get_expected_delay(now) + Duration::from_micros(jitter_us.into());
             }
             Some(cost)
         };
-        if let Some(endpoint) = preferred.and_then(|validator| self.find_endpoint(validator))
-            && get_cost(&endpoint) == Some(Duration::ZERO)
-        {
-            return Some(endpoint);
-        }
         self.list_endpoints()
             .iter()
             .filter_map(|endpoint| Some((get_cost(endpoint)?, endpoint)))
@@ -192,10 +241,11 @@ fn check_endpoints(endpoints: &[EndpointOptions]) -> Result<(), ConfigError> {
 async fn run_prober(pool: Weak<Pool>) {
     loop {
         tokio::time::sleep(PROBE_TICK).await;
-        let Some(endpoints) = pool.upgrade().map(|pool| pool.list_endpoints()) else {
+        let Some(pool) = pool.upgrade() else {
             return;
         };
-        let now = Instant::now();
+        let (now, endpoints) = (Instant::now(), pool.list_endpoints());
+        pool.update_nearest(now);
         let mut idle_probe_count = 0;
         for endpoint in endpoints.iter() {
             let mut health = endpoint.health();

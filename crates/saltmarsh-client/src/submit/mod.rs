@@ -4,7 +4,6 @@
 //! retries and hedged requests are safe.
 
 mod attempt;
-mod budget;
 mod schedule;
 
 use std::time::Duration;
@@ -12,7 +11,6 @@ use std::time::Duration;
 use saltmarsh_api::{BatchQuery, Execution, SubmitQuery};
 use saltmarsh_types::{Batch, BatchKey, ValidatorId};
 
-pub(crate) use budget::HedgeState;
 use schedule::Submission;
 
 use crate::reads::{build_status_request, build_submit_request};

@@ -33,6 +33,11 @@ const MAX_ACCEPTANCE_BACKOFF: Duration = Duration::from_secs(8);
 /// The delay before asking a validator again that answered without a terminal status.
 const REPEAT_DELAY: Duration = Duration::from_millis(250);
 
+/// Exceeds the difference between validators' delays in forwarding a batch to a leader.
+const REORDERING_MARGIN: Duration = Duration::from_millis(150);
+/// How often a batch older than the block interval checks whether a later one is already final.
+const REORDERING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
 /// Written by an attempt's future and read by the scheduler.
 #[derive(Default)]
 struct Progress {
@@ -47,6 +52,8 @@ struct Attempt<'a> {
     started_at: Instant,
     acceptance_deadline: Instant,
     finality_deadline: Instant,
+    /// Only the first accepted attempt is checked: a batch that is late again is the likely cause.
+    reordering_check_at: Option<Instant>,
     is_active: bool,
 }
 
@@ -62,7 +69,11 @@ impl Attempt<'_> {
     fn get_deadline(&self) -> Option<Instant> {
         self.is_active.then(|| match self.get_acceptance() {
             _ if self.has_validator_failed() => self.started_at,
-            Some(_) => self.finality_deadline,
+            Some(_) => self
+                .reordering_check_at
+                .map_or(self.finality_deadline, |time| {
+                    time.min(self.finality_deadline)
+                }),
             None => self.acceptance_deadline,
         })
     }
@@ -91,7 +102,8 @@ pub(super) struct Submission<'a> {
 impl<'a> Submission<'a> {
     pub fn new(target: &'a Target<'a>, first_validator: Option<ValidatorId>) -> Self {
         let client = &target.client;
-        client.shared.hedge_state.lock().record_submission();
+        client.shared.budgets.speculation.record_request();
+        client.shared.budgets.failover.record_request();
         Self {
             target,
             retry: RetryState::new(&client.shared.pool, first_validator),
@@ -224,13 +236,18 @@ impl<'a> Submission<'a> {
             started_at: now,
             acceptance_deadline: sent_at + response_timeout + backoff,
             finality_deadline: sent_at + self.get_finality_timeout(),
+            reordering_check_at: (target.batch.is_some() && self.finality_timeout_count == 0)
+                .then(|| sent_at + self.get_block_interval()),
             is_active: true,
         }
     }
 
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.target.client.genesis().parameters().block_interval_ms)
+    }
+
     fn get_finality_timeout(&self) -> Duration {
-        let block_interval_ms = self.target.client.genesis().parameters().block_interval_ms;
-        let initial = Duration::from_millis(block_interval_ms) + FINALITY_ALLOWANCE;
+        let initial = self.get_block_interval() + FINALITY_ALLOWANCE;
         self.finality_timeout_count
             .checked_sub(1)
             .map_or(initial, |exponent| {
@@ -278,54 +295,59 @@ impl<'a> Submission<'a> {
                 self.acceptance_timeout_count += 1;
                 attempt.endpoint.record_timeout(attempt.started_at);
             }
+            Some(acceptance) if self.is_dropped(attempt, acceptance) => {
+                self.finality_timeout_count += 1;
+                let client = &self.target.client;
+                client
+                    .shared
+                    .pool
+                    .suspect_endpoint(&attempt.endpoint, client.validator_set().max_faulty());
+            }
+            Some(_) if now < attempt.finality_deadline => {
+                self.attempts[index].reordering_check_at = Some(now + REORDERING_CHECK_INTERVAL);
+                return;
+            }
             Some(acceptance) => {
                 self.finality_timeout_count += 1;
-                if self.target.batch.is_some() {
-                    self.record_late_batch(&attempt.endpoint, acceptance.time, now);
+                let mut health = attempt.endpoint.health();
+                if self.target.batch.is_some() && !health.has_delivered_since(acceptance.time) {
+                    health.mark_slow(now);
                 }
             }
         }
-        let is_unhealthy = {
+        let has_failed = attempt.has_validator_failed() || {
             let health = attempt.endpoint.health();
             !health.is_available(now) || health.is_suspected(now)
         };
-        // Leaving a failed validator is not speculative, so it needs no token.
-        if attempt.has_validator_failed()
-            || is_unhealthy
-            || self.target.client.shared.hedge_state.lock().take_token(now)
-        {
-            self.attempts[index].is_active = false;
+        let budgets = &self.target.client.shared.budgets;
+        let budget = if has_failed {
+            &budgets.failover
         } else {
-            let deadline = now + self.get_finality_timeout();
-            let attempt = &mut self.attempts[index];
-            (attempt.acceptance_deadline, attempt.finality_deadline) = (deadline, deadline);
-        }
+            &budgets.speculation
+        };
+        self.retry.prefer_deliveries_since(attempt.started_at);
+        let deadline = now + self.get_finality_timeout();
+        let attempt = &mut self.attempts[index];
+        // Without a token, the attempt stays active until the next deadline.
+        attempt.is_active = !budget.take_token(now);
+        attempt
+            .progress
+            .has_validator_failed
+            .store(false, Ordering::Relaxed);
+        (attempt.acceptance_deadline, attempt.finality_deadline) = (deadline, deadline);
+        attempt.reordering_check_at = None;
     }
 
-    /// Suspects `endpoint` of dropping batches if later batches are final, but none through it.
-    fn record_late_batch(&self, endpoint: &Endpoint, accepted_at: Instant, now: Instant) {
-        let client = &self.target.client;
-        if endpoint.health().has_delivered_since(accepted_at) {
-            return;
-        }
-        endpoint.health().mark_slow(now);
-        // A batch that is late through several validators is itself the likely cause.
-        if self.finality_timeout_count <= 2
-            && client
-                .shared
-                .hedge_state
-                .lock()
-                .has_later_delivery(accepted_at)
-        {
-            let endpoints = client.shared.pool.list_endpoints();
-            let suspect_count = endpoints
-                .iter()
-                .filter(|other| other.health().is_suspected(now))
-                .count();
-            if suspect_count < client.validator_set().max_faulty() {
-                endpoint.mark_suspected();
-            }
-        }
+    /// Whether a batch submitted well after `acceptance` is final, which rules out a stall, although
+    /// no later batch became final through the validator of `attempt`.
+    fn is_dropped(&self, attempt: &Attempt<'_>, acceptance: Acceptance) -> bool {
+        let forwarded_at = acceptance.time + self.target.request.service_time + REORDERING_MARGIN;
+        attempt.reordering_check_at.is_some()
+            && *self.target.client.shared.last_delivery_at.lock() > Some(forwarded_at)
+            && !attempt
+                .endpoint
+                .health()
+                .has_delivered_since(acceptance.time)
     }
 
     fn handle_result(
@@ -369,8 +391,12 @@ impl<'a> Submission<'a> {
             && self.target.batch.is_some()
             && !self.is_accepted()
         {
-            attempt.endpoint.health().record_delivery(acceptance.time);
-            shared.hedge_state.lock().record_delivery(acceptance.time);
+            attempt
+                .endpoint
+                .health()
+                .record_delivery(attempt.started_at);
+            let mut last_delivery_at = shared.last_delivery_at.lock();
+            *last_delivery_at = last_delivery_at.max(Some(attempt.started_at));
         }
     }
 
