@@ -1,0 +1,69 @@
+//! Key files and client configuration files.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use saltmarsh_api::files::*;
+use saltmarsh_crypto::{Scheme, SecretKey};
+use tempfile::TempDir;
+
+#[test]
+fn key_file_is_private_and_is_never_overwritten() {
+    let directory = TempDir::new().unwrap();
+    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+        let (path, key) = (
+            directory.path().join(scheme.name()),
+            SecretKey::generate(scheme),
+        );
+        write_secret_key(&path, &key).unwrap();
+        write_secret_key(&path, &SecretKey::generate(scheme)).unwrap_err();
+        assert_eq!(
+            read_secret_key(&path).unwrap().public_key(),
+            key.public_key()
+        );
+        assert_eq!(
+            fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        assert!(
+            read_secret_key(&path)
+                .unwrap_err()
+                .to_string()
+                .contains("chmod 600")
+        );
+    }
+}
+
+#[test]
+fn error_for_a_truncated_key_does_not_quote_it() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("bank.key");
+    write_secret_file(&path, b"saltmarsh-secret-key-v1:falcon-512:59abcdef").unwrap();
+    let message = read_secret_key(&path).unwrap_err().to_string();
+    assert!(
+        message.contains("bank.key") && !message.contains("59abcdef"),
+        "{message}"
+    );
+}
+
+#[test]
+fn config_resolves_relative_paths_and_rejects_unknown_keys() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("client.toml");
+    let text = "genesis_file = '/network/genesis.json'\r\n[[endpoint]]\r\nvalidator = 3\r\ntoken_file = 'tokens/3'\r\n";
+    fs::write(&path, text).unwrap();
+    let file = ClientFile::read(&path).unwrap();
+    assert_eq!(file.genesis_file.to_str(), Some("/network/genesis.json"));
+    assert_eq!(
+        file.endpoints[0].token_file,
+        Some(directory.path().join("tokens/3"))
+    );
+
+    fs::write(&path, format!("{text}token = 'hunter2'")).unwrap();
+    let message = ClientFile::read(&path).unwrap_err().to_string();
+    assert!(
+        message.contains("line 5: unknown field `token`") && !message.contains("hunter2"),
+        "{message}"
+    );
+}
