@@ -3,7 +3,6 @@
 use std::process::ExitCode;
 
 use saltmarsh_client::SubmitError;
-use saltmarsh_node::NodeError;
 
 use crate::output::OutputClosed;
 
@@ -33,6 +32,6 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(SubmitError::Unresolved { .. }) => UNRESOLVED,
         Some(SubmitError::OperationRejected { .. }) => REJECTED,
-        _ => error.downcast_ref().map_or(1, NodeError::get_exit_code),
+        _ => 1,
     })
 }

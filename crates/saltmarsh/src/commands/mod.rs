@@ -72,7 +72,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => run_async(demo::run_command(arguments)),
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
-            Self::Node(arguments) => node::run_command(arguments).map(Termination::report),
+            Self::Node(arguments) => Ok(node::run_command(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),

@@ -1,8 +1,8 @@
 //! `saltmarsh node`: runs one validator until it is signalled or fails.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
-use anyhow::Result;
 use saltmarsh_node::{NoHooks, NodeConfig, init_logging, run_node};
 
 #[derive(clap::Args)]
@@ -12,8 +12,20 @@ pub struct Arguments {
     config: PathBuf,
 }
 
-pub fn run_command(arguments: Arguments) -> Result<()> {
+/// The exit code follows `sysexits.h`, so that a service manager can tell the causes apart.
+pub fn run_command(arguments: Arguments) -> ExitCode {
+    match run_validator(arguments) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let exit_code = error.get_exit_code();
+            eprintln!("error: {:#}", anyhow::Error::from(error));
+            exit_code.into()
+        }
+    }
+}
+
+fn run_validator(arguments: Arguments) -> saltmarsh_node::Result<()> {
     let config = NodeConfig::load(&arguments.config)?;
     init_logging(&config.log)?;
-    Ok(run_node(config, NoHooks)?)
+    run_node(config, NoHooks)
 }
