@@ -1,0 +1,160 @@
+"""Conformance of the independent verifier with the proof and signature test vectors."""
+
+import contextlib
+import io
+import json
+import random
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(REPOSITORY / "tools"))
+
+import verify_proof as verifier  # noqa: E402
+
+VECTOR_DIRECTORY = REPOSITORY / "test-vectors"
+SIGNATURE_DIRECTORY = REPOSITORY / "crates/saltmarsh-crypto/tests/data"
+VECTORS = json.loads((VECTOR_DIRECTORY / "manifest.json").read_text())["vectors"]
+
+# An invalid vector must fail the check that it was built for, not an unrelated one.
+ERROR_PATTERNS = {
+    "header_mismatch": "votes are for",
+    "history_mismatch": "history",
+    "invalid_evidence": "votes differ|do not conflict|signature of",
+    "invalid_signature": "signature of",
+    "invalid_transition": r"transition \d",
+    "malformed_claim": "claim|certified_height|receipt indexes",
+    "malformed_file": "truncated|trailing|outside|varint|bitmap|start with",
+    "malformed_json": "has the hash",
+    "missing_link": "no link",
+    "outside_epoch": "outside epoch",
+    "pin_conflict": "conflicts with the pin",
+    "receipts_mismatch": "receipt",
+    "retired_signers": "do not descend",
+    "state_mismatch": "account",
+    "unknown_epoch": "no validator set for epoch",
+    "unknown_signer": "signer index .* not below",
+    "wrong_network": "network ID",
+    "wrong_scheme": "certificate scheme",
+    "wrong_signer_count": "signer count",
+    "wrong_validator_set": "names the set",
+    "wrong_vote_epoch": "vote epoch",
+    "wrong_vote_kind": "vote kind",
+}
+
+
+def build_arguments(vector):
+    arguments = [str(VECTOR_DIRECTORY / vector["file"])]
+    for name, value in vector["anchor"].items():
+        is_hash = name == "network_id"
+        arguments += ["--network-id", value] if is_hash else [f"--{name}", VECTOR_DIRECTORY / value]
+    if "pin" in vector:
+        arguments += ["--pin", vector["pin"]]
+    for link in vector.get("links", []):
+        arguments += ["--link", VECTOR_DIRECTORY / link]
+    return [str(argument) for argument in arguments]
+
+
+def get_expected_status(vector):
+    if "error" in vector:
+        return verifier.EXIT_NOT_VERIFIED
+    outcomes = {receipt["outcome"] for receipt in vector["expected"].get("receipts", [])}
+    return verifier.EXIT_REJECTED_RECEIPT if outcomes - {"settled"} else 0
+
+
+def find_vector(name):
+    return next(vector for vector in VECTORS if vector["name"] == name)
+
+
+def run_verifier(arguments):
+    output, errors = io.StringIO(), io.StringIO()
+    with contextlib.redirect_stdout(output), contextlib.redirect_stderr(errors):
+        status = verifier.main(arguments)
+    return status, output.getvalue(), errors.getvalue()
+
+
+class VectorTests(unittest.TestCase):
+    def test_reports_expected_values_of_valid_vectors(self):
+        vectors = [vector for vector in VECTORS if "expected" in vector]
+        self.assertGreaterEqual(len(vectors), 40)
+        for vector in vectors:
+            with self.subTest(vector["name"]):
+                status, output, errors = run_verifier([*build_arguments(vector), "--json"])
+                self.assertEqual(status, get_expected_status(vector), errors)
+                report, expected = json.loads(output), vector["expected"]
+                self.assertEqual({key: report[key] for key in expected}, expected)
+                self.assertRegex(run_verifier(build_arguments(vector))[1], "^VERIFIED")
+
+    def test_rejects_invalid_vectors_with_expected_reason(self):
+        vectors = [vector for vector in VECTORS if "error" in vector]
+        self.assertGreaterEqual(len(vectors), 110)
+        for vector in vectors:
+            with self.subTest(vector["name"]):
+                status, output, errors = run_verifier(build_arguments(vector))
+                self.assertEqual((status, output), (verifier.EXIT_NOT_VERIFIED, ""))
+                _, _, reason = errors.split(": ", 2)
+                self.assertRegex(reason, ERROR_PATTERNS[vector["error"]])
+
+    def test_agrees_with_signature_vectors(self):
+        for name, scheme in zip(("falcon", "ml-dsa"), verifier.SCHEMES, strict=True):
+            lines = (SIGNATURE_DIRECTORY / f"{name}-vectors.jsonl").read_text().splitlines()
+            vectors = [json.loads(line) for line in lines]
+            self.assertEqual({vector["valid"] for vector in vectors}, {False, True})
+            for vector in vectors:
+                with self.subTest(scheme=name, case=vector["case"]):
+                    keys = ("public_key", "message", "signature")
+                    inputs = [bytes.fromhex(vector[key]) for key in keys]
+                    self.assertEqual(scheme.verify_signature(*inputs), vector["valid"])
+
+
+class InputTests(unittest.TestCase):
+    def test_rejects_every_mutation_of_a_proof(self):
+        generator = random.Random(1)
+        for name, mutation_count in (("mixed-claims", 1500), ("ml-dsa-batch", 150)):
+            vector = find_vector(name)
+            anchor = verifier.load_anchor(verifier.parse_arguments(build_arguments(vector)))
+            original = (VECTOR_DIRECTORY / vector["file"]).read_bytes()
+            for offset in generator.sample(range(len(original)), mutation_count):
+                flipped = bytearray(original)
+                flipped[offset] ^= 1 << generator.randrange(8)
+                for data in (bytes(flipped), original[:offset]):
+                    with self.assertRaises(verifier.VerificationError, msg=f"{name} at {offset}"):
+                        verifier.verify_proof(data, anchor)
+
+    def test_rejects_malformed_validator_files(self):
+        original = (VECTOR_DIRECTORY / "anchors/validators-epoch-0.json").read_text()
+        for old, new, reason in [
+            ('"epoch": 0', '"epoch": 0, "epoch": 0', "repeated key"),
+            ('"epoch": 0', '"epoch": 0, "quorum": 1', "quorum"),
+            ('"epoch": 0', '"epoch": false', "epoch is not a u64"),
+            ('"epoch": 0', '"epoch": 0.0', "epoch is not a u64"),
+            ('"id": 1', '"id": 0', "ascending"),
+            ('"validator-1"', '"\\ud800"', "string"),
+            ("falcon-512:09", "falcon-512:", "896 bytes, expected 897"),
+            ("{", "[" * 100_000, "malformed JSON"),
+        ]:
+            with self.subTest(reason), self.assertRaisesRegex(verifier.VerificationError, reason):
+                verifier.parse_validators_json(original.replace(old, new, 1).encode())
+
+    def test_does_not_ignore_an_empty_pin(self):
+        status, _, errors = run_verifier([*build_arguments(find_vector("balance")), "--pin", ""])
+        self.assertEqual(status, verifier.EXIT_NOT_VERIFIED)
+        self.assertIn("HEIGHT:DIGEST", errors)
+
+
+class ProcessTests(unittest.TestCase):
+    def run_without_site_packages(self, arguments):
+        command = [sys.executable, "-I", "-S", verifier.__file__, *arguments]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def test_marks_a_rejected_transfer(self):
+        result = self.run_without_site_packages(build_arguments(find_vector("rejected-transfer")))
+        self.assertEqual(result.returncode, verifier.EXIT_REJECTED_RECEIPT)
+        self.assertIn("REJECTED", result.stdout)
+        self.assertNotIn("SETTLED", result.stdout)
+
+    def test_requires_a_trust_anchor(self):
+        result = self.run_without_site_packages(build_arguments(find_vector("balance"))[:1])
+        self.assertEqual((result.returncode, result.stdout), (2, ""))

@@ -1,0 +1,1303 @@
+#!/usr/bin/env python3
+"""Verify a Saltmarsh proof or evidence file offline, with the standard library only.
+
+This program shares no code with the validators. It follows docs/proof-format.md, whose section
+numbers it cites, the Falcon specification 1.2 and FIPS 204. It reads no clock and opens no socket.
+
+Exit status: 0 verified; 1 not verified; 2 wrong usage; 3 verified, but a receipt is a rejection.
+"""
+
+from __future__ import annotations
+
+import argparse
+import hashlib
+import json
+import re
+import struct
+import sys
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import islice, pairwise
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+JsonObject = dict[str, Any]
+
+EXIT_NOT_VERIFIED = 1
+EXIT_REJECTED_RECEIPT = 3
+
+
+class VerificationError(Exception):
+    """The input is malformed, or the trust anchor does not authenticate it."""
+
+
+def require(condition: object, reason: str) -> None:
+    """Raise `VerificationError` with `reason` unless `condition` is true."""
+    if not condition:
+        raise VerificationError(reason)
+
+
+def hash_parts(*parts: bytes) -> bytes:
+    """Return the SHA-256 digest of the concatenation of `parts`."""
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def is_ascending(values: Sequence[int]) -> bool:
+    """Return whether `values` is strictly ascending."""
+    return all(first < second for first, second in pairwise(values))
+
+
+def squeeze_words(squeeze: Callable[[int], bytes], word_size: int) -> Iterator[bytes]:
+    """Yield the unbounded output of the SHAKE digest method `squeeze` in `word_size` bytes."""
+    start, end = 0, 640 * word_size
+    while True:
+        output = squeeze(end)
+        yield from (output[offset : offset + word_size] for offset in range(start, end, word_size))
+        start, end = end, 2 * end
+
+
+# Section 2: Falcon-512
+
+FALCON_Q = 12289
+FALCON_DEGREE = 512
+FALCON_MAX_COEFFICIENT = 2047
+FALCON_MAX_SQUARED_NORM = 34_034_726
+
+
+def format_bits(data: bytes) -> str:
+    """Return the bits of `data` as text, most significant bit first."""
+    return f"{int.from_bytes(data, 'big'):0{8 * len(data)}b}"
+
+
+def decode_falcon_key(public_key: bytes) -> list[int] | None:
+    """Return the coefficients of h, or None if `public_key` is malformed."""
+    if len(public_key) != 897 or public_key[0] != 0x09:
+        return None
+    bits = format_bits(public_key[1:])
+    coefficients = [int(bits[offset : offset + 14], 2) for offset in range(0, len(bits), 14)]
+    return coefficients if max(coefficients) < FALCON_Q else None
+
+
+def decompress_falcon_signature(compressed: bytes) -> list[int] | None:
+    """Return the coefficients of s2, or None if `compressed` is not their canonical encoding."""
+    bits = format_bits(compressed)
+    coefficients = []
+    offset = 0
+    for _ in range(FALCON_DEGREE):
+        terminator = bits.find("1", offset + 8)
+        if terminator < 0:
+            return None
+        is_negative = bits[offset] == "1"
+        magnitude = int(bits[offset + 1 : offset + 8], 2) + 128 * (terminator - offset - 8)
+        if magnitude > FALCON_MAX_COEFFICIENT or (is_negative and magnitude == 0):
+            return None
+        coefficients.append(-magnitude if is_negative else magnitude)
+        offset = terminator + 1
+    return None if "1" in bits[offset:] else coefficients
+
+
+def multiply_falcon_polynomials(first: Sequence[int], second: Sequence[int]) -> list[int]:
+    """Return a polynomial that is congruent to the product modulo q and x^512 + 1.
+
+    Kronecker substitution: no coefficient of the integer product exceeds 512 q^2 < 2^64.
+    """
+
+    def evaluate_polynomial(coefficients: Sequence[int]) -> int:
+        words = struct.pack("<512Q", *(value % FALCON_Q for value in coefficients))
+        return int.from_bytes(words, "little")
+
+    product = evaluate_polynomial(first) * evaluate_polynomial(second)
+    terms = struct.unpack("<1024Q", product.to_bytes(8192, "little"))
+    return [terms[index] - terms[index + FALCON_DEGREE] for index in range(FALCON_DEGREE)]
+
+
+def verify_falcon(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    """Return whether `signature` is a padded round-3 Falcon-512 signature of `message`."""
+    if len(signature) != 666 or signature[0] != 0x39:
+        return False
+    h = decode_falcon_key(public_key)
+    s2 = decompress_falcon_signature(signature[41:])
+    if h is None or s2 is None:
+        return False
+    words = squeeze_words(hashlib.shake_256(signature[1:41] + message).digest, 2)
+    samples = (int.from_bytes(word, "big") for word in words)
+    point = islice((sample for sample in samples if sample < 5 * FALCON_Q), FALCON_DEGREE)
+    s1 = [
+        (sample - term + FALCON_Q // 2) % FALCON_Q - FALCON_Q // 2
+        for sample, term in zip(point, multiply_falcon_polynomials(s2, h), strict=True)
+    ]
+    return sum(value * value for value in s1 + s2) <= FALCON_MAX_SQUARED_NORM
+
+
+# Section 2: ML-DSA-44. Algorithm numbers are those of FIPS 204.
+
+ML_DSA_Q = 8_380_417
+ML_DSA_RANK = 4  # k and l
+ML_DSA_D = 13
+ML_DSA_TAU = 39
+ML_DSA_GAMMA1 = 1 << 17
+ML_DSA_GAMMA2 = (ML_DSA_Q - 1) // 88
+ML_DSA_BETA = 78
+ML_DSA_OMEGA = 80
+ML_DSA_ZETAS = [pow(1753, int(f"{index:08b}"[::-1], 2), ML_DSA_Q) for index in range(256)]
+
+
+def compute_ntt(polynomial: Sequence[int]) -> list[int]:
+    """Algorithm 41."""
+    values = list(polynomial)
+    zetas = iter(ML_DSA_ZETAS[1:])
+    for length in (128, 64, 32, 16, 8, 4, 2, 1):
+        for start in range(0, 256, 2 * length):
+            zeta = next(zetas)
+            for index in range(start, start + length):
+                term = zeta * values[index + length]
+                values[index + length] = (values[index] - term) % ML_DSA_Q
+                values[index] = (values[index] + term) % ML_DSA_Q
+    return values
+
+
+def invert_ntt(transformed: Sequence[int]) -> list[int]:
+    """Algorithm 42."""
+    values = list(transformed)
+    zetas = reversed(ML_DSA_ZETAS)
+    for length in (1, 2, 4, 8, 16, 32, 64, 128):
+        for start in range(0, 256, 2 * length):
+            zeta = -next(zetas)
+            for index in range(start, start + length):
+                low, high = values[index], values[index + length]
+                values[index] = (low + high) % ML_DSA_Q
+                values[index + length] = zeta * (low - high) % ML_DSA_Q
+    scale = pow(256, -1, ML_DSA_Q)
+    return [value * scale % ML_DSA_Q for value in values]
+
+
+def unpack_polynomials(data: bytes, bit_width: int) -> list[list[int]]:
+    """Split `data` into polynomials of 256 little-endian coefficients of `bit_width` bits."""
+    size, mask = 32 * bit_width, (1 << bit_width) - 1
+    packed = (int.from_bytes(data[i : i + size], "little") for i in range(0, len(data), size))
+    return [[value >> (bit_width * index) & mask for index in range(256)] for value in packed]
+
+
+def unpack_hints(data: bytes) -> list[bytes] | None:
+    """Algorithm 21: return the hinted indexes of each polynomial, or None if malformed."""
+    hints = []
+    start = 0
+    for end in data[ML_DSA_OMEGA:]:
+        if not start <= end <= ML_DSA_OMEGA or not is_ascending(data[start:end]):
+            return None
+        hints.append(data[start:end])
+        start = end
+    return None if any(data[start:ML_DSA_OMEGA]) else hints
+
+
+def sample_challenge(seed: bytes) -> list[int]:
+    """Algorithm 29."""
+    stream = (word[0] for word in squeeze_words(hashlib.shake_256(seed).digest, 1))
+    signs = int.from_bytes(bytes(islice(stream, 8)), "little")
+    challenge = [0] * 256
+    for index in range(256 - ML_DSA_TAU, 256):
+        target = next(value for value in stream if value <= index)
+        challenge[index] = challenge[target]
+        challenge[target] = -1 if signs & 1 else 1
+        signs >>= 1
+    return challenge
+
+
+def sample_matrix_entry(rho: bytes, row: int, column: int) -> Iterator[int]:
+    """Algorithms 30 and 32."""
+    words = squeeze_words(hashlib.shake_128(rho + bytes([column, row])).digest, 3)
+    samples = (int.from_bytes(word, "little") & 0x7FFFFF for word in words)
+    return islice((sample for sample in samples if sample < ML_DSA_Q), 256)
+
+
+def use_hint(value: int, *, is_hinted: bool) -> int:
+    """Algorithms 36 and 40."""
+    low = value % (2 * ML_DSA_GAMMA2)
+    if low > ML_DSA_GAMMA2:
+        low -= 2 * ML_DSA_GAMMA2
+    high = (value - low) // (2 * ML_DSA_GAMMA2)
+    if value - low == ML_DSA_Q - 1:
+        high, low = 0, low - 1
+    return (high + (1 if low > 0 else -1)) % 44 if is_hinted else high
+
+
+def verify_ml_dsa(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    """Algorithms 3 and 8, with an empty context."""
+    if len(public_key) != 1312 or len(signature) != 2420:
+        return False
+    commitment = signature[:32]
+    z = [[ML_DSA_GAMMA1 - v for v in row] for row in unpack_polynomials(signature[32:2336], 18)]
+    hints = unpack_hints(signature[2336:])
+    if hints is None or max(abs(v) for row in z for v in row) >= ML_DSA_GAMMA1 - ML_DSA_BETA:
+        return False
+    z_ntt = [compute_ntt(polynomial) for polynomial in z]
+    challenge_ntt = compute_ntt(sample_challenge(commitment))
+    key_hash = hashlib.shake_256(public_key).digest(64)
+    transcript = hashlib.shake_256(hashlib.shake_256(key_hash + b"\0\0" + message).digest(64))
+    for row, t1 in enumerate(unpack_polynomials(public_key[32:], 10)):
+        w_ntt = [-c * (t << ML_DSA_D) for c, t in zip(challenge_ntt, compute_ntt(t1), strict=True)]
+        for column in range(ML_DSA_RANK):
+            for index, entry in enumerate(sample_matrix_entry(public_key[:32], row, column)):
+                w_ntt[index] += entry * z_ntt[column][index]
+        w1 = sum(
+            use_hint(value, is_hinted=index in hints[row]) << (6 * index)
+            for index, value in enumerate(invert_ntt(w_ntt))
+        )
+        transcript.update(w1.to_bytes(192, "little"))
+    return transcript.digest(32) == commitment
+
+
+@dataclass(frozen=True)
+class Scheme:
+    """A row of the table in section 2."""
+
+    code: int
+    name: str
+    key_size: int
+    signature_size: int
+    verify_signature: Callable[[bytes, bytes, bytes], bool]
+
+
+FALCON = Scheme(1, "falcon-512", 897, 666, verify_falcon)
+SCHEMES = (FALCON, Scheme(2, "ml-dsa-44", 1312, 2420, verify_ml_dsa))
+
+
+# Section 1: encoding
+
+
+class Reader:
+    """A cursor that decodes the primitive types and rejects every noncanonical form."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.offset = 0
+
+    def read_raw(self, size: int) -> bytes:
+        require(self.offset + size <= len(self.data), f"truncated after {len(self.data)} bytes")
+        self.offset += size
+        return self.data[self.offset - size : self.offset]
+
+    def get_bytes_since(self, start: int) -> bytes:
+        return self.data[start : self.offset]
+
+    def read_integer(self, size: int) -> int:
+        return int.from_bytes(self.read_raw(size), "big")
+
+    def read_bounded(self, size: int, name: str, minimum: int, maximum: int) -> int:
+        value = self.read_integer(size)
+        require(minimum <= value <= maximum, f"{name} {value} is outside {minimum}..={maximum}")
+        return value
+
+    def read_kind(self, name: str, kind_count: int) -> int:
+        return self.read_bounded(1, name, 0, kind_count - 1)
+
+    def read_varint(self, maximum: int = 2**64 - 1) -> int:
+        start, value = self.offset, 0
+        for shift in range(0, 70, 7):
+            byte = self.read_integer(1)
+            value |= (byte & 0x7F) << shift
+            if byte < 0x80:
+                require(byte or not shift, f"varint at offset {start} is not minimal")
+                require(value <= maximum, f"varint {value} at offset {start} exceeds {maximum}")
+                return value
+        raise VerificationError(f"varint at offset {start} exceeds 10 bytes")
+
+    def read_digest(self) -> bytes:
+        return self.read_raw(32)
+
+    def read_version(self) -> None:
+        self.read_bounded(1, "version", 1, 1)
+
+    def read_preamble(self, tag: bytes) -> None:
+        require(self.read_raw(8) == tag, f"the file does not start with {tag.decode()}")
+        self.read_version()
+
+    def read_option(self, read_value: Callable[[Reader], T]) -> T | None:
+        return read_value(self) if self.read_kind("option flag", 2) else None
+
+    def read_bytes(self, max_size: int) -> bytes:
+        return self.read_raw(self.read_varint(max_size))
+
+    def read_string(self) -> str:
+        try:
+            return self.read_bytes(255).decode()
+        except UnicodeDecodeError as error:
+            raise VerificationError(f"string before offset {self.offset}: {error}") from error
+
+    def read_list(self, read_item: Callable[[Reader], T], max_count: int) -> list[T]:
+        return [read_item(self) for _ in range(self.read_varint(max_count))]
+
+    def read_siblings(self) -> list[bytes]:
+        return self.read_list(Reader.read_digest, 2**23)
+
+    def read_scheme(self) -> Scheme:
+        return SCHEMES[self.read_bounded(1, "scheme", 1, len(SCHEMES)) - 1]
+
+    def read_public_key(self) -> tuple[Scheme, bytes]:
+        scheme = self.read_scheme()
+        key = self.read_raw(scheme.key_size)
+        is_well_formed = scheme is not FALCON or decode_falcon_key(key) is not None
+        require(is_well_formed, f"malformed {scheme.name} key before offset {self.offset}")
+        return scheme, key
+
+    def require_end(self) -> None:
+        require(self.offset == len(self.data), f"{len(self.data) - self.offset} trailing bytes")
+
+
+def encode_varint(value: int) -> bytes:
+    """Return the unsigned LEB128 encoding of `value`."""
+    if value < 0x80:
+        return bytes([value])
+    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+
+
+# Section 3: Merkle trees
+
+
+def compute_root(
+    name: str, leaves: Sequence[tuple[int, bytes]], leaf_count: int, siblings: Sequence[bytes]
+) -> tuple[bytes, dict[tuple[int, int], bytes]]:
+    """Return the root for (index, leaf) pairs, and every left child by (level, index).
+
+    `name` identifies the tree in error messages.
+    """
+    indexes = [index for index, _ in leaves]
+    require(
+        indexes and is_ascending([*indexes, leaf_count]),
+        f"{name} indexes must be nonempty, strictly ascending and below {leaf_count}",
+    )
+    unused_siblings = list(reversed(siblings))
+
+    def take_sibling() -> bytes:
+        require(unused_siblings, f"the {name} path of {len(siblings)} digests is too short")
+        return unused_siblings.pop()
+
+    nodes = {index: hash_parts(b"\0", leaf) for index, leaf in leaves}
+    left_children = {}
+    level, width = 0, leaf_count
+    while width > 1:
+        parents = {}
+        for left_index in sorted({index & ~1 for index in nodes}):
+            node = left_children[level, left_index] = nodes.get(left_index) or take_sibling()
+            if left_index + 1 < width:
+                node = hash_parts(b"\1", node, nodes.get(left_index + 1) or take_sibling())
+            parents[left_index // 2] = node
+        nodes, level, width = parents, level + 1, (width + 1) // 2
+    require(not unused_siblings, f"the {name} path has {len(unused_siblings)} unused digests")
+    return nodes[0], left_children
+
+
+# Section 4: genesis and validator sets
+
+MAX_VALIDATOR_COUNT = 1000
+MAX_RECEIPT_COUNT = 4000
+
+
+@dataclass(frozen=True)
+class Validator:
+    """A member of a validator set. `keys` are the administration, voting and transport keys."""
+
+    encoded: bytes
+    validator_id: int
+    voting_scheme: Scheme
+    keys: tuple[bytes, bytes, bytes]
+
+
+def read_validator(reader: Reader) -> Validator:
+    start = reader.offset
+    validator_id = reader.read_integer(4)
+    reader.read_string()  # name
+    _, administration_key = reader.read_public_key()
+    voting_scheme, voting_key = reader.read_public_key()
+    keys = (administration_key, voting_key, reader.read_bytes(1312))
+    reader.read_string()  # peer_address
+    reader.read_string()  # api_url
+    reader.read_integer(8)  # changed_height
+    return Validator(reader.get_bytes_since(start), validator_id, voting_scheme, keys)
+
+
+@dataclass(frozen=True)
+class ValidatorSet:
+    """A valid validator set."""
+
+    digest: bytes
+    network_id: bytes
+    epoch: int
+    scheme: Scheme
+    members: list[Validator]
+
+
+def decode_validator_set(encoded: bytes) -> ValidatorSet:
+    """Decode a `ValidatorSet` and require that it is valid."""
+    reader = Reader(encoded)
+    reader.read_version()
+    network_id, epoch, scheme = reader.read_digest(), reader.read_integer(8), reader.read_scheme()
+    revision, next_id = reader.read_integer(4), reader.read_integer(4)
+    members = reader.read_list(read_validator, MAX_VALIDATOR_COUNT)
+    reader.require_end()
+    return build_validator_set(network_id, epoch, scheme, revision, next_id, members)
+
+
+def build_validator_set(
+    network_id: bytes,
+    epoch: int,
+    scheme: Scheme,
+    membership_revision: int,
+    next_validator_id: int,
+    members: list[Validator],
+) -> ValidatorSet:
+    """Require that the fields form a valid set, and compute its digest."""
+    require(
+        members and is_ascending([*(member.validator_id for member in members), next_validator_id]),
+        f"set {epoch}: IDs must be nonempty, strictly ascending and below {next_validator_id}",
+    )
+    require(
+        all(member.voting_scheme is scheme for member in members),
+        f"set {epoch} has a voting key that is not {scheme.name}",
+    )
+    keys = {key for member in members for key in member.keys}
+    require(len(keys) == 3 * len(members), f"set {epoch} has a duplicate key")
+    digest = hash_parts(
+        b"SM1:VSET\1",
+        network_id,
+        struct.pack(">QBII", epoch, scheme.code, membership_revision, next_validator_id),
+        encode_varint(len(members)),
+        *(member.encoded for member in members),
+    )
+    return ValidatorSet(digest, network_id, epoch, scheme, members)
+
+
+def read_genesis(reader: Reader) -> ValidatorSet:
+    """Decode a `Genesis`, require that it is valid, and return the set of epoch 0."""
+    start = reader.offset
+    reader.read_version()
+    reader.read_string()  # network_name
+    reader.read_bounded(8, "timestamp_ms", 0, 2**48 - 1)
+    reader.read_string()  # currency
+    reader.read_bounded(1, "currency_scale", 0, 18)
+    reader.read_bounded(8, "block_interval_ms", 0, 60_000)
+    reader.read_bounded(8, "batch_ttl_ms", 1, 3_600_000)
+    reader.read_bounded(8, "max_clock_skew_ms", 0, 600_000)
+    interval = reader.read_bounded(8, "checkpoint_interval_blocks", 2, 2**20)
+    reader.read_bounded(8, "checkpoint_delay_blocks", 1, interval)
+    reader.read_public_key()  # authority_key
+    scheme = reader.read_scheme()
+    members = reader.read_list(read_validator, MAX_VALIDATOR_COUNT)
+    participant_count = reader.read_varint(100_000)
+    for _ in range(participant_count):
+        reader.read_string()
+        reader.read_public_key()
+    account_count = 0
+    for _ in range(reader.read_varint(2**22)):
+        reader.read_bounded(4, "owner", 0, participant_count - 1)
+        account_count += reader.read_integer(4)
+        reader.read_integer(8)  # initial_balance
+    require(account_count <= 2**28, f"account count {account_count} exceeds {2**28}")
+    network_id = hash_parts(b"SM1:GENS", reader.get_bytes_since(start))
+    return build_validator_set(network_id, 0, scheme, 0, len(members), members)
+
+
+# Section 4: JSON forms. A schema is a type name, a list of one schema, or a structure.
+
+VALIDATOR_SCHEMA = {
+    "id": "u32",
+    "name": "string",
+    "administration_key": "public_key",
+    "voting_key": "public_key",
+    "transport_key": "bytes",
+    "peer_address": "string",
+    "api_url": "string",
+    "changed_height": "u64",
+}
+VALIDATOR_SET_SCHEMA = {
+    "version": "u8",
+    "network_id": "digest",
+    "epoch": "u64",
+    "scheme": "scheme",
+    "membership_revision": "u32",
+    "next_validator_id": "u32",
+    "members": [VALIDATOR_SCHEMA],
+}
+DEFAULT_PARAMETERS = {
+    "block_interval_ms": 400,
+    "batch_ttl_ms": 60_000,
+    "max_clock_skew_ms": 5000,
+    "checkpoint_interval_blocks": 1024,
+    "checkpoint_delay_blocks": 256,
+}
+GENESIS_SCHEMA = {
+    "version": "u8",
+    "network_name": "string",
+    "timestamp_ms": "u64",
+    "currency": "string",
+    "currency_scale": "u8",
+    "parameters": dict.fromkeys(DEFAULT_PARAMETERS, "u64"),
+    "authority_key": "public_key",
+    "scheme": "scheme",
+    "validators": [VALIDATOR_SCHEMA],
+    "participants": [{"name": "string", "public_key": "public_key"}],
+    "accounts": [{"owner": "u32", "account_count": "u32", "initial_balance": "amount"}],
+}
+INTEGER_SIZES = {"u8": 1, "u32": 4, "u64": 8}
+
+
+def parse_hexadecimal(text: str, name: str, size: int | None = None) -> bytes:
+    """Decode the value `name`, which must have `size` bytes if that is given."""
+    require(len(text) % 2 == 0 and re.fullmatch("[0-9a-fA-F]*", text), f"{name} is not hexadecimal")
+    require(size in (None, len(text) // 2), f"{name} has {len(text) // 2} bytes, expected {size}")
+    return bytes.fromhex(text)
+
+
+def find_scheme(name: str, path: str) -> Scheme:
+    for scheme in SCHEMES:
+        if name.isascii() and name.lower() == scheme.name:
+            return scheme
+    raise VerificationError(f"{path} has the unknown scheme {name!r}")
+
+
+def encode_json_string(text: str, type_name: str, path: str) -> bytes:
+    """Return the binary encoding of the JSON string `text` at `path`."""
+    if type_name == "amount":
+        require(re.fullmatch("0|[1-9][0-9]{0,19}", text), f"{path} is not a decimal amount")
+        return encode_json(int(text), "u64", path)
+    if type_name == "digest":
+        return parse_hexadecimal(text, path, 32)
+    if type_name == "scheme":
+        return bytes([find_scheme(text, path).code])
+    if type_name == "public_key":
+        scheme_name, _, key = text.partition(":")
+        scheme = find_scheme(scheme_name, path)
+        return bytes([scheme.code]) + parse_hexadecimal(key, path, scheme.key_size)
+    # `Reader.read_string` rejects an unpaired surrogate.
+    is_string = type_name == "string"
+    data = text.encode(errors="surrogatepass") if is_string else parse_hexadecimal(text, path)
+    return encode_varint(len(data)) + data
+
+
+def encode_json(value: Any, schema: Any, path: str) -> bytes:
+    """Return the binary encoding of the JSON `value` at `path`, which must match `schema`."""
+    if isinstance(schema, dict):
+        require(isinstance(value, dict), f"{path} is not an object")
+        wrong_keys = sorted(value.keys() ^ schema.keys())
+        require(not wrong_keys, f"{path} has unknown or missing keys: {wrong_keys}")
+        return b"".join(encode_json(value[key], schema[key], f"{path}.{key}") for key in schema)
+    if isinstance(schema, list):
+        require(isinstance(value, list), f"{path} is not an array")
+        items = (encode_json(item, schema[0], f"{path}[{i}]") for i, item in enumerate(value))
+        return encode_varint(len(value)) + b"".join(items)
+    if size := INTEGER_SIZES.get(schema):
+        require(type(value) is int and 0 <= value < 256**size, f"{path} is not a {schema}")
+        return int(value).to_bytes(size, "big")
+    require(isinstance(value, str), f"{path} is not a string")
+    return encode_json_string(value, schema, path)
+
+
+def parse_json_object(data: bytes) -> JsonObject:
+    """Parse a UTF-8 JSON object without repeated keys."""
+
+    def build_object(pairs: list[tuple[str, Any]]) -> JsonObject:
+        require(len(dict(pairs)) == len(pairs), "a JSON object has a repeated key")
+        return dict(pairs)
+
+    try:
+        document = json.loads(data.decode("utf-8-sig"), object_pairs_hook=build_object)
+    except (ValueError, RecursionError) as error:
+        raise VerificationError(f"malformed JSON: {error}") from error
+    require(isinstance(document, dict), "the JSON document is not an object")
+    return dict(document)
+
+
+def check_stated_digest(stated: object, computed: bytes, name: str) -> None:
+    require(
+        stated is None or encode_json(stated, "digest", name) == computed,
+        f"{name} is {stated}, but the content has the hash {computed.hex()}",
+    )
+
+
+def parse_validators_json(data: bytes) -> ValidatorSet:
+    document = parse_json_object(data)
+    stated_digest = document.pop("digest", None)
+    validator_set = decode_validator_set(encode_json(document, VALIDATOR_SET_SCHEMA, "set"))
+    check_stated_digest(stated_digest, validator_set.digest, "digest")
+    return validator_set
+
+
+def parse_genesis_json(data: bytes) -> ValidatorSet:
+    document = parse_json_object(data)
+    stated_network_id = document.pop("network_id", None)
+    if isinstance(document.get("parameters"), dict):
+        document["parameters"] = DEFAULT_PARAMETERS | document["parameters"]
+    validator_set = read_genesis(Reader(encode_json(document, GENESIS_SCHEMA, "genesis")))
+    check_stated_digest(stated_network_id, validator_set.network_id, "network_id")
+    return validator_set
+
+
+# Section 4: batches and receipts
+
+OUTCOMES = (
+    "settled",
+    "payer_not_owned",
+    "unknown_account",
+    "insufficient_funds",
+    "overflow",
+    "not_authorized",
+    "unknown_participant",
+    "number_mismatch",
+)
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """A transfer: its encoding, and its fields as they are reported."""
+
+    encoded: bytes
+    fields: JsonObject
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A receipt and its position in its block."""
+
+    position: int
+    participant: int
+    batch_id: uuid.UUID
+    batch_digest: bytes
+    index: int
+    transfer: Transfer | None
+    outcome: int
+
+    def encode(self) -> bytes:
+        identity = (self.participant, self.batch_id.bytes, self.batch_digest, self.index)
+        transfer = b"\1" + self.transfer.encoded if self.transfer else b"\0"
+        return struct.pack(">I16s32sH", *identity) + transfer + bytes([self.outcome])
+
+
+def read_uuid(reader: Reader) -> uuid.UUID:
+    return uuid.UUID(bytes=reader.read_raw(16))
+
+
+def read_batch_id(reader: Reader) -> uuid.UUID:
+    batch_id = read_uuid(reader)
+    is_version_7 = batch_id.bytes[6] >> 4 == 0b0111 and batch_id.bytes[8] >> 6 == 0b10
+    require(is_version_7, f"batch_id {batch_id} is not a UUIDv7")
+    return batch_id
+
+
+def read_transfer(reader: Reader) -> Transfer:
+    start = reader.offset
+    fields = {
+        "payer": reader.read_varint(2**32 - 1),
+        "payee": reader.read_varint(2**32 - 1),
+        "amount": str(reader.read_varint()),
+        "reference": reader.read_option(lambda _: str(read_uuid(reader))),
+    }
+    return Transfer(reader.get_bytes_since(start), fields)
+
+
+def read_operation(reader: Reader) -> JsonObject:
+    """Decode an `Operation` into its fields as they are reported."""
+    kind = reader.read_kind("operation kind", 4)
+    if kind == 3:
+        return {"kind": "validator_change", "size_bytes": len(reader.read_bytes(12_000_000))}
+    if kind == 2:
+        names = ("owner", "first_account", "account_count")
+        return {"kind": "open_accounts", **{name: reader.read_integer(4) for name in names}}
+    operation: JsonObject = {"kind": "rotate_key", "participant": reader.read_integer(4)}
+    if kind == 0:
+        operation |= {"kind": "register_participant", "name": reader.read_string()}
+    scheme, key = reader.read_public_key()
+    return operation | {"public_key": f"{scheme.name}:{key.hex()}"}
+
+
+# Sections 4 and 5: headers and finalizations
+
+NOTARIZE, NULLIFY, FINALIZE = range(3)
+HEADER_FORMAT = struct.Struct(">QQQ32xQ68xI32s32s8x32s32sQ32s")  # the fields after `version`
+SUMMARY_FORMAT = struct.Struct(">QQI32s")
+
+
+@dataclass(frozen=True)
+class Summary:
+    """A `HeaderSummary`."""
+
+    height: int
+    timestamp_ms: int
+    receipt_count: int
+    header_hash: bytes
+
+    def compute_block_digest(self, receipts_root: bytes) -> bytes:
+        fields = (self.height, self.timestamp_ms, self.receipt_count, self.header_hash)
+        return hash_parts(b"SM1:BLCK", SUMMARY_FORMAT.pack(*fields), receipts_root)
+
+
+@dataclass(frozen=True)
+class Header:
+    """The fields of a `Header` that a verifier uses. `header_hash` covers the others."""
+
+    header_hash: bytes
+    epoch: int
+    height: int
+    view: int
+    timestamp_ms: int
+    receipt_count: int
+    receipts_root: bytes
+    history_root: bytes
+    validator_set: bytes
+    next_validator_set: bytes
+    checkpoint_height: int
+    state_root: bytes
+
+    @property
+    def summary(self) -> Summary:
+        return Summary(self.height, self.timestamp_ms, self.receipt_count, self.header_hash)
+
+    @property
+    def digest(self) -> bytes:
+        return self.summary.compute_block_digest(self.receipts_root)
+
+    @property
+    def is_boundary(self) -> bool:
+        return self.validator_set != self.next_validator_set
+
+
+def read_header(reader: Reader) -> Header:
+    reader.read_version()
+    fields = reader.read_raw(HEADER_FORMAT.size)
+    return Header(hash_parts(b"SM1:HEAD\1", fields), *HEADER_FORMAT.unpack(fields))
+
+
+@dataclass(frozen=True)
+class Vote:
+    """A `Vote`. `block_digest` is None for the kind nullify."""
+
+    encoded: bytes
+    epoch: int
+    kind: int
+    view: int
+    block_digest: bytes | None
+
+
+def read_vote(reader: Reader) -> Vote:
+    start = reader.offset
+    epoch = reader.read_integer(8)
+    kind = reader.read_kind("vote kind", 3)
+    view = reader.read_integer(8)
+    block_digest = None if kind == NULLIFY else reader.read_digest()
+    return Vote(reader.get_bytes_since(start), epoch, kind, view, block_digest)
+
+
+def verify_vote(vote: Vote, signer_index: int, signature: bytes, signers: ValidatorSet) -> None:
+    member_count = len(signers.members)
+    require(signer_index < member_count, f"signer index {signer_index} is not below {member_count}")
+    _, voting_key, _ = signers.members[signer_index].keys
+    message = b"SM1:VOTE" + signers.network_id + vote.encoded
+    require(
+        signers.scheme.verify_signature(voting_key, message, signature),
+        f"the signature of signer index {signer_index} is invalid",
+    )
+
+
+@dataclass(frozen=True)
+class Finalization:
+    """A header and its certificate, with `signatures` by signer index."""
+
+    header: Header
+    vote: Vote
+    scheme: Scheme
+    signatures: dict[int, bytes]
+
+
+def read_finalization(reader: Reader) -> Finalization:
+    header, vote, scheme = read_header(reader), read_vote(reader), reader.read_scheme()
+    bitmap = reader.read_bytes(125)
+    require(not bitmap.endswith(b"\0"), "the signer bitmap ends in a zero byte")
+    indexes = [index for index in range(8 * len(bitmap)) if bitmap[index // 8] >> (index % 8) & 1]
+    signatures = {index: reader.read_raw(scheme.signature_size) for index in indexes}
+    return Finalization(header, vote, scheme, signatures)
+
+
+def verify_finalization(finalization: Finalization, signers: ValidatorSet) -> None:
+    """Apply the six rules of section 5."""
+    header, vote = finalization.header, finalization.vote
+    require(
+        header.epoch == signers.epoch and header.validator_set == signers.digest,
+        f"block {header.height} names the set {header.validator_set.hex()} of epoch "
+        f"{header.epoch}, expected {signers.digest.hex()} of epoch {signers.epoch}",
+    )
+    require(vote.kind == FINALIZE, f"vote kind {vote.kind} is not finalize")
+    require(vote.epoch == signers.epoch, f"vote epoch {vote.epoch} is not {signers.epoch}")
+    require(
+        finalization.scheme is signers.scheme,
+        f"certificate scheme {finalization.scheme.name} is not {signers.scheme.name}",
+    )
+    signer_count = len(finalization.signatures)
+    quorum = len(signers.members) - (len(signers.members) - 1) // 3
+    require(signer_count == quorum, f"signer count {signer_count} is not the quorum {quorum}")
+    for signer_index, signature in finalization.signatures.items():
+        verify_vote(vote, signer_index, signature, signers)
+    require(vote.block_digest == header.digest, "the votes are for another block")
+    require(
+        vote.view == header.view or (header.is_boundary and vote.view > header.view),
+        f"the votes are for view {vote.view}, but the header has view {header.view}",
+    )
+
+
+# Section 6: proofs
+
+MAX_PROOF_SIZE = 2**28
+
+
+@dataclass(frozen=True)
+class Block:
+    """A block claim whose receipts and balances match `digest`."""
+
+    summary: Summary
+    digest: bytes
+    header: Header | None
+    receipts: list[Receipt]
+    operations: list[JsonObject]
+    balances: list[JsonObject]
+
+
+@dataclass(frozen=True)
+class Proof:
+    """A proof whose claims match its header. Its certificate is not verified."""
+
+    finalization: Finalization
+    blocks: list[Block]
+
+    def collect_full_headers(self) -> dict[int, Header]:
+        headers = [block.header for block in self.blocks] + [self.finalization.header]
+        return {header.height: header for header in headers if header}
+
+
+def read_outcomes(reader: Reader, receipt_count: int) -> list[int]:
+    outcomes: list[int] = []
+    while len(outcomes) < receipt_count:
+        length = reader.read_varint(receipt_count - len(outcomes))
+        outcome = reader.read_kind("outcome", len(OUTCOMES))
+        require(length and outcomes[-1:] != [outcome], "an outcome run is empty or repeated")
+        outcomes += [outcome] * length
+    return outcomes
+
+
+def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None]:
+    """Decode a `ReceiptClaim` into its receipts, and its operation if it contains one."""
+    position = reader.read_integer(2)
+    is_batch = reader.read_kind("receipt claim kind", 2)
+    start = reader.offset
+    identity = reader.read_integer(4), read_batch_id(reader)
+    if not is_batch:
+        digest, index = reader.read_digest(), reader.read_integer(2)
+        transfer = reader.read_option(read_transfer)
+        outcome = reader.read_kind("outcome", len(OUTCOMES))
+        return [Receipt(position, *identity, digest, index, transfer, outcome)], None
+    operation = read_operation(reader) if reader.read_kind("content kind", 2) else None
+    entries: Sequence[Transfer | None] = [None]
+    if operation is None:
+        entries = reader.read_list(read_transfer, MAX_RECEIPT_COUNT)
+        require(entries, "a batch has no transfers")
+    digest = hash_parts(b"SM1:BODY", reader.get_bytes_since(start))
+    require(not reader.read_bytes(2420), "a claimed batch has a signature")
+    outcomes = read_outcomes(reader, len(entries))
+    receipts = [
+        Receipt(position + index, *identity, digest, index, entry, outcomes[index])
+        for index, entry in enumerate(entries)
+    ]
+    return receipts, operation
+
+
+def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
+    """Decode `BalanceClaims` and apply step 3.3."""
+    if header is None:
+        raise VerificationError("a balance claim requires a full header")
+    account_count, metadata_digest = reader.read_integer(8), reader.read_digest()
+    records = reader.read_list(lambda _: reader.read_raw(16), 2**20)
+    leaves = [(int.from_bytes(record[:4], "big"), record) for record in records]
+    accounts_root, _ = compute_root("account", leaves, account_count, reader.read_siblings())
+    height = header.checkpoint_height
+    counts = struct.pack(">QQ", height, account_count)
+    require(
+        hash_parts(b"SM1:STAT", counts, accounts_root, metadata_digest) == header.state_root,
+        f"the account records do not match the state_root of block {header.height}",
+    )
+    return [
+        {"checkpoint_height": height, "account": account, "owner": owner, "balance": str(balance)}
+        for account, owner, balance in struct.iter_unpack(">IIQ", b"".join(records))
+    ]
+
+
+def read_block_claim(reader: Reader, certified: Header) -> Block:
+    """Decode a `BlockClaim` and apply step 3, except for the order of heights."""
+    kind = reader.read_kind("header kind", 3)
+    header = None
+    if kind == 2:
+        summary = Summary(*SUMMARY_FORMAT.unpack(reader.read_raw(SUMMARY_FORMAT.size)))
+    else:
+        header = read_header(reader) if kind == 1 else certified
+        summary = header.summary
+    require(
+        kind == 0 or summary.height < certified.height,
+        f"claimed height {summary.height} is not below the certified height {certified.height}",
+    )
+    claims = reader.read_list(read_receipt_claim, MAX_RECEIPT_COUNT)
+    receipts = [receipt for claimed_receipts, _ in claims for receipt in claimed_receipts]
+    operations = [
+        {"height": summary.height, "position": claimed_receipts[0].position, **operation}
+        for claimed_receipts, operation in claims
+        if operation
+    ]
+    siblings = reader.read_siblings()
+    if header and not receipts and not siblings:
+        receipts_root = header.receipts_root
+    else:
+        leaves = [(receipt.position, receipt.encode()) for receipt in receipts]
+        receipts_root, _ = compute_root("receipt", leaves, summary.receipt_count, siblings)
+        require(
+            header is None or header.receipts_root == receipts_root,
+            f"the receipts do not match the receipts_root of block {summary.height}",
+        )
+    balances = reader.read_option(lambda _: read_balances(reader, header)) or []
+    digest = summary.compute_block_digest(receipts_root)
+    return Block(summary, digest, header, receipts, operations, balances)
+
+
+def verify_history(certified: Header, ancestors: list[Block], siblings: list[bytes]) -> None:
+    """Apply steps 4 and 5."""
+    if not ancestors and not siblings:
+        return
+    leaves = [(block.summary.height, block.digest) for block in ancestors]
+    root, left_children = compute_root("history", leaves, certified.height, siblings)
+    require(root == certified.history_root, "the blocks do not match the certified history_root")
+    for header in (block.header for block in ancestors if block.header):
+        height = header.height
+        levels = [level for level in range(height.bit_length()) if height >> level & 1]
+        peaks = [left_children[level, (height >> level) - 1] for level in levels]
+        prefix_root = peaks[0] if peaks else hash_parts()
+        for peak in peaks[1:]:
+            prefix_root = hash_parts(b"\1", peak, prefix_root)
+        require(
+            prefix_root == header.history_root,
+            f"the history of block {height} is not a prefix of the certified history",
+        )
+
+
+def decode_proof(data: bytes) -> Proof:
+    """Decode a proof file and apply steps 2 to 5. The caller applies step 1."""
+    require(len(data) <= MAX_PROOF_SIZE, f"the proof exceeds {MAX_PROOF_SIZE} bytes")
+    reader = Reader(data)
+    reader.read_preamble(b"SALTPROF")
+    finalization = read_finalization(reader)
+    certified = finalization.header
+    height = reader.read_integer(8)
+    require(height == certified.height, f"certified_height {height} is not {certified.height}")
+    blocks = reader.read_list(lambda _: read_block_claim(reader, certified), 2**20)
+    siblings = reader.read_siblings()
+    reader.require_end()
+    heights = [block.summary.height for block in blocks]
+    require(is_ascending(heights), "the claimed heights are not strictly ascending")
+    ancestors = [block for block in blocks if block.summary.height < height]
+    verify_history(certified, ancestors, siblings)
+    return Proof(finalization, blocks)
+
+
+# Section 7: transition chains
+
+
+@dataclass
+class TrustAnchor:
+    """Trusted validator sets, and the last header of each ended epoch, both by epoch."""
+
+    sets: dict[int, ValidatorSet]
+    is_chain: bool = False
+    boundaries: dict[int, Header] = field(default_factory=dict)
+
+    def get_set(self, epoch: int) -> ValidatorSet:
+        require(epoch in self.sets, f"the trust anchor has no validator set for epoch {epoch}")
+        return self.sets[epoch]
+
+    def verify_finalization(self, finalization: Finalization) -> None:
+        """Verify `finalization` under the set of its epoch, within the heights of that epoch."""
+        header = finalization.header
+        verify_finalization(finalization, self.get_set(header.epoch))
+        if not self.is_chain:
+            return
+        start_height = self.boundaries[header.epoch - 1].height if header.epoch else 0
+        last = self.boundaries.get(header.epoch, header)
+        is_before_end = header == last or (header.height < last.height and not header.is_boundary)
+        require(
+            header.height > start_height and is_before_end,
+            f"the certified block at height {header.height} is outside epoch {header.epoch}",
+        )
+
+
+def read_next_set(reader: Reader, previous: ValidatorSet) -> ValidatorSet:
+    """Decode the fields of a `Transition` that follow its finalization."""
+    members_by_id = {member.validator_id: member for member in previous.members}
+
+    def read_member_delta(_: Reader) -> Validator:
+        if reader.read_kind("member delta kind", 2):
+            member = read_validator(reader)
+            is_changed = members_by_id.get(member.validator_id) != member
+            require(is_changed, f"unchanged validator {member.validator_id} is encoded in full")
+            return member
+        validator_id = reader.read_integer(4)
+        require(validator_id in members_by_id, f"set {previous.epoch} has no ID {validator_id}")
+        return members_by_id[validator_id]
+
+    scheme, revision, next_id = reader.read_scheme(), reader.read_integer(4), reader.read_integer(4)
+    members = reader.read_list(read_member_delta, MAX_VALIDATOR_COUNT)
+    epoch = previous.epoch + 1
+    return build_validator_set(previous.network_id, epoch, scheme, revision, next_id, members)
+
+
+def verify_chain(data: bytes, network_id: bytes) -> TrustAnchor:
+    """Derive every validator set of the chain file `data` from the trusted `network_id`."""
+    reader = Reader(data)
+    reader.read_preamble(b"SALTCHAN")
+    genesis_set = read_genesis(reader)
+    require(
+        genesis_set.network_id == network_id,
+        f"the chain has network ID {genesis_set.network_id.hex()}, expected {network_id.hex()}",
+    )
+    anchor = TrustAnchor({0: genesis_set}, is_chain=True)
+    for epoch in range(reader.read_varint(2**20)):
+        try:
+            finalization = read_finalization(reader)
+            anchor.verify_finalization(finalization)
+            next_set = read_next_set(reader, anchor.sets[epoch])
+            is_committed = finalization.header.next_validator_set == next_set.digest
+            require(is_committed, f"next_validator_set is not the digest of set {epoch + 1}")
+        except VerificationError as error:
+            raise VerificationError(f"transition {epoch}: {error}") from error
+        anchor.boundaries[epoch] = finalization.header
+        anchor.sets[epoch + 1] = next_set
+    reader.require_end()
+    return anchor
+
+
+# Section 8: pinned checkpoints
+
+
+@dataclass(frozen=True)
+class Pin:
+    """A block that the auditor recorded independently."""
+
+    height: int
+    digest: bytes
+
+
+def parse_pin(text: str) -> Pin:
+    height, _, digest = text.partition(":")
+    require(re.fullmatch("[0-9]{1,20}", height), f"pin {text!r} is not HEIGHT:DIGEST")
+    return Pin(int(height), parse_hexadecimal(digest, "the pinned digest", 32))
+
+
+def verify_pin(proof: Proof, anchor: TrustAnchor, pin: Pin, links: Sequence[Proof]) -> None:
+    """Require that the certified header of `proof` and the block `pin` are in one history."""
+    certified = proof.finalization.header
+    pinned = None
+    for link in [proof, *links]:
+        headers = link.collect_full_headers()
+        if header := headers.get(pin.height):
+            require(
+                header.digest == pin.digest,
+                f"block {pin.height} has digest {header.digest.hex()} and conflicts with the pin",
+            )
+            if headers.get(certified.height) == certified:
+                pinned = header
+    if pinned is None:
+        raise VerificationError(
+            f"no link has both the pinned block {pin.height} and the certified block "
+            f"{certified.height}; pass a proof of both blocks with --link"
+        )
+    if certified.height > pin.height:
+        epoch = pinned.epoch + pinned.is_boundary
+        signers = anchor.sets.get(epoch)
+        require(
+            certified.epoch >= epoch
+            and (signers is None or signers.digest == pinned.next_validator_set),
+            f"the signers of epoch {certified.epoch} do not descend from the pinned validator set",
+        )
+
+
+def verify_proof(
+    data: bytes, anchor: TrustAnchor, pin: Pin | None = None, links: Sequence[Proof] = ()
+) -> JsonObject:
+    """Verify the proof file `data` and return only authenticated values."""
+    proof = decode_proof(data)
+    anchor.verify_finalization(proof.finalization)
+    if pin:
+        verify_pin(proof, anchor, pin, links)
+    certified = proof.finalization.header
+    return {
+        "network_id": anchor.get_set(certified.epoch).network_id.hex(),
+        "certified_epoch": certified.epoch,
+        "certified_height": certified.height,
+        "certified_digest": certified.digest.hex(),
+        "blocks": [
+            {
+                "height": block.summary.height,
+                "digest": block.digest.hex(),
+                "timestamp_ms": block.summary.timestamp_ms,
+            }
+            for block in proof.blocks
+        ],
+        "receipts": [
+            {
+                "height": block.summary.height,
+                "position": receipt.position,
+                "participant": receipt.participant,
+                "batch_id": str(receipt.batch_id),
+                "batch_digest": receipt.batch_digest.hex(),
+                "index": receipt.index,
+                "transfer": receipt.transfer.fields if receipt.transfer else None,
+                "outcome": OUTCOMES[receipt.outcome],
+            }
+            for block in proof.blocks
+            for receipt in block.receipts
+        ],
+        "operations": [operation for block in proof.blocks for operation in block.operations],
+        "balances": [balance for block in proof.blocks for balance in block.balances],
+    }
+
+
+# Section 9: evidence of equivocation
+
+
+def verify_evidence(data: bytes, anchor: TrustAnchor) -> JsonObject:
+    """Verify the evidence file `data` and return the equivocating validator's ID."""
+    reader = Reader(data)
+    reader.read_preamble(b"SALTEVID")
+    votes = [(read_vote(reader), reader.read_integer(2), reader.read_bytes(2420)) for _ in range(2)]
+    reader.require_end()
+    (first, signer_index, _), (second, second_index, _) = votes
+    require(
+        (signer_index, first.epoch, first.view) == (second_index, second.epoch, second.view),
+        "the votes differ in signer, epoch or view",
+    )
+    is_double_vote = first.kind == second.kind and first.block_digest != second.block_digest
+    is_conflict = is_double_vote or {first.kind, second.kind} == {NULLIFY, FINALIZE}
+    require(is_conflict, "the votes do not conflict")
+    signers = anchor.get_set(first.epoch)
+    for vote, _, signature in votes:
+        verify_vote(vote, signer_index, signature, signers)
+    validator_id = signers.members[signer_index].validator_id
+    return {"validator": validator_id, "epoch": first.epoch, "view": first.view}
+
+
+# Command line
+
+
+def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("proof", type=Path, metavar="PROOF", help="a proof or evidence file")
+    anchor = parser.add_mutually_exclusive_group(required=True)
+    anchor.add_argument("--validators", type=Path, metavar="FILE", help="trusted validators.json")
+    anchor.add_argument("--genesis", type=Path, metavar="FILE", help="trusted genesis.json")
+    anchor.add_argument("--network-id", metavar="HASH", help="trusted genesis hash; needs --chain")
+    parser.add_argument("--chain", type=Path, metavar="FILE", help="validator set transitions")
+    parser.add_argument("--pin", metavar="HEIGHT:DIGEST", help="reject any other history")
+    parser.add_argument(
+        "--link",
+        type=Path,
+        metavar="FILE",
+        action="append",
+        default=[],
+        help="a proof of both the pinned and the certified block; repeatable",
+    )
+    parser.add_argument("--json", action="store_true", help="print the result as JSON")
+    arguments = parser.parse_args(command_line)
+    if arguments.network_id is not None and not arguments.chain:
+        parser.error("--network-id requires --chain")
+    if arguments.validators and arguments.chain:
+        parser.error("--chain requires --genesis or --network-id instead of --validators")
+    if arguments.link and arguments.pin is None:
+        parser.error("--link requires --pin")
+    return arguments
+
+
+def load_file(path: Path, parse: Callable[[bytes], T], read_limit: int = -1) -> T:
+    """Apply `parse` to at most `read_limit` bytes of `path`, and name the file in any error."""
+    try:
+        with path.open("rb") as file:
+            return parse(file.read(read_limit))
+    except (OSError, VerificationError) as error:
+        raise VerificationError(f"{path}: {error}") from error
+
+
+def load_anchor(arguments: argparse.Namespace) -> TrustAnchor:
+    if arguments.validators:
+        validator_set = load_file(arguments.validators, parse_validators_json)
+        return TrustAnchor({validator_set.epoch: validator_set})
+    if arguments.genesis:
+        validator_set = load_file(arguments.genesis, parse_genesis_json)
+        if not arguments.chain:
+            return TrustAnchor({0: validator_set})
+        network_id = validator_set.network_id
+    else:
+        network_id = parse_hexadecimal(arguments.network_id, "--network-id", 32)
+    return load_file(arguments.chain, lambda data: verify_chain(data, network_id))
+
+
+def verify_file(arguments: argparse.Namespace) -> JsonObject:
+    anchor = load_anchor(arguments)
+    pin = None if arguments.pin is None else parse_pin(arguments.pin)
+    links = [load_file(path, decode_proof, MAX_PROOF_SIZE + 1) for path in arguments.link]
+
+    def verify_data(data: bytes) -> JsonObject:
+        if data.startswith(b"SALTEVID"):
+            return verify_evidence(data, anchor)
+        return verify_proof(data, anchor, pin, links)
+
+    return load_file(arguments.proof, verify_data, MAX_PROOF_SIZE + 1)
+
+
+def format_report(report: JsonObject) -> Iterator[str]:
+    """Yield the lines of the text output."""
+    if "validator" in report:
+        yield "VERIFIED: validator {validator} equivocated in epoch {epoch}, view {view}".format(
+            **report
+        )
+        return
+    yield "VERIFIED: block {certified_height}:{certified_digest}".format(**report)
+    yield "network {network_id}, epoch {certified_epoch}".format(**report)
+    for block in report["blocks"]:
+        yield "block {height}:{digest}, timestamp_ms {timestamp_ms}".format(**block)
+    for receipt in report["receipts"]:
+        outcome, transfer = receipt["outcome"], receipt["transfer"]
+        status = "SETTLED" if outcome == "settled" else f"REJECTED ({outcome}), NO EFFECT"
+        subject = "operation"
+        if transfer:
+            subject = "{amount} minor units from account {payer} to {payee}".format(**transfer)
+            subject += f", reference {transfer['reference']}" if transfer["reference"] else ""
+        source = "block {height}, participant {participant}, batch {batch_id}, index {index}"
+        yield f"{status}: {subject} ({source.format(**receipt)})"
+    for operation in report["operations"]:
+        yield f"operation {json.dumps(operation)}"
+    for balance in report["balances"]:
+        yield (
+            "account {account} of participant {owner}: {balance} minor units "
+            "after block {checkpoint_height}"
+        ).format(**balance)
+
+
+def main(command_line: Sequence[str] | None = None) -> int:
+    """Run the verifier and return its exit status."""
+    arguments = parse_arguments(command_line)
+    try:
+        report = verify_file(arguments)
+    except VerificationError as error:
+        print(f"NOT VERIFIED: {error}", file=sys.stderr)
+        return EXIT_NOT_VERIFIED
+    print(json.dumps(report, indent=2) if arguments.json else "\n".join(format_report(report)))
+    has_rejection = any(receipt["outcome"] != "settled" for receipt in report.get("receipts", []))
+    return EXIT_REJECTED_RECEIPT if has_rejection else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
