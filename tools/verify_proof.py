@@ -4,7 +4,7 @@
 This program shares no code with the validators. It follows docs/proof-format.md, whose section
 numbers it cites, the Falcon specification 1.2 and FIPS 204. It reads no clock and opens no socket.
 
-Exit status: 0 verified; 1 not verified; 2 wrong usage; 3 verified, but a receipt is a rejection.
+Exit status: 0 verified; 1 not verified; 2 wrong usage; 3 verified, but --require-settled failed.
 """
 
 from __future__ import annotations
@@ -26,7 +26,7 @@ T = TypeVar("T")
 JsonObject = dict[str, Any]
 
 EXIT_NOT_VERIFIED = 1
-EXIT_REJECTED_RECEIPT = 3
+EXIT_NOT_SETTLED = 3
 
 
 class VerificationError(Exception):
@@ -602,7 +602,7 @@ def parse_json_object(data: bytes) -> JsonObject:
         return dict(pairs)
 
     try:
-        document = json.loads(data.decode("utf-8-sig"), object_pairs_hook=build_object)
+        document = json.loads(data.decode(), object_pairs_hook=build_object)
     except (ValueError, RecursionError) as error:
         raise VerificationError(f"malformed JSON: {error}") from error
     require(isinstance(document, dict), "the JSON document is not an object")
@@ -1099,6 +1099,10 @@ def verify_pin(proof: Proof, anchor: TrustAnchor, pin: Pin, links: Sequence[Proo
     """Require that the certified header of `proof` and the block `pin` are in one history."""
     certified = proof.finalization.header
     pinned = None
+    reason = (
+        f"no link has both the pinned block {pin.height} and the certified block "
+        f"{certified.height}; pass a proof of both blocks with --link"
+    )
     for link in [proof, *links]:
         headers = link.collect_full_headers()
         if header := headers.get(pin.height):
@@ -1108,11 +1112,10 @@ def verify_pin(proof: Proof, anchor: TrustAnchor, pin: Pin, links: Sequence[Proo
             )
             if headers.get(certified.height) == certified:
                 pinned = header
+            elif certified.height in headers:
+                reason = f"the certified block {certified.height} conflicts with the pinned history"
     if pinned is None:
-        raise VerificationError(
-            f"no link has both the pinned block {pin.height} and the certified block "
-            f"{certified.height}; pass a proof of both blocks with --link"
-        )
+        raise VerificationError(reason)
     if certified.height > pin.height:
         epoch = pinned.epoch + pinned.is_boundary
         signers = anchor.sets.get(epoch)
@@ -1210,6 +1213,11 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         default=[],
         help="a proof of both the pinned and the certified block; repeatable",
     )
+    parser.add_argument(
+        "--require-settled",
+        action="store_true",
+        help="exit with status 3 unless the file proves at least one receipt and all are settled",
+    )
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
     arguments = parser.parse_args(command_line)
     if arguments.network_id is not None and not arguments.chain:
@@ -1295,8 +1303,8 @@ def main(command_line: Sequence[str] | None = None) -> int:
         print(f"NOT VERIFIED: {error}", file=sys.stderr)
         return EXIT_NOT_VERIFIED
     print(json.dumps(report, indent=2) if arguments.json else "\n".join(format_report(report)))
-    has_rejection = any(receipt["outcome"] != "settled" for receipt in report.get("receipts", []))
-    return EXIT_REJECTED_RECEIPT if has_rejection else 0
+    outcomes = {receipt["outcome"] for receipt in report.get("receipts", [])}
+    return EXIT_NOT_SETTLED if arguments.require_settled and outcomes != {"settled"} else 0
 
 
 if __name__ == "__main__":

@@ -58,10 +58,8 @@ def build_arguments(vector):
 
 
 def get_expected_status(vector):
-    if "error" in vector:
-        return verifier.EXIT_NOT_VERIFIED
     outcomes = {receipt["outcome"] for receipt in vector["expected"].get("receipts", [])}
-    return verifier.EXIT_REJECTED_RECEIPT if outcomes - {"settled"} else 0
+    return 0 if outcomes == {"settled"} else verifier.EXIT_NOT_SETTLED
 
 
 def find_vector(name):
@@ -81,7 +79,8 @@ class VectorTests(unittest.TestCase):
         self.assertGreaterEqual(len(vectors), 40)
         for vector in vectors:
             with self.subTest(vector["name"]):
-                status, output, errors = run_verifier([*build_arguments(vector), "--json"])
+                arguments = [*build_arguments(vector), "--json", "--require-settled"]
+                status, output, errors = run_verifier(arguments)
                 self.assertEqual(status, get_expected_status(vector), errors)
                 report, expected = json.loads(output), vector["expected"]
                 self.assertEqual({key: report[key] for key in expected}, expected)
@@ -151,7 +150,7 @@ class ProcessTests(unittest.TestCase):
 
     def test_marks_a_rejected_transfer(self):
         result = self.run_without_site_packages(build_arguments(find_vector("rejected-transfer")))
-        self.assertEqual(result.returncode, verifier.EXIT_REJECTED_RECEIPT)
+        self.assertEqual(result.returncode, 0)
         self.assertIn("REJECTED", result.stdout)
         self.assertNotIn("SETTLED", result.stdout)
 
