@@ -402,7 +402,7 @@ fn compare_field<T: PartialEq + ToString>(
     Ok(())
 }
 
-fn compare_headers(actual: &Header, expected: &Header) -> Result<(), InvalidBlock> {
+pub(crate) fn compare_headers(actual: &Header, expected: &Header) -> Result<(), InvalidBlock> {
     // The exhaustive pattern turns a new header field into a compile error.
     macro_rules! compare_fields {
         ($($field:ident)+) => {

@@ -4,6 +4,7 @@
 //! against collision attacks, and their iteration order never affects a result.
 
 mod admission;
+mod audit;
 mod balances;
 mod builder;
 mod deduplication;

@@ -2,6 +2,7 @@
 //!
 //! It may hold several generations of keys, of which the validator set selects one. It never holds
 //! the administration key. `wal-owner` ties the directory to its WAL across key rotations.
+//! `validator-id` identifies the validator once the keys that genesis names are deleted.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use saltmarsh_api::files::{read_secret_key, write_secret_file, write_secret_key};
 use saltmarsh_crypto::{Digest, Scheme, SecretKey, hash_bytes};
 use saltmarsh_storage::{DiskFileSystem, Wal};
-use saltmarsh_types::ValidatorKeys;
+use saltmarsh_types::{Validator, ValidatorId, ValidatorKeys};
 
 use crate::error::{IoContext, NodeError, Result};
 use crate::files::{create_private_directory, read_text};
@@ -20,6 +21,7 @@ const VOTING_PREFIX: &str = "voting-";
 const TRANSPORT_PREFIX: &str = "transport-";
 const KEY_SUFFIX: &str = ".key";
 const WAL_OWNER_FILE_NAME: &str = "wal-owner";
+const VALIDATOR_ID_FILE_NAME: &str = "validator-id";
 
 /// One generation of the keys that a running validator needs.
 #[derive(Debug, Clone)]
@@ -99,6 +101,41 @@ impl KeyDirectory {
         })
     }
 
+    /// Returns the two keys that `member` names, if this directory has both.
+    pub fn find_keys(&self, member: &Validator) -> Result<Option<NodeKeys>> {
+        let voting = self.find_key(VOTING_PREFIX, member.voting_key.as_bytes())?;
+        let transport = self.find_key(TRANSPORT_PREFIX, &member.transport_key)?;
+        Ok(voting
+            .zip(transport)
+            .map(|((_, voting_key), (_, transport_key))| NodeKeys {
+                voting_key,
+                transport_key,
+            }))
+    }
+
+    /// Deletes the generations before those that `member` names, and returns the deleted paths.
+    pub fn remove_retired_keys(&self, member: &Validator) -> Result<Vec<PathBuf>> {
+        if self.read_validator_id()?.is_none() {
+            write_secret_file(&self.0.join(VALIDATOR_ID_FILE_NAME), format!("{}\n", member.id).as_bytes())?;
+            self.sync_directory()?;
+        }
+        let mut removed_files = Vec::new();
+        for (prefix, public_key) in [
+            (VOTING_PREFIX, member.voting_key.as_bytes()),
+            (TRANSPORT_PREFIX, &member.transport_key),
+        ] {
+            let generation = self
+                .find_key(prefix, public_key)?
+                .map_or(0, |(generation, _)| generation);
+            for (_, path) in self.list_key_files(prefix)?.range(..generation) {
+                fs::remove_file(path).add_file_context("remove", path)?;
+                removed_files.push(path.clone());
+            }
+        }
+        self.sync_directory()?;
+        Ok(removed_files)
+    }
+
     /// Returns at least one voting key, in ascending order of generation.
     pub fn read_voting_keys(&self) -> Result<Vec<SecretKey>> {
         self.read_keys(VOTING_PREFIX)
@@ -125,6 +162,16 @@ impl KeyDirectory {
         owner.map_err(|error| NodeError::from_invalid_file(&path, error))
     }
 
+    /// Returns the ID that [`Self::remove_retired_keys`] recorded, if any.
+    pub(crate) fn read_validator_id(&self) -> Result<Option<ValidatorId>> {
+        let path = self.0.join(VALIDATOR_ID_FILE_NAME);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let id = read_text(&path)?.trim().parse().map(Some);
+        id.map_err(|error| NodeError::from_invalid_file(&path, error))
+    }
+
     fn add_keys(&self, keys: &NodeKeys) -> Result<()> {
         let generation = self.get_next_generation()?;
         for (prefix, key) in [
@@ -138,6 +185,21 @@ impl KeyDirectory {
             fs::hard_link(&temporary_file, &key_file).add_file_context("create", &key_file)?;
             fs::remove_file(&temporary_file).add_file_context("remove", &temporary_file)?;
         }
+        self.sync_directory()
+    }
+
+    /// Returns the generation and the secret key of `public_key`.
+    fn find_key(&self, prefix: &str, public_key: &[u8]) -> Result<Option<(u32, SecretKey)>> {
+        for (generation, path) in self.list_key_files(prefix)? {
+            let key = read_secret_key(&path)?;
+            if key.public_key().as_bytes() == public_key {
+                return Ok(Some((generation, key)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn sync_directory(&self) -> Result<()> {
         fs::File::open(&self.0)
             .and_then(|directory| directory.sync_all())
             .add_file_context("sync", &self.0)

@@ -22,7 +22,7 @@ pub use api::build_openapi_document;
 pub use clock::read_clocks;
 pub use config::{ApiConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig};
 pub use error::{NodeError, Result};
-pub use files::{read_json, write_json};
+pub use files::{read_json, read_toml, write_json};
 pub use hooks::{HookContext, NoHooks, NodeHooks};
 pub use keys::{KeyDirectory, NodeKeys};
 pub use logging::init_logging;

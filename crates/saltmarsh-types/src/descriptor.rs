@@ -186,6 +186,19 @@ impl DescriptorFields {
     }
 }
 
+impl From<Validator> for DescriptorFields {
+    fn from(member: Validator) -> Self {
+        Self {
+            name: member.name,
+            administration_key: member.administration_key,
+            voting_key: member.voting_key,
+            transport_key: member.transport_key,
+            peer_address: member.peer_address,
+            api_url: member.api_url,
+        }
+    }
+}
+
 impl Encode for DescriptorFields {
     fn encode(&self, output: &mut Vec<u8>) {
         self.name.encode(output);
@@ -249,16 +262,34 @@ impl ValidatorDescriptor {
         fields: DescriptorFields,
         keys: &ValidatorKeys,
     ) -> Self {
+        Self::sign_request(context, fields, &keys.voting_key, &keys.transport_key)
+            .add_administration_signature(&keys.administration_key)
+    }
+
+    /// Signs with the two keys of a running validator, and leaves `administration_signature` empty.
+    pub fn sign_request(
+        context: DescriptorContext,
+        fields: DescriptorFields,
+        voting_key: &SecretKey,
+        transport_key: &SecretKey,
+    ) -> Self {
         let digest = hash_descriptor(&context, &fields);
         let sign = |key: &SecretKey, tag| key.sign(&build_tagged_message(tag, &digest));
         Self {
             version: FormatVersion,
             context,
             fields,
-            administration_signature: sign(&keys.administration_key, ADMINISTRATION_TAG),
-            voting_signature: sign(&keys.voting_key, VOTING_TAG),
-            transport_signature: sign(&keys.transport_key, TRANSPORT_TAG),
+            administration_signature: Signature::new(),
+            voting_signature: sign(voting_key, VOTING_TAG),
+            transport_signature: sign(transport_key, TRANSPORT_TAG),
         }
+    }
+
+    /// Completes a result of [`Self::sign_request`], typically on an offline machine.
+    pub fn add_administration_signature(mut self, administration_key: &SecretKey) -> Self {
+        let message = build_tagged_message(ADMINISTRATION_TAG, &self.compute_digest());
+        self.administration_signature = administration_key.sign(&message);
+        self
     }
 
     /// Returns the hash of the context and the fields. It excludes the signatures.

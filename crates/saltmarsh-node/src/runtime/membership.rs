@@ -56,7 +56,8 @@ pub(super) fn find_own_id(
             .any(|key| *key.public_key() == member.voting_key)
     });
     let directory = keys.path().display();
-    match (member.map(|member| member.id), config.validator_id) {
+    let key_owner = member.map(|member| member.id).or(keys.read_validator_id()?);
+    match (key_owner, config.validator_id) {
         (Some(id), Some(configured_id)) if id != configured_id => Err(NodeError::Config(format!(
             "validator_id is {configured_id}, but key_directory {directory} has a voting key of validator {id}"
         ))),

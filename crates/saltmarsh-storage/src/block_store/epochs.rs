@@ -110,6 +110,18 @@ impl BlockStore {
         }))
     }
 
+    /// Returns the permanent finalization of the checkpoint interval that contains `height`.
+    /// [`Lookup::Missing`] is not damage: catch-up stores no finalization for most intervals.
+    pub fn get_checkpoint_finalization(&self, height: Height) -> Result<Lookup<Arc<Finalization>>> {
+        let key = FinalizationKey::Checkpoint(self.get_interval_index(height));
+        let file = self.0.directory.file_system.open_file(&key.get_path())?;
+        Ok(match (self.read_finalization(key)?, file) {
+            (Some(finalization), _) => Lookup::Available(finalization),
+            (None, Some(_)) => Lookup::Corrupt,
+            (None, None) => Lookup::Missing,
+        })
+    }
+
     fn get_interval_index(&self, height: Height) -> u64 {
         height.0 / self.0.checkpoint_interval_blocks
     }

@@ -1,6 +1,7 @@
 //! The commands. Each module has `Arguments` and `run_command`.
 
 mod accounts;
+mod audit;
 mod balance;
 mod batch;
 mod block;
@@ -8,6 +9,8 @@ mod demo;
 mod devnet;
 mod export;
 mod feed;
+mod genesis;
+mod governance;
 mod issuance;
 mod key;
 mod node;
@@ -17,6 +20,7 @@ mod statement;
 mod status;
 mod supply;
 mod transfer;
+mod validator;
 mod verify;
 
 use std::process::{ExitCode, Termination};
@@ -65,6 +69,14 @@ pub enum Command {
     Issue(issuance::Arguments),
     /// Destroy funds of an account (authority only)
     Redeem(issuance::Arguments),
+    /// Check a copy of a validator's history offline, or extract proofs from it
+    Audit(audit::Arguments),
+    /// Generate a validator's keys, and request and sign changes of its entry
+    Validator(validator::Arguments),
+    /// Assemble or verify the genesis of a new network
+    Genesis(genesis::Arguments),
+    /// Propose, approve and submit changes of the validator set
+    Governance(governance::Arguments),
 }
 
 impl Command {
@@ -87,6 +99,14 @@ impl Command {
             Self::Key(arguments) => key::run_command(arguments).map(Termination::report),
             Self::Participant(arguments) => run_async(participant::run_command(arguments)),
             Self::OpenAccounts(arguments) => run_async(accounts::run_command(arguments)),
+            Self::Audit(arguments) => audit::run_command(arguments).map(Termination::report),
+            Self::Validator(arguments) => {
+                validator::run_command(arguments).map(Termination::report)
+            }
+            Self::Genesis(arguments) => genesis::run_command(arguments).map(Termination::report),
+            Self::Governance(arguments) => {
+                governance::run_command(arguments).map(Termination::report)
+            }
             Self::Issue(arguments) => {
                 run_async(issuance::run_command(arguments, issuance::Direction::Issue))
             }

@@ -57,7 +57,7 @@ enum Subject {
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
-struct BundleArguments {
+pub struct BundleArguments {
     /// A transfer to prove (repeatable)
     #[arg(long, value_parser = parse_transfer_claim, value_name = "PARTICIPANT:BATCH_ID:INDEX")]
     transfer: Vec<ClaimRequest>,
@@ -73,6 +73,27 @@ struct BundleArguments {
     /// Further claims, as the JSON body of POST /v1/proofs
     #[arg(long, value_name = "FILE")]
     claims_file: Option<PathBuf>,
+}
+
+impl BundleArguments {
+    pub fn into_claims(self) -> Result<Vec<ClaimRequest>> {
+        let mut claims = self.transfer;
+        claims.extend(self.batch.into_iter().map(ClaimRequest::for_batch));
+        claims.extend(self.block.into_iter().map(claim_block));
+        claims.extend(self.balance.into_iter().map(claim_balance));
+        if let Some(path) = self.claims_file {
+            claims.extend(read_json::<BundleRequest>(&path)?.claims);
+        }
+        Ok(claims)
+    }
+}
+
+fn claim_block(height: Height) -> ClaimRequest {
+    ClaimRequest::Block { height }
+}
+
+fn claim_balance(account: AccountId) -> ClaimRequest {
+    ClaimRequest::Balance { account }
 }
 
 fn parse_batch_key(text: &str) -> Result<BatchKey> {
@@ -95,8 +116,6 @@ fn parse_transfer_claim(text: &str) -> Result<ClaimRequest> {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let connection = &arguments.connection;
-    let claim_block = |height| ClaimRequest::Block { height };
-    let claim_balance = |account| ClaimRequest::Balance { account };
     let claims = match arguments.subject {
         Subject::Transfer { batch, index } => vec![ClaimRequest::for_transfer(
             batch.get_key(connection)?,
@@ -105,16 +124,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Subject::Batch(batch) => vec![ClaimRequest::for_batch(batch.get_key(connection)?)],
         Subject::Block { heights } => heights.into_iter().map(claim_block).collect(),
         Subject::Balance { accounts } => accounts.into_iter().map(claim_balance).collect(),
-        Subject::Bundle(bundle) => {
-            let mut claims = bundle.transfer;
-            claims.extend(bundle.batch.into_iter().map(ClaimRequest::for_batch));
-            claims.extend(bundle.block.into_iter().map(claim_block));
-            claims.extend(bundle.balance.into_iter().map(claim_balance));
-            if let Some(path) = bundle.claims_file {
-                claims.extend(read_json::<BundleRequest>(&path)?.claims);
-            }
-            claims
-        }
+        Subject::Bundle(bundle) => bundle.into_claims()?,
     };
     ensure!(
         (1..=MAX_BUNDLE_CLAIMS).contains(&claims.len()),

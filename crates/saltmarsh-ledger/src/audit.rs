@@ -1,0 +1,60 @@
+//! The checks that [`crate::Ledger::replay_block`] omits, in a form that runs on any thread.
+
+use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
+
+use crate::admission::is_governance;
+use crate::builder::{complete_header, start_header};
+use crate::ledger::compare_headers;
+use crate::{BatchError, FinalizedState, InvalidBlock};
+
+impl FinalizedState {
+    /// Checks the header and the batch signatures of `block`, whose replay on this state succeeded
+    /// and produced `next_validator_set`. Replay and this check together equal validation.
+    ///
+    /// # Panics
+    /// Panics unless [`crate::Ledger::set_state_root`] has set the root that the header needs.
+    pub fn verify_child(
+        &self,
+        block: &ExecutedBlock,
+        next_validator_set: &ValidatorSet,
+    ) -> Result<(), InvalidBlock> {
+        let ExecutedBlock {
+            header,
+            payload,
+            batches,
+            outcomes,
+            ..
+        } = block;
+        let parameters = self.genesis.parameters();
+        let mut expected = start_header(&self.state, parameters, header.view, header.timestamp_ms)?
+            .expect("the caller has set the state root");
+        complete_header(
+            &mut expected,
+            payload,
+            batches,
+            outcomes,
+            next_validator_set,
+        );
+        compare_headers(header, &expected)?;
+        for batch in batches.iter().filter(|batch| !is_governance(batch)) {
+            let key = batch.key();
+            self.verify_signature(batch)
+                .map_err(|cause| InvalidBlock::InvalidBatch { key, cause })?;
+        }
+        Ok(())
+    }
+
+    /// Uses the signature library's verifier, so an audit does not depend on the batched verifier
+    /// with which validators accepted the block.
+    fn verify_signature(&self, batch: &Batch) -> Result<(), BatchError> {
+        let signer = batch.key().participant;
+        let public_key = self
+            .get_public_key(signer)
+            .ok_or(BatchError::UnknownParticipant(signer))?;
+        let message = batch.get_signing_message(self.genesis.network_id());
+        if !public_key.verify(&message, batch.signature()) {
+            return Err(BatchError::InvalidSignature(signer));
+        }
+        Ok(())
+    }
+}

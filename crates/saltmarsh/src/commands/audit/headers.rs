@@ -1,0 +1,111 @@
+//! Determines which stored headers are certified: those from which parent digests lead, without a
+//! gap, to a block with a valid certificate.
+
+use anyhow::Result;
+use saltmarsh_types::{Height, PinnedCheckpoint, TransitionChain};
+
+use super::certificates::collect_certified_digests;
+use super::report::{Finding, FindingKind, Report, classify_lookup};
+use super::{History, start_progress_bar};
+
+const UNCERTIFIED: &str = "no valid certificate is linked to these headers";
+
+/// Sets `report.certified_ranges`.
+pub(super) fn check_headers(
+    history: &History,
+    chain: &TransitionChain,
+    report: &mut Report,
+) -> Result<()> {
+    let certified_digests = collect_certified_digests(history, chain, report)?;
+    let progress_bar = start_progress_bar("headers", report.tip_height.0);
+    let mut previous_digest = Some(history.genesis.build_block().digest);
+    // The headers from this height to the previous one are linked, but not yet certified.
+    let mut first_linked_height = 1;
+    for height in progress_bar.wrap_iter(1..=report.tip_height.0) {
+        let header = match classify_lookup(history.blocks.get_header(Height(height))?) {
+            Ok(header) => header,
+            Err(kind) => {
+                report.add_unverified_range(first_linked_height..height, UNCERTIFIED);
+                report.add_finding(Finding::new(
+                    kind,
+                    Height(height),
+                    "the header in blocks/headers",
+                ));
+                (previous_digest, first_linked_height) = (None, height + 1);
+                continue;
+            }
+        };
+        let digest = header.compute_digest();
+        if previous_digest
+            .replace(digest)
+            .is_some_and(|previous| previous != header.parent)
+        {
+            let description = "the header's parent is not the digest of the previous stored header";
+            report.add_finding(Finding::new(
+                FindingKind::Corrupt,
+                Height(height),
+                description,
+            ));
+            report.add_unverified_range(first_linked_height..height, UNCERTIFIED);
+            first_linked_height = height;
+        }
+        match certified_digests.get(&Height(height)) {
+            Some(&certified) if certified == digest => {
+                report
+                    .certified_ranges
+                    .insert(first_linked_height..height + 1);
+                report.certificate_count += 1;
+                report.pin = Some(
+                    PinnedCheckpoint {
+                        height: Height(height),
+                        digest,
+                    }
+                    .to_string(),
+                );
+                first_linked_height = height + 1;
+            }
+            Some(certified) => {
+                let description = format!(
+                    "the stored header has digest {digest}, but the certificate is for {certified}"
+                );
+                report.add_finding(Finding::new(
+                    FindingKind::Corrupt,
+                    Height(height),
+                    description,
+                ));
+            }
+            None => {}
+        }
+    }
+    report.add_unverified_range(first_linked_height..report.tip_height.next().0, UNCERTIFIED);
+    Ok(())
+}
+
+/// Reports each of `pins` that is not a certified block of `history`.
+pub(super) fn check_pins(
+    history: &History,
+    pins: &[PinnedCheckpoint],
+    report: &mut Report,
+) -> Result<()> {
+    for &PinnedCheckpoint { height, digest } in pins {
+        let is_certified = height == Height(0) || report.certified_ranges.contains(&height.0);
+        let header = history
+            .blocks
+            .get_header(height)?
+            .into_option()
+            .filter(|_| is_certified);
+        let (kind, description) = match header.map(|header| header.compute_digest()) {
+            Some(actual) if actual == digest => continue,
+            Some(actual) => (
+                FindingKind::Invalid,
+                format!("the certified block {actual} conflicts with the pin {digest}"),
+            ),
+            None => (
+                FindingKind::Missing,
+                "the pinned block is not among the certified headers".to_owned(),
+            ),
+        };
+        report.add_finding(Finding::new(kind, height, description));
+    }
+    Ok(())
+}

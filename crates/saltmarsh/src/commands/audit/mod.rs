@@ -1,0 +1,130 @@
+//! `saltmarsh audit`: checks a validator's history files with the genesis as the only trusted input.
+//! It uses no network, and never modifies or locks the data directory.
+
+mod certificates;
+mod extract;
+mod headers;
+mod replay;
+mod report;
+mod worker;
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use saltmarsh_node::read_json;
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore};
+use saltmarsh_types::{Genesis, Header, Height, NetworkId, PinnedCheckpoint};
+
+use self::report::Report;
+use super::genesis::check_network_id;
+use crate::output::OutputArguments;
+
+/// The sequential replay cannot supply more workers, and each may hold a copy of the balances.
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A copy of a validator's data directory
+    data_directory: PathBuf,
+    /// The trusted genesis
+    #[arg(
+        long,
+        global = true,
+        default_value = "genesis.json",
+        value_name = "FILE"
+    )]
+    genesis: PathBuf,
+    /// Require that the genesis has this hash
+    #[arg(long, global = true, value_name = "HEXADECIMAL")]
+    network_id: Option<NetworkId>,
+    /// Require that the history contains this independently recorded block (repeatable)
+    #[arg(long, value_name = "HEIGHT:DIGEST")]
+    pin: Vec<PinnedCheckpoint>,
+    /// Threads that verify signatures, receipts and state roots [default: the cores, at most 8]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a verified proof and the transition chain instead of checking the whole history
+    Extract(extract::Arguments),
+}
+
+/// The trusted genesis and the untrusted stores.
+struct History {
+    genesis: Arc<Genesis>,
+    blocks: BlockStore,
+    snapshots: SnapshotStore,
+}
+
+impl History {
+    fn open(data_directory: &Path, genesis: Genesis) -> Result<Self> {
+        let file_system = Arc::new(DiskFileSystem::open_read_only(data_directory)?);
+        let blocks = BlockStore::open(file_system.clone(), &genesis, BlockStoreConfig::default())?;
+        ensure!(
+            blocks.get_tip().height > Height(0) || blocks.is_tip_lowered(),
+            "{} has no finalized block; expected a validator's data_directory",
+            data_directory.display()
+        );
+        Ok(Self {
+            snapshots: SnapshotStore::open(file_system, *genesis.network_id())?,
+            genesis: Arc::new(genesis),
+            blocks,
+        })
+    }
+
+    /// Returns the first header that has the state root of `checkpoint_height`, if it is stored.
+    fn find_state_root_header(&self, checkpoint_height: Height) -> Result<Option<Header>> {
+        let delay_blocks = self.genesis.parameters().checkpoint_delay_blocks;
+        let height = Height(checkpoint_height.0.saturating_add(delay_blocks));
+        Ok(self.blocks.get_header(height)?.into_option())
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let genesis = read_json(&arguments.genesis)?;
+    check_network_id(&genesis, arguments.network_id)?;
+    let history = History::open(&arguments.data_directory, genesis)?;
+    let mut report = Report::new(&history);
+    let chain = certificates::verify_transitions(&history, &mut report)?;
+    if let Some(Action::Extract(extraction)) = arguments.action {
+        ensure!(
+            arguments.pin.is_empty(),
+            "extract does not accept --pin; add the pinned height with --block, and pass the pin to `saltmarsh verify`"
+        );
+        return extract::extract_proof(&history, chain, extraction, arguments.output);
+    }
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let thread_count = arguments
+        .threads
+        .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), usize::from);
+    headers::check_headers(&history, &chain, &mut report)?;
+    headers::check_pins(&history, &arguments.pin, &mut report)?;
+    replay::check_blocks(&history, thread_count, &mut report)?;
+    report.finish();
+    arguments
+        .output
+        .print_result(&report, || report.print_text(&history.genesis))?;
+    ensure!(report.passed, "the audit failed: {}", report.findings[0]);
+    Ok(())
+}
+
+/// Returns a bar on standard error, which is hidden unless that is a terminal.
+fn start_progress_bar(phase: &'static str, block_count: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template(
+        "{prefix:8} {wide_bar} {human_pos}/{human_len} blocks, {eta} left",
+    )
+    .expect("the template is valid");
+    ProgressBar::new(block_count)
+        .with_style(style)
+        .with_prefix(phase)
+        .with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,248 @@
+//! Reads the certified blocks in order, executes them, and passes all other checks to workers.
+//!
+//! A replay starts at genesis and ends at a gap or an invalid block. It resumes at the next stored
+//! snapshot that a certified state root authenticates.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::{iter, mem, thread};
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use saltmarsh_ledger::{Ledger, SnapshotManifest};
+use saltmarsh_storage::PinnedSnapshot;
+use saltmarsh_types::{Decode, Digest, ExecutedBlock, Height};
+
+use super::report::{Finding, FindingKind, Report, classify_lookup};
+use super::worker::{ReplayResult, Results, Task};
+use super::{History, start_progress_bar};
+
+const MAX_QUEUED_TASKS_PER_THREAD: usize = 4;
+
+/// Checks the blocks of `report.certified_ranges` with `thread_count` workers.
+pub(super) fn check_blocks(
+    history: &History,
+    thread_count: usize,
+    report: &mut Report,
+) -> Result<()> {
+    let certified_ranges = report.certified_ranges.clone();
+    let earlier_findings = mem::take(&mut report.findings);
+    let results = Mutex::new(Results {
+        report,
+        diverged_heights: BTreeSet::new(),
+    });
+    thread::scope(|scope| {
+        let (sender, receiver) = sync_channel::<Task>(thread_count * MAX_QUEUED_TASKS_PER_THREAD);
+        let results = &results;
+        for receiver in iter::repeat_n(Arc::new(Mutex::new(receiver)), thread_count) {
+            let tasks = iter::from_fn(move || receiver.lock().recv().ok());
+            scope.spawn(move || tasks.for_each(|task| task.run_checks(results)));
+        }
+        Replay {
+            history,
+            certified_ranges: &certified_ranges,
+            results,
+            sender,
+        }
+        .replay_ranges()
+    })?;
+
+    let Results {
+        report,
+        diverged_heights,
+    } = results.into_inner();
+    for height in diverged_heights {
+        discard_diverged_results(report, height);
+    }
+    report.findings.extend(earlier_findings);
+    for range in certified_ranges.iter() {
+        for gap in report.replayed_ranges.gaps(range).collect::<Vec<_>>() {
+            report.add_unverified_range(
+                gap,
+                "not replayed, so batch signatures and execution are unchecked",
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Removes the conclusions that depend on the execution of the corrupt block at `height`.
+fn discard_diverged_results(report: &mut Report, height: Height) {
+    let Some(replayed) = report.replayed_ranges.get(&height.0) else {
+        return;
+    };
+    let heights = height.0..replayed.end;
+    if report.replayed_ranges.last() == Some(replayed) {
+        report.supply = None;
+    }
+    report.findings.retain(|finding| {
+        finding.kind != FindingKind::Invalid || !heights.contains(&finding.first_height.0)
+    });
+    report
+        .matched_checkpoints
+        .retain(|checkpoint| !heights.contains(&checkpoint.0));
+    report.replayed_ranges.remove(heights);
+}
+
+struct Replay<'a, 'report> {
+    history: &'a History,
+    certified_ranges: &'a RangeSet<u64>,
+    results: &'a Mutex<Results<'report>>,
+    sender: SyncSender<Task>,
+}
+
+impl Replay<'_, '_> {
+    fn replay_ranges(self) -> Result<()> {
+        let progress_bar = start_progress_bar("replay", self.history.blocks.get_tip().height.0);
+        for range in self.certified_ranges.iter() {
+            let mut ledger = None;
+            for height in range.clone().map(Height) {
+                if ledger.is_none() {
+                    ledger = self.restore_ledger(height.previous())?;
+                }
+                ledger = match self.read_block(height)? {
+                    Ok(block) => self.process_block(block, ledger)?,
+                    Err(kind) => {
+                        self.add_finding(Finding::new(kind, height, "the block in segments/"));
+                        None
+                    }
+                };
+                progress_bar.set_position(height.0);
+            }
+            let supply = ledger.map(|ledger| ledger.get_reader().get_state().supply());
+            self.results.lock().report.supply =
+                supply.map(|supply| supply.issued - supply.redeemed);
+        }
+        Ok(())
+    }
+
+    fn add_finding(&self, finding: Finding) {
+        self.results.lock().report.add_finding(finding);
+    }
+
+    /// Returns the stored block at `height` if it has the certified header.
+    fn read_block(&self, height: Height) -> Result<Result<ExecutedBlock, FindingKind>> {
+        let certified_header = self.history.blocks.get_header(height)?.into_option();
+        let encoding = classify_lookup(self.history.blocks.get_encoded_block(height)?);
+        Ok(encoding.and_then(|encoding| {
+            let block = ExecutedBlock::from_bytes(encoding).ok();
+            block
+                .filter(|block| Some(&block.header) == certified_header.as_ref())
+                .ok_or(FindingKind::Corrupt)
+        }))
+    }
+
+    /// Executes `block` if there is a `ledger`, queues its checks, and returns the ledger after it.
+    fn process_block(
+        &self,
+        block: ExecutedBlock,
+        ledger: Option<Ledger>,
+    ) -> Result<Option<Ledger>> {
+        let (replay, ledger) = match ledger {
+            None => (ReplayResult::Skipped, None),
+            Some(mut ledger) => {
+let height = block.header.height.0;
+self.results.lock().report.replayed_ranges.insert(height..height + 1);
+                let parent = ledger.get_reader().get_state();
+                match ledger.replay_block(&block) {
+                    Err(error) => (ReplayResult::Failed(error), None),
+                    Ok(()) => {
+                        self.queue_checkpoints(&mut ledger)?;
+                        let next_validator_set = ledger.get_validator_set().clone();
+                        (
+                            ReplayResult::Executed {
+                                parent,
+                                next_validator_set,
+                            },
+                            Some(ledger),
+                        )
+                    }
+                }
+            }
+        };
+        let is_empty = block.payload.is_empty();
+        let task = Task::Block(Box::new(block), replay);
+        if is_empty {
+            // These checks cost less than waking a worker.
+            task.run_checks(self.results);
+        } else {
+            self.send_task(task)?;
+        }
+        Ok(ledger)
+    }
+
+    /// At a checkpoint, the replay continues with the certified root while a worker recomputes it.
+    fn queue_checkpoints(&self, ledger: &mut Ledger) -> Result<()> {
+        for job in ledger.take_checkpoint_jobs() {
+            if let Some(certified_root) = self.find_certified_root(job.height())? {
+                ledger.set_state_root(job.block_digest(), certified_root);
+                self.send_task(Task::StateRoot {
+                    job,
+                    certified_root,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_task(&self, task: Task) -> Result<()> {
+        self.sender
+            .send(task)
+            .map_err(|_| anyhow!("all worker threads have panicked"))
+    }
+
+    fn find_certified_root(&self, checkpoint_height: Height) -> Result<Option<Digest>> {
+        let delay_blocks = self.history.genesis.parameters().checkpoint_delay_blocks;
+        let is_certified = self
+            .certified_ranges
+            .contains(&(checkpoint_height.0 + delay_blocks));
+        let header = self.history.find_state_root_header(checkpoint_height)?;
+        Ok(header
+            .filter(|_| is_certified)
+            .map(|header| header.state_root))
+    }
+
+    /// Returns the ledger after block `height` if genesis or an authenticated snapshot defines it.
+    fn restore_ledger(&self, height: Height) -> Result<Option<Ledger>> {
+        if height == Height(0) {
+            return Ok(Some(Ledger::from_genesis(self.history.genesis.clone())));
+        }
+        let Some(snapshot) = self.history.snapshots.pin_snapshot(height) else {
+            return Ok(None);
+        };
+        Ok(self
+            .find_certified_root(height)?
+            .and_then(|certified_root| {
+                let ledger = self
+                    .load_snapshot(&snapshot, &certified_root)
+                    .context("the snapshot in snapshots/");
+                ledger
+                    .inspect_err(|error| {
+                        self.add_finding(Finding::new(
+                            FindingKind::Corrupt,
+                            height,
+                            format!("{error:#}"),
+                        ))
+                    })
+                    .ok()
+            }))
+    }
+
+    fn load_snapshot(&self, snapshot: &PinnedSnapshot, certified_root: &Digest) -> Result<Ledger> {
+        let manifest = SnapshotManifest::from_bytes(snapshot.manifest().clone())?;
+        manifest.verify(snapshot.height(), certified_root)?;
+        let mut chunks = Vec::new();
+        for index in 0..manifest.chunk_count() {
+            let chunk = snapshot.read_chunk(index as u32)?;
+            manifest.verify_chunk(index, &chunk)?;
+            chunks.push(chunk);
+        }
+        Ok(Ledger::from_snapshot(
+            self.history.genesis.clone(),
+            &manifest,
+            chunks,
+        )?)
+    }
+}

@@ -1,0 +1,110 @@
+//! The checks that do not depend on each other, and so run on several threads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltmarsh_ledger::{CheckpointJob, FinalizedState, InvalidBlock};
+use saltmarsh_types::{Digest, ExecutedBlock, Height, ValidatorSet};
+
+use super::report::{Finding, FindingKind, Report};
+
+/// What the sequential replay did with a block.
+pub enum ReplayResult {
+    /// The parent's state is unknown.
+    Skipped,
+    Failed(InvalidBlock),
+    Executed {
+        parent: Arc<FinalizedState>,
+        next_validator_set: ValidatorSet,
+    },
+}
+
+pub enum Task {
+    /// The block's header is certified; its payload and outcomes are not yet authenticated.
+    Block(Box<ExecutedBlock>, ReplayResult),
+    StateRoot {
+        job: CheckpointJob,
+        certified_root: Digest,
+    },
+}
+
+/// The state that workers share.
+pub struct Results<'a> {
+    pub report: &'a mut Report,
+    /// Heights that were executed with contents other than the certified ones. Every later result
+    /// of the same replay is void.
+    pub diverged_heights: BTreeSet<Height>,
+}
+
+impl Task {
+    pub fn run_checks(self, results: &Mutex<Results<'_>>) {
+        match self {
+            Self::Block(block, replay) => check_block(&block, replay, results),
+            Self::StateRoot {
+                job,
+                certified_root,
+            } => {
+                let (height, replayed_root) = (job.height(), job.run().state_root());
+                let report = &mut results.lock().report;
+                if replayed_root == certified_root {
+                    report.matched_checkpoints.insert(height);
+                } else {
+                    let description = format!(
+                        "the certified state root is {certified_root}, but the replay gives {replayed_root}"
+                    );
+                    report.add_finding(Finding::new(FindingKind::Invalid, height, description));
+                }
+            }
+        }
+    }
+}
+
+fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Results<'_>>) {
+    let height = block.header.height;
+    let was_executed = matches!(replay, ReplayResult::Executed { .. });
+    let validity = match replay {
+        ReplayResult::Skipped => None,
+        ReplayResult::Failed(error) => Some(Err(error)),
+        ReplayResult::Executed {
+            parent,
+            next_validator_set,
+        } => Some(parent.verify_child(block, &next_validator_set)),
+    };
+    // Validity implies integrity. Only a block that is intact can show a fault of the validators.
+    let integrity = match validity {
+        Some(Ok(())) => Ok(()),
+        _ => block.verify_contents(),
+    };
+    if let Err(error) = integrity {
+        let description =
+            format!("the block in segments/ does not match its certified header: {error}");
+        let mut results = results.lock();
+        results
+            .report
+            .add_finding(Finding::new(FindingKind::Corrupt, height, description));
+        results
+            .diverged_heights
+            .extend(was_executed.then_some(height));
+        return;
+    }
+    let (mut transfer_count, mut rejected_count) = (0, 0);
+    for executed in block
+        .list_batches()
+        .filter(|executed| !executed.batch.transfers().is_empty())
+    {
+        transfer_count += executed.outcomes.len();
+        rejected_count += executed
+            .outcomes
+            .iter()
+            .filter(|outcome| !outcome.is_settled())
+            .count();
+    }
+    let report = &mut results.lock().report;
+    report.totals.batch_count += block.batches.len() as u64;
+    report.totals.transfer_count += transfer_count as u64;
+    report.totals.rejected_transfer_count += rejected_count as u64;
+    if let Some(Err(error)) = validity {
+        report.add_finding(Finding::new(FindingKind::Invalid, height, error));
+    }
+}

@@ -1,0 +1,141 @@
+//! Builds a genesis from the network file and signed descriptors. The result depends on neither
+//! the clock, the descriptors' order and paths, nor their signature bytes.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use saltmarsh_crypto::Scheme;
+use saltmarsh_node::read_toml;
+use saltmarsh_types::{
+    AccountRange, DescriptorContext, Genesis, GenesisFields, Height, Parameters, Participant,
+    ParticipantId, Validator, ValidatorId, json,
+};
+use serde::Deserialize;
+
+use crate::commands::key::read_public_key;
+use crate::commands::validator::descriptor::{UsedValues, parse_name, read_descriptor};
+use crate::parsers::parse_time_ms;
+
+/// The network file. Relative paths start at its directory.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkFile {
+    network_name: String,
+    /// A TOML date or time, or a string with one.
+    timestamp: toml::Value,
+    currency: String,
+    currency_scale: u8,
+    #[serde(default = "Scheme::falcon512", with = "json::scheme")]
+    scheme: Scheme,
+    authority_public_key_file: PathBuf,
+    #[serde(default)]
+    parameters: Parameters,
+    #[serde(default)]
+    participants: Vec<ParticipantEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ParticipantEntry {
+    name: String,
+    public_key_file: PathBuf,
+    #[serde(default)]
+    accounts: Vec<AccountsEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AccountsEntry {
+    account_count: u32,
+    /// Minor units in each account.
+    initial_balance: u64,
+}
+
+pub fn assemble_genesis(network_file: &Path, descriptor_files: &[PathBuf]) -> Result<Genesis> {
+    let network: NetworkFile = read_toml(network_file)?;
+    let validators = read_validators(&network, descriptor_files)?;
+    let base_directory = network_file.parent().unwrap_or(Path::new(""));
+    build_genesis(network, base_directory, validators)
+        .with_context(|| format!("cannot assemble the genesis of {}", network_file.display()))
+}
+
+/// Returns the validators, numbered in the byte order of their names.
+fn read_validators(network: &NetworkFile, descriptor_files: &[PathBuf]) -> Result<Vec<Validator>> {
+    let context = DescriptorContext::Genesis {
+        network_name: network.network_name.clone(),
+    };
+    let mut used_values = UsedValues::default();
+    let mut read_fields = |path: &PathBuf| -> Result<_> {
+        let fields = read_descriptor(path, &context, network.scheme)?.fields;
+        used_values.insert_entry(path.display(), &fields)?;
+        Ok(fields)
+    };
+    // One run reports every invalid file.
+    let (mut entries, mut errors) = (Vec::new(), Vec::new());
+    for path in descriptor_files {
+        match read_fields(path) {
+            Ok(fields) => entries.push(fields),
+            Err(error) => errors.push(format!("{error:#}")),
+        }
+    }
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    entries.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok((0..)
+        .zip(entries)
+        .map(|(id, fields)| fields.into_validator(ValidatorId(id), Height(0)))
+        .collect())
+}
+
+fn build_genesis(
+    network: NetworkFile,
+    base_directory: &Path,
+    validators: Vec<Validator>,
+) -> Result<Genesis> {
+    let timestamp = match network.timestamp {
+        toml::Value::String(text) => text,
+        toml::Value::Datetime(time) => time.to_string(),
+        value => value.to_string(),
+    };
+    let authority_key = read_public_key(&base_directory.join(&network.authority_public_key_file))?;
+    let mut key_owners = HashMap::from([(
+        authority_key.as_bytes().to_vec(),
+        "the authority".to_owned(),
+    )]);
+    let (mut participants, mut accounts) = (Vec::new(), Vec::new());
+    for (owner, entry) in (0..).map(ParticipantId).zip(network.participants) {
+        let name = parse_name(&entry.name)
+            .with_context(|| format!("the name of participant {owner} is {:?}", entry.name))?;
+        let key_file = base_directory.join(&entry.public_key_file);
+        let public_key = read_public_key(&key_file)?;
+        if let Some(other) = key_owners.insert(
+            public_key.as_bytes().to_vec(),
+            format!("participant {name:?}"),
+        ) {
+            bail!(
+                "the key of participant {name:?} in {} is also that of {other}",
+                key_file.display()
+            );
+        }
+        participants.push(Participant { name, public_key });
+        accounts.extend(entry.accounts.iter().map(|range| AccountRange {
+            owner,
+            account_count: range.account_count,
+            initial_balance: range.initial_balance,
+        }));
+    }
+    Ok(Genesis::new(GenesisFields {
+        network_name: network.network_name,
+        timestamp_ms: parse_time_ms(&timestamp)
+            .with_context(|| format!("timestamp is {timestamp}"))?,
+        currency: parse_name(&network.currency)
+            .with_context(|| format!("currency is {:?}", network.currency))?,
+        currency_scale: network.currency_scale,
+        parameters: network.parameters,
+        authority_key,
+        scheme: network.scheme,
+        validators,
+        participants,
+        accounts,
+    })?)
+}

@@ -1,0 +1,172 @@
+//! `saltmarsh governance`: changes of the validator set, exchanged as files. Only `submit` uses
+//! the network.
+
+mod propose;
+mod submit;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use saltmarsh_api::files::read_secret_key;
+use saltmarsh_node::{read_json, write_json};
+use saltmarsh_types::{
+    Approval, DescriptorContext, DescriptorFields, Height, MembershipProposal, ValidatorSet,
+};
+
+use super::validator::descriptor::{check_descriptor, print_changes};
+use crate::connection::block_on;
+use crate::output::print_field;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a proposal to add, remove or replace validators, or to change the voting scheme
+    Propose(propose::Arguments),
+    /// Check a proposal and show what it changes
+    Show(ReviewArguments),
+    /// Show a proposal, and sign it with a member's administration key
+    Approve {
+        #[command(flatten)]
+        review: ReviewArguments,
+        /// The secret administration key
+        #[arg(long, value_name = "FILE")]
+        administration_key: PathBuf,
+        /// The file to write [default: approval-ID.json]
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Submit a signed update, or a proposal with its approvals, and wait until it is final
+    Submit(submit::Arguments),
+}
+
+#[derive(clap::Args)]
+struct ReviewArguments {
+    /// The file of `saltmarsh governance propose`
+    proposal: PathBuf,
+    /// The current set, from your own `saltmarsh export validators`
+    #[arg(long, default_value = "validators.json", value_name = "FILE")]
+    validators: PathBuf,
+}
+
+impl ReviewArguments {
+    /// Reads, checks and prints the proposal, and returns it with the current set.
+    fn review_proposal(&self) -> Result<(MembershipProposal, ValidatorSet)> {
+        let (proposal, current) = (read_json(&self.proposal)?, read_json(&self.validators)?);
+        let next = check_proposal(&proposal, &current)
+            .with_context(|| describe_inapplicable(&self.proposal, &current))?;
+        print_proposal(&proposal, &current, &next)?;
+        Ok((proposal, current))
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments.action {
+        Action::Propose(arguments) => propose::write_proposal(arguments),
+        Action::Show(review) => review.review_proposal().map(drop),
+        Action::Approve {
+            review,
+            administration_key,
+            output,
+        } => {
+            let key = read_secret_key(&administration_key)?;
+            let (proposal, current) = review.review_proposal()?;
+            let approver = current
+                .members()
+                .iter()
+                .find(|member| member.administration_key == *key.public_key());
+            let approver = approver.with_context(|| {
+                format!(
+                    "{} is not the administration key of any validator of epoch {}",
+                    administration_key.display(),
+                    current.epoch()
+                )
+            })?;
+            let output = output.unwrap_or_else(|| format!("approval-{}.json", approver.id).into());
+            write_json(&output, &Approval::sign(&proposal, approver.id, &key))?;
+            print_line!(
+                "Wrote {}: the approval of validator {} ({:?})",
+                output.display(),
+                approver.id,
+                approver.name
+            )
+        }
+        Action::Submit(arguments) => block_on(submit::submit_change(arguments)),
+    }
+}
+
+fn describe_inapplicable(path: &Path, current: &ValidatorSet) -> String {
+    format!(
+        "{} does not apply to the validator set of epoch {}",
+        path.display(),
+        current.epoch()
+    )
+}
+
+/// Checks everything except approvals, and returns the resulting set.
+fn check_proposal(proposal: &MembershipProposal, current: &ValidatorSet) -> Result<ValidatorSet> {
+    let next = proposal.preview_validator_set(current, Height(0))?;
+    let context = DescriptorContext::for_membership(current);
+    for descriptor in proposal.list_descriptors() {
+        check_descriptor(descriptor, &context).with_context(|| {
+            format!("the descriptor of {:?} is invalid", descriptor.fields.name)
+        })?;
+    }
+    Ok(next)
+}
+
+/// Prints every difference between `current` and `next`, the result of `proposal`.
+fn print_proposal(
+    proposal: &MembershipProposal,
+    current: &ValidatorSet,
+    next: &ValidatorSet,
+) -> Result<()> {
+    for member in current
+        .members()
+        .iter()
+        .filter(|member| next.find_member(member.id).is_none())
+    {
+        print_line!("REMOVE validator {} ({:?})\n", member.id, member.name)?;
+    }
+    for member in next.members() {
+        let fields = member.clone().into();
+        let previous = current
+            .find_member(member.id)
+            .cloned()
+            .map(DescriptorFields::from);
+        match &previous {
+            None => print_line!("ADD validator {}", member.id)?,
+            Some(previous) if *previous != fields => {
+                print_line!("REPLACE validator {} ({:?})", member.id, previous.name)?
+            }
+            Some(_) => continue,
+        }
+        print_changes(&fields, previous.as_ref())?;
+        print_line!("")?;
+    }
+    print_field("network ID", proposal.network_id)?;
+    for (label, set) in [("before", current), ("after", next)] {
+        let (count, scheme, quorum) = (set.validator_count(), set.scheme(), set.quorum());
+        print_field(
+            label,
+            format!("{count} validators with {scheme} votes, quorum {quorum}"),
+        )?;
+    }
+    print_field("required approvals", current.quorum())?;
+    print_field("proposal digest", proposal.compute_digest())?;
+    let remaining_count = next.validator_count() - proposal.add.len();
+    if remaining_count < next.quorum() {
+        let required_count = next.quorum() - remaining_count;
+        print_field(
+            "WARNING",
+            format!(
+                "finality will stall until {required_count} of the added validators are running and have caught up"
+            ),
+        )?;
+    }
+    Ok(())
+}

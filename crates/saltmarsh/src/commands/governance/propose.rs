@@ -1,0 +1,114 @@
+//! `saltmarsh governance propose`. The proposal does not depend on the order of the arguments.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use saltmarsh_crypto::Scheme;
+use saltmarsh_node::{read_json, write_json};
+use saltmarsh_types::json::parse_scheme;
+use saltmarsh_types::{
+    DescriptorContext, DescriptorFields, MembershipProposal, Replacement, ValidatorId, ValidatorSet,
+};
+
+use super::{check_proposal, print_proposal};
+use crate::commands::validator::descriptor::{UsedValues, read_descriptor};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+pub struct Arguments {
+    /// The current set, from `saltmarsh export validators`
+    #[arg(long, default_value = "validators.json", value_name = "FILE")]
+    validators: PathBuf,
+    /// Signed `join` descriptors of new validators
+    #[arg(long, num_args = 1.., value_name = "FILE", group = "change")]
+    add: Vec<PathBuf>,
+    /// Validators to remove
+    #[arg(long, num_args = 1.., value_name = "ID", group = "change")]
+    remove: Vec<ValidatorId>,
+    /// Signed `replace` descriptors, matched to members by administration key or else by name
+    #[arg(long, num_args = 1.., value_name = "FILE", group = "change")]
+    replace: Vec<PathBuf>,
+    /// The new voting scheme. Every member must be replaced or removed
+    #[arg(long, value_parser = parse_scheme)]
+    scheme: Option<Scheme>,
+    #[arg(long, short, default_value = "proposal.json", value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn write_proposal(arguments: Arguments) -> Result<()> {
+    let current: ValidatorSet = read_json(&arguments.validators)?;
+    let context = DescriptorContext::for_membership(&current);
+    let scheme = arguments.scheme.unwrap_or(current.scheme());
+    let mut used_values = UsedValues::default();
+    let mut read_entry = |path: &PathBuf| -> Result<_> {
+        let descriptor = read_descriptor(path, &context, scheme)?;
+        used_values.insert_entry(path.display(), &descriptor.fields)?;
+        Ok(descriptor)
+    };
+    let mut proposal = MembershipProposal {
+        scheme: arguments.scheme,
+        remove: arguments.remove,
+        add: arguments
+            .add
+            .iter()
+            .map(&mut read_entry)
+            .collect::<Result<_>>()?,
+        ..MembershipProposal::new(&current)
+    };
+    for path in &arguments.replace {
+        let descriptor = read_entry(path)?;
+        let validator = find_replaced_member(&current, &descriptor.fields).with_context(|| {
+            format!(
+                "neither the administration key nor the name in {} identifies one validator",
+                path.display()
+            )
+        })?;
+        proposal.replace.push(Replacement {
+            validator,
+            descriptor,
+        });
+    }
+    proposal.remove.sort();
+    proposal
+        .replace
+        .sort_by_key(|replacement| replacement.validator);
+    proposal
+        .add
+        .sort_by(|left, right| left.fields.name.cmp(&right.fields.name));
+
+    let mut unchanged_ids = Vec::new();
+    for member in current.members() {
+        let is_replaced = proposal
+            .replace
+            .iter()
+            .any(|replacement| replacement.validator == member.id);
+        if !is_replaced && !proposal.remove.contains(&member.id) {
+            used_values.check_entry(
+                format_args!("validator {}", member.id),
+                &member.clone().into(),
+            )?;
+            unchanged_ids.push(member.id.0);
+        }
+    }
+    ensure!(
+        scheme == current.scheme() || unchanged_ids.is_empty(),
+        "--scheme {scheme} requires replacing or removing validators {unchanged_ids:?}"
+    );
+    let next = check_proposal(&proposal, &current)?;
+    write_json(&arguments.output, &proposal)?;
+    print_proposal(&proposal, &current, &next)?;
+    print_line!(
+        "Wrote {}. Members sign it with `saltmarsh governance approve`.",
+        arguments.output.display()
+    )
+}
+
+fn find_replaced_member(current: &ValidatorSet, fields: &DescriptorFields) -> Option<ValidatorId> {
+    let members = current.members();
+    let key_owner = members
+        .iter()
+        .find(|member| member.administration_key == fields.administration_key);
+    let mut name_owners = members.iter().filter(|member| member.name == fields.name);
+    let only_name_owner = name_owners.next().filter(|_| name_owners.next().is_none());
+    Some(key_owner.or(only_name_owner)?.id)
+}

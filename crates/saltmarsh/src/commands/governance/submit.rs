@@ -1,0 +1,130 @@
+//! `saltmarsh governance submit`. The change carries its own signatures, so anyone can submit it,
+//! and it names the state that it changes, so submitting it twice has no further effect.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use saltmarsh_client::generate_batch_id;
+use saltmarsh_node::read_json;
+use saltmarsh_types::{
+    Approval, MembershipProposal, Transition, TransitionChain, ValidatorChange, ValidatorSet,
+};
+use serde_json::{Value, json};
+
+use super::describe_inapplicable;
+use crate::connection::ConnectionArguments;
+use crate::output::OutputArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An update of `saltmarsh validator sign`, or a proposal of `saltmarsh governance propose`
+    file: PathBuf,
+    /// For a proposal, the approvals of at least a quorum of the current validators
+    approvals: Vec<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn submit_change(arguments: Arguments) -> Result<()> {
+    let mut change = read_change(&arguments.file)?;
+    ensure!(
+        arguments.approvals.is_empty() || matches!(change, ValidatorChange::Membership { .. }),
+        "{} is an update, which takes no approvals; submit one update at a time",
+        arguments.file.display()
+    );
+    let client = arguments.connection.build_client()?;
+    let mut chain = client.sync_transitions().await?;
+    let was_final = find_transition(&chain, &change).is_some();
+    if !was_final {
+        let current = chain.latest_validator_set();
+        let height = client.get_finalized_height().await?.next();
+        let describe_failure = || describe_inapplicable(&arguments.file, current);
+        if let ValidatorChange::Membership { proposal, .. } = change {
+            proposal
+                .preview_validator_set(current, height)
+                .with_context(describe_failure)?;
+            let approvals = read_approvals(&arguments.approvals, &proposal, current)?;
+            change = ValidatorChange::assemble_membership(proposal, approvals);
+        }
+        change
+            .apply(current, height, client.genesis().parameters())
+            .with_context(describe_failure)?;
+        client
+            .submit_batch(&change.build_batch(generate_batch_id())?)
+            .await?;
+        chain = client
+            .sync_transitions()
+            .await
+            .context("the change is final, but its transition is unavailable")?;
+    }
+    let transition = find_transition(&chain, &change)
+        .context("the change is final, but no transition has its result")?;
+    let (height, validators) = (
+        transition.finalization.header.height,
+        &transition.next_validators,
+    );
+    let (epoch, count) = (validators.epoch(), validators.validator_count());
+    let report = json!({ "height": height, "epoch": epoch, "validator_set": validators.digest(), "was_final": was_final });
+    arguments.output.print_result(&report, || {
+        let status = if was_final { "was already final" } else { "is final" };
+        print_line!("The change {status} at height {height}. Epoch {epoch} has {count} validators with {} votes.", validators.scheme())
+    })
+}
+
+/// Reads an update, or a proposal as a membership change without approvals.
+fn read_change(path: &Path) -> Result<ValidatorChange> {
+    let document: Value = read_json(path)?;
+    if document.get("context").is_some() {
+        bail!(
+            "{} is a request or a descriptor; expected an update of `saltmarsh validator sign` or a proposal of `saltmarsh governance propose`",
+            path.display()
+        );
+    }
+    let change = if document["kind"] == "update" {
+        serde_json::from_value(document)
+    } else {
+        serde_json::from_value(document)
+            .map(|proposal| ValidatorChange::assemble_membership(proposal, Vec::new()))
+    };
+    change.with_context(|| format!("{} is neither an update nor a proposal", path.display()))
+}
+
+fn read_approvals(
+    paths: &[PathBuf],
+    proposal: &MembershipProposal,
+    current: &ValidatorSet,
+) -> Result<Vec<Approval>> {
+    let proposal_digest = proposal.compute_digest();
+    let read_approval = |path: &PathBuf| {
+        let approval: Approval = read_json(path)?;
+        approval
+            .verify(current, &proposal_digest)
+            .with_context(|| format!("{} is invalid", path.display()))?;
+        Ok(approval)
+    };
+    paths.iter().map(read_approval).collect()
+}
+
+/// Returns the transition of `chain` whose validator set is the result of `change`.
+fn find_transition<'a>(
+    chain: &'a TransitionChain,
+    change: &ValidatorChange,
+) -> Option<&'a Transition> {
+    chain.transitions().iter().rfind(|transition| {
+        let header = &transition.finalization.header;
+        let previous = chain
+            .get_validator_set(header.epoch)
+            .expect("a chain has the set of each of its epochs");
+        let result = match change {
+            ValidatorChange::Update { .. } => {
+                change.apply(previous, header.height, chain.genesis().parameters())
+            }
+            ValidatorChange::Membership { proposal, .. } => {
+                proposal.preview_validator_set(previous, header.height)
+            }
+        };
+        result.is_ok_and(|next| next.digest() == transition.next_validators.digest())
+    })
+}

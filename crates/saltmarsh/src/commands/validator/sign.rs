@@ -1,0 +1,70 @@
+//! `saltmarsh validator sign`: completes a request with the administration key.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use saltmarsh_api::files::read_secret_key;
+use saltmarsh_node::{read_json, write_json};
+use saltmarsh_types::{DescriptorContext, ValidatorChange, ValidatorDescriptor};
+
+use super::descriptor::{check_descriptor, format_fingerprint};
+use super::request::print_request;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file of `saltmarsh validator request`
+    request: PathBuf,
+    /// The secret administration key that the request names
+    #[arg(long, value_name = "FILE")]
+    administration_key: PathBuf,
+    /// The administration key that an update replaces
+    #[arg(long, value_name = "FILE")]
+    previous_administration_key: Option<PathBuf>,
+    /// The file to write [default: update.json for an update, otherwise descriptor.json]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+pub fn sign_request(arguments: Arguments) -> Result<()> {
+    let request: ValidatorDescriptor = read_json(&arguments.request)?;
+    let key = read_secret_key(&arguments.administration_key)?;
+    let previous_key = arguments
+        .previous_administration_key
+        .as_deref()
+        .map(read_secret_key)
+        .transpose()?;
+    let request_path = arguments.request.display();
+    ensure!(
+        *key.public_key() == request.fields.administration_key,
+        "{} is not the administration key that {request_path} names ({})",
+        arguments.administration_key.display(),
+        format_fingerprint(&request.fields.administration_key)
+    );
+    let descriptor = request.add_administration_signature(&key);
+    check_descriptor(&descriptor, &descriptor.context)
+        .with_context(|| format!("{request_path} is invalid"))?;
+    let is_update = matches!(descriptor.context, DescriptorContext::Update { .. });
+    ensure!(
+        is_update || previous_key.is_none(),
+        "--previous-administration-key applies only to an update"
+    );
+    print_request(&descriptor)?;
+    if is_update {
+        let output = arguments.output.unwrap_or("update.json".into());
+        write_json(
+            &output,
+            &ValidatorChange::sign_update(descriptor, &previous_key.unwrap_or(key)),
+        )?;
+        print_line!(
+            "Wrote {}. Submit it with `saltmarsh governance submit`.",
+            output.display()
+        )
+    } else {
+        let output = arguments.output.unwrap_or("descriptor.json".into());
+        write_json(&output, &descriptor)?;
+        print_line!(
+            "Wrote {}. It contains no secret and can be published.",
+            output.display()
+        )
+    }
+}
