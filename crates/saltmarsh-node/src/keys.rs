@@ -116,7 +116,10 @@ impl KeyDirectory {
     /// Deletes the generations before those that `member` names, and returns the deleted paths.
     pub fn remove_retired_keys(&self, member: &Validator) -> Result<Vec<PathBuf>> {
         if self.read_validator_id()?.is_none() {
-            write_secret_file(&self.0.join(VALIDATOR_ID_FILE_NAME), format!("{}\n", member.id).as_bytes())?;
+            write_secret_file(
+                &self.0.join(VALIDATOR_ID_FILE_NAME),
+                format!("{}\n", member.id).as_bytes(),
+            )?;
             self.sync_directory()?;
         }
         let mut removed_files = Vec::new();

@@ -143,8 +143,12 @@ impl Replay<'_, '_> {
         let (replay, ledger) = match ledger {
             None => (ReplayResult::Skipped, None),
             Some(mut ledger) => {
-let height = block.header.height.0;
-self.results.lock().report.replayed_ranges.insert(height..height + 1);
+                let height = block.header.height.0;
+                self.results
+                    .lock()
+                    .report
+                    .replayed_ranges
+                    .insert(height..height + 1);
                 let parent = ledger.get_reader().get_state();
                 match ledger.replay_block(&block) {
                     Err(error) => (ReplayResult::Failed(error), None),

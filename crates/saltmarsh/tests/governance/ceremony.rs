@@ -1,0 +1,144 @@
+//! Key generation, descriptors, and the assembly and verification of a genesis.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use saltmarsh_types::Parameters;
+use serde_json::{Value, json};
+
+use crate::network::{Network, select_validator};
+use crate::workspace::Workspace;
+
+/// Copies the JSON file `source` to `edited.json` with `value` at `pointer`.
+fn edit_json(workspace: &Workspace, source: &str, pointer: &str, value: Value) {
+    let mut document: Value = serde_json::from_slice(&workspace.read_file(source)).unwrap();
+    *document.pointer_mut(pointer).unwrap() = value;
+    document.as_object_mut().unwrap().remove("network_id");
+    workspace.write_file("edited.json", document.to_string());
+}
+
+#[test]
+fn assembles_the_same_bytes_for_any_order_and_signatures() {
+    let network = Network::run_ceremony(3, Parameters::default());
+    network.sign_entry(1, "genesis --network-name test");
+    let workspace = &network.workspace;
+    workspace
+        .run_command("genesis assemble signed-2.json signed-0.json signed-1.json -o other.json");
+    assert!(workspace.read_file("other.json") == workspace.read_file("genesis.json"));
+    workspace.run_command("genesis verify other.json --network network.toml signed-1.json signed-2.json signed-0.json");
+    workspace.assert_failure("genesis assemble signed-0.json", "genesis.json exists");
+}
+
+#[test]
+fn names_the_invalid_file() {
+    let network = Network::run_ceremony(2, Parameters::default());
+    let workspace = &network.workspace;
+    network.sign_entry(2, "genesis --network-name other");
+    edit_json(
+        workspace,
+        "signed-1.json",
+        "/fields/peer_address",
+        json!("127.0.0.1:1"),
+    );
+    workspace.write_file("copy.json", workspace.read_file("signed-0.json"));
+    workspace.write_file(
+        "truncated.json",
+        &workspace.read_file("signed-1.json")[..500],
+    );
+    for (file, expected_message) in [
+        (
+            "signed-2.json",
+            "signed-2.json is invalid: it was signed for the genesis of network \"other\"",
+        ),
+        ("edited.json", "edited.json is invalid: the signature"),
+        (
+            "request.json",
+            "request.json is invalid: it is an unsigned request",
+        ),
+        (
+            "copy.json",
+            "the name of copy.json is also used by signed-0.json",
+        ),
+        ("truncated.json", "truncated.json"),
+    ] {
+        workspace.assert_failure(
+            &format!("genesis assemble signed-0.json {file} -o other.json"),
+            expected_message,
+        );
+    }
+    let original = String::from_utf8(workspace.read_file("network.toml")).unwrap();
+    for (old, new, expected_message) in [
+        (
+            "payee.key",
+            "payer.key",
+            "is also that of participant \"Payer\"",
+        ),
+        ("1_000_000_000", "12.50", "initial_balance"),
+        ("00:00:00Z", "00:00:00", "a time with an offset"),
+        ("batch_ttl_ms", "batch_ttl", "unknown field"),
+        (
+            "currency_scale = 2",
+            "currency_scale = 19",
+            "currency_scale 19 is outside",
+        ),
+    ] {
+        workspace.write_file("network.toml", original.replace(old, new));
+        workspace.assert_failure(
+            "genesis assemble signed-0.json -o other.json",
+            expected_message,
+        );
+    }
+    assert!(!workspace.get_path("other.json").exists());
+}
+
+#[test]
+fn detects_a_genesis_that_the_coordinator_changed() {
+    let workspace = &Network::run_ceremony(2, Parameters::default()).workspace;
+    for (pointer, value, expected_message) in [
+        (
+            "/validators/1/api_url",
+            json!("http://127.0.0.1:1"),
+            "the API URL of validator 1",
+        ),
+        (
+            "/validators/0/changed_height",
+            json!(1 << 30),
+            "the changed_height of validator 0",
+        ),
+        (
+            "/accounts/1/initial_balance",
+            json!("1"),
+            "genesis.accounts[1].initial_balance",
+        ),
+    ] {
+        edit_json(workspace, "genesis.json", pointer, value);
+        workspace.assert_failure(
+            "genesis verify edited.json --network network.toml signed-0.json signed-1.json",
+            expected_message,
+        );
+    }
+}
+
+#[test]
+fn protects_existing_keys() {
+    let workspace = &Network::run_ceremony(1, Parameters::default()).workspace;
+    let key_file = "validators/0/keys/voting-0.key";
+    let key = workspace.read_file(key_file);
+    workspace.assert_failure(
+        &format!("{} init", select_validator(0)),
+        "already belongs to a validator",
+    );
+    assert!(workspace.read_file(key_file) == key);
+    assert_eq!(
+        fs::metadata(workspace.get_path(key_file))
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777,
+        0o600
+    );
+    workspace.assert_failure(
+        "validator sign request.json --administration-key payer.key",
+        "is not the administration key",
+    );
+}

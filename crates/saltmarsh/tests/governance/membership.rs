@@ -1,0 +1,123 @@
+//! Changes that need approvals, and validators that start several epochs behind.
+
+use saltmarsh_crypto::Scheme;
+use saltmarsh_types::get_max_proof_bytes;
+
+use crate::load::Load;
+use crate::{start_network, wait_until_auditable};
+
+#[test]
+fn adds_an_empty_validator_and_removes_another() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    network.rotate_keys(1);
+    network.add_validator();
+    network.change_membership("--remove 0");
+    network.wait_until_voting(4, 3);
+    // The quorum of validators 1 to 4 now needs the added one.
+    network.cluster.kill_validators(&[0, 1]);
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 3);
+    load.finish();
+    wait_until_auditable(&network, 4, 3);
+}
+
+#[test]
+fn resumes_when_the_next_quorum_needs_a_validator_that_started_before_its_admission() {
+    let mut network = start_network(16);
+    network.prepend_config(4, "validator_id = 4");
+    network.cluster.start_validator(4).unwrap();
+    network.change_membership(&format!(
+        "--remove 0 1 --add {}",
+        network.sign_entry(4, "join")
+    ));
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 1);
+}
+
+#[test]
+fn catches_up_after_missing_several_epochs() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    network.cluster.kill_validator(3);
+    network.rotate_keys(0);
+    network.add_validator();
+    let height = network.rotate_keys(1);
+    network.workspace.run_command(&format!(
+        "supply --min-height {} --timeout-s 120",
+        height + 40
+    ));
+    network.cluster.start_validator(3).unwrap();
+    network.wait_until_voting(3, 3);
+    network.cluster.kill_validator(2);
+    network.prove_new_transfer("proof.bin");
+    load.finish();
+    wait_until_auditable(&network, 3, 3);
+}
+
+#[test]
+fn catches_up_from_a_chain_file_after_every_peer_rotated() {
+    let mut network = start_network(16);
+    network.cluster.kill_validator(3);
+    for index in 0..4 {
+        network.rotate_keys(index);
+    }
+    network.prepend_config(3, "transition_chain_file = '../../chain.bin'");
+    network.cluster.start_validator(3).unwrap();
+    network.wait_until_voting(3, 4);
+    network.cluster.kill_validator(0);
+    network.prove_new_transfer("proof.bin");
+}
+
+#[test]
+fn migrates_from_falcon_to_ml_dsa_under_load() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    let falcon_proof = network.prove_new_transfer("falcon-512.bin");
+    network.migrate_scheme("ml-dsa-44");
+    assert_eq!(network.prove_new_transfer("ml-dsa-44.bin")["epoch"], 1);
+    assert_eq!(network.verify_proof("falcon-512.bin"), falcon_proof);
+    for (scheme, signature_bytes) in [(Scheme::falcon512(), 666), (Scheme::ml_dsa44(), 2420)] {
+        let size_bytes = network.workspace.read_file(&format!("{scheme}.bin")).len();
+        assert!(
+            (3 * signature_bytes..=get_max_proof_bytes(4, scheme)).contains(&size_bytes),
+            "{scheme}: {size_bytes}"
+        );
+    }
+    network.cluster.restart_validator(0).unwrap();
+    network.wait_until_voting(0, 1);
+    load.finish();
+    wait_until_auditable(&network, 0, 1);
+}
+
+#[test]
+fn requires_a_quorum_of_approvals_for_the_same_proposal() {
+    let network = start_network(16);
+    let workspace = &network.workspace;
+    network.approve_proposal("--remove 1");
+    workspace.write_file("other-proposal.json", workspace.read_file("proposal.json"));
+    workspace.write_file("other.json", workspace.read_file("approval-3.json"));
+    network.approve_proposal("--remove 0");
+    let files = "proposal.json approval-1.json approval-2.json";
+    workspace.assert_failure(
+        &format!("governance submit {files} approval-2.json"),
+        "approval_count 2 is below quorum 3",
+    );
+    workspace.assert_failure(
+        &format!("governance submit {files} other.json"),
+        "other.json is invalid",
+    );
+    workspace.assert_failure(
+        "governance approve proposal.json --administration-key payer.key",
+        "is not the administration key",
+    );
+    let descriptor = network.sign_request(0, "replace --scheme ml-dsa-44");
+    workspace.assert_failure(
+        &format!("governance propose --scheme ml-dsa-44 --replace {descriptor}"),
+        "validators [1, 2, 3]",
+    );
+
+    network.submit_change(&format!("{files} approval-3.json"));
+    workspace.assert_failure(
+        "governance show other-proposal.json",
+        "membership_revision 0",
+    );
+}

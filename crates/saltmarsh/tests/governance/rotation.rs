@@ -1,0 +1,177 @@
+//! Updates of one validator's keys and addresses, and proofs across the resulting epochs.
+
+use std::fs;
+
+use saltmarsh_node::NodeConfig;
+
+use crate::load::Load;
+use crate::network::select_validator;
+use crate::{start_network, wait_until_auditable};
+
+#[test]
+fn rotates_every_key_under_load_without_a_restart() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    for index in 0..4 {
+        network.rotate_keys(index);
+    }
+    for index in 0..4 {
+        network.wait_until_voting(index, 4);
+    }
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 4);
+    load.finish();
+    wait_until_auditable(&network, 0, 4);
+}
+
+#[test]
+fn restarts_after_the_retired_keys_are_deleted() {
+    let mut network = start_network(16);
+    network.rotate_keys(0);
+    network.wait_until_voting(0, 1);
+    network
+        .workspace
+        .run_command(&format!("{} retire-keys", select_validator(0)));
+    assert!(
+        !network
+            .workspace
+            .get_path("validators/0/keys/voting-0.key")
+            .exists()
+    );
+    network.cluster.restart_validator(0).unwrap();
+    network.wait_until_voting(0, 1);
+    network.cluster.kill_validator(1);
+    network.prove_new_transfer("proof.bin");
+}
+
+#[test]
+fn verifies_old_proofs_and_pins_after_a_rotation() {
+    let network = start_network(16);
+    let workspace = &network.workspace;
+    let old_proof = network.prove_new_transfer("old.bin");
+    network.rotate_keys(2);
+    let new_proof = network.prove_new_transfer("new.bin");
+    assert_eq!(network.verify_proof("old.bin"), old_proof);
+    workspace.assert_failure("verify old.bin --validators validators.json", "epoch 0");
+    workspace.assert_failure("verify new.bin --genesis genesis.json", "epoch 1");
+
+    let (height, batch_id) = (
+        &new_proof["certified_height"],
+        old_proof["receipts"][0]["batch_id"].as_str().unwrap(),
+    );
+    workspace.run_command(&format!("proof bundle --transfer 0:{batch_id}:0 --block {height} --min-height {height} -o renewed.bin"));
+    assert_eq!(
+        workspace.run_json("verify renewed.bin --validators validators.json")["receipts"],
+        old_proof["receipts"]
+    );
+
+    let pin = format!(
+        "--pin {height}:{}",
+        new_proof["certified_digest"].as_str().unwrap()
+    );
+    workspace.run_command(&format!(
+        "proof block {height} {} --min-height {height} -o link.bin",
+        old_proof["certified_height"]
+    ));
+    network.verify_proof(&format!("old.bin {pin} --link link.bin"));
+    workspace.assert_failure(
+        &format!("verify old.bin --genesis genesis.json {pin}"),
+        "link",
+    );
+    let other_pin = format!("--pin {height}:{}", "00".repeat(32));
+    workspace.assert_failure(
+        &format!("verify old.bin --genesis genesis.json {other_pin} --link link.bin"),
+        "pinned",
+    );
+}
+
+#[test]
+fn moves_a_validator_to_new_addresses() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    network.submit_change(
+        &network.sign_request(1, &format!("update {}", network.format_addresses(4))),
+    );
+    let [config_file, unused_config_file] =
+        [1, 4].map(|index| network.cluster.layout().get_node_config_file(index));
+    let NodeConfig { peer, api, .. } = NodeConfig::load(&unused_config_file).unwrap();
+    NodeConfig {
+        peer,
+        api,
+        ..NodeConfig::load(&config_file).unwrap()
+    }
+    .save(&config_file)
+    .unwrap();
+    network.cluster.restart_validator(1).unwrap();
+    network.wait_until_voting(1, 1);
+    network.cluster.kill_validator(3);
+    network.prove_new_transfer("proof.bin");
+    load.finish();
+}
+
+#[test]
+fn replaces_a_lost_machine_with_the_administration_key() {
+    let mut network = start_network(16);
+    network.prove_new_transfer("proof.bin");
+    network.cluster.kill_validator(2);
+    for directory in ["validators/2/keys", "validators/2/data"] {
+        fs::remove_dir_all(network.workspace.get_path(directory)).unwrap();
+    }
+    network
+        .workspace
+        .run_command(&format!("{} init", select_validator(2)));
+    network.submit_change(&network.sign_request(2, "update --id 2 --new-keys"));
+    network.prepend_config(2, "validator_id = 2");
+    network.cluster.start_validator(2).unwrap();
+    network.wait_until_voting(2, 1);
+    network.cluster.kill_validator(0);
+    network.prove_new_transfer("proof.bin");
+}
+
+#[test]
+fn applies_concurrent_updates_in_consecutive_epochs() {
+    let network = start_network(1024);
+    let updates = [0, 1, 2, 3].map(|index| network.sign_request(index, "update --new-keys"));
+    let workspace = &network.workspace;
+    let mut epochs = std::thread::scope(|scope| {
+        let threads = updates.map(|update| {
+            scope.spawn(move || workspace.run_json(&format!("governance submit {update}")))
+        });
+        threads.map(|thread| thread.join().unwrap()["epoch"].as_u64().unwrap())
+    });
+    epochs.sort();
+    assert_eq!(epochs, [1, 2, 3, 4]);
+}
+
+#[test]
+fn refuses_unauthorized_and_premature_updates() {
+    let network = start_network(1 << 20);
+    let workspace = &network.workspace;
+    workspace.run_command("key generate --output next.key");
+    workspace.run_command(&format!(
+        "{} request update --administration-public-key next.key.pub",
+        select_validator(0)
+    ));
+    workspace.run_command("validator sign request.json --administration-key next.key");
+    workspace.assert_failure(
+        "governance submit update.json",
+        "not signed by the current administration key",
+    );
+    workspace.run_command("validator sign request.json --administration-key next.key --previous-administration-key administration-0.key");
+    let height = network.submit_change("update.json");
+
+    let submit = format!("governance submit update.json --min-height {height}");
+    assert!(
+        workspace
+            .run_command(&submit)
+            .contains(&format!("already final at height {height}"))
+    );
+    workspace.run_command(&format!(
+        "{} request update --new-keys",
+        select_validator(0)
+    ));
+    workspace.run_command("validator sign request.json --administration-key next.key");
+    workspace.assert_failure(
+        &submit,
+        &format!("valid from height {}", height + (1 << 20)),
+    );
+}

@@ -1,0 +1,122 @@
+"""Agreement of the Python verifier, `saltmarsh verify` and @noble/post-quantum.
+
+tools/check_verifiers.sh runs these tests and sets the two environment variables that they need.
+"""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+
+from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, verifier
+
+PROGRAM = os.environ.get("SALTMARSH_PROGRAM")
+NOBLE_SCRIPT = os.environ.get("SALTMARSH_NOBLE_SCRIPT")
+COMPARED_KEYS = ("certified_height", "certified_digest", "blocks", "receipts", "balances")
+TIMEOUT_S = 300
+
+
+@unittest.skipUnless(PROGRAM and NOBLE_SCRIPT, "run tools/check_verifiers.sh")
+class AgreementTests(unittest.TestCase):
+    def setUp(self):
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.directory = directory.name
+
+    def run_process(self, command, expected_status=0):
+        result = subprocess.run(
+            command, cwd=self.directory, capture_output=True, text=True, timeout=TIMEOUT_S
+        )
+        self.assertEqual(result.returncode, expected_status, f"{command}: {result.stderr}")
+        return result.stdout
+
+    def run_program(self, arguments):
+        return self.run_process([PROGRAM, *arguments.split()])
+
+    def verify_with_both(self, arguments):
+        commands = ([PROGRAM, "verify"], [sys.executable, verifier.__file__])
+        rust_report, python_report = (
+            json.loads(self.run_process([*command, *arguments, "--json"])) for command in commands
+        )
+        for receipt in rust_report.get("receipts", []):
+            receipt.pop("operation", None)
+        for key in ("validator",) if "validator" in python_report else COMPARED_KEYS:
+            self.assertEqual(rust_report[key], python_report[key], key)
+        return python_report
+
+    @contextlib.contextmanager
+    def run_devnet(self):
+        options = ["--block-interval-ms", "50", "--checkpoint-interval-blocks", "8"]
+        with subprocess.Popen(
+            [PROGRAM, "devnet", *options], cwd=self.directory, stdout=subprocess.PIPE, text=True
+        ) as process:
+            try:
+                self.assertTrue(any("is ready" in line for line in process.stdout))
+                yield
+            finally:
+                process.terminate()
+                process.wait()
+
+    def migrate_to_ml_dsa(self):
+        """Change the running network's scheme, and return the last height of epoch 0."""
+        self.run_program("export validators")
+        keys = [f"--administration-key devnet/administration/{index}.key" for index in range(4)]
+        for index, key in enumerate(keys):
+            config = f"--config devnet/validators/{index}/node.toml"
+            self.run_program(f"validator request replace --scheme ml-dsa-44 {config}")
+            self.run_program(f"validator sign request.json {key} --output {index}.json")
+        descriptors = "0.json 1.json 2.json 3.json"
+        self.run_program(f"governance propose --scheme ml-dsa-44 --replace {descriptors}")
+        for key in keys[:3]:
+            self.run_program(f"governance approve proposal.json {key}")
+        files = "proposal.json approval-0.json approval-1.json approval-2.json"
+        return json.loads(self.run_program(f"governance submit {files} --json"))["height"]
+
+    def test_verifiers_agree_on_every_vector(self):
+        for vector in VECTORS:
+            with self.subTest(vector["name"]):
+                if "error" in vector:
+                    self.run_process([PROGRAM, "verify", *build_arguments(vector)], 1)
+                else:
+                    self.verify_with_both(build_arguments(vector))
+
+    def test_noble_agrees_on_the_signatures_of_the_vectors(self):
+        vectors = [
+            vector
+            for vector in VECTORS
+            if "validators" in vector["anchor"]
+            and vector["file"].endswith(".proof")
+            and vector.get("error") in (None, "invalid_signature")
+        ]
+        self.assertEqual({"error" in vector for vector in vectors}, {False, True})
+        for vector in vectors:
+            files = [vector["file"], vector["anchor"]["validators"]]
+            command = ["node", NOBLE_SCRIPT, *(VECTOR_DIRECTORY / file for file in files)]
+            self.run_process(command, expected_status=int("error" in vector))
+
+    def test_all_accept_the_proof_of_a_fresh_demo(self):
+        self.run_program("demo --output-directory .")
+        self.verify_with_both(["proof.bin", "--validators", "validators.json", "--require-settled"])
+        self.run_process(["node", NOBLE_SCRIPT, "proof.bin", "validators.json"])
+
+    def test_all_accept_fresh_proofs_across_a_scheme_change(self):
+        with self.run_devnet():
+            output = self.run_program("transfer --from 0 --to 9 --amount 7 --proof old.bin --json")
+            batch_id = json.loads(output)["batch_id"]
+            min_height = f"--min-height {self.migrate_to_ml_dsa() + 16} --timeout-s 120"
+            self.run_program(f"export chain {min_height}")
+            self.run_program(f"export validators {min_height}")
+            anchor = ["--genesis", "devnet/genesis.json", "--chain", "chain.bin"]
+            old = self.verify_with_both(["old.bin", *anchor])
+            claims = f"--batch 0:{batch_id} --balance 9 --block {old['certified_height']}"
+            self.run_program(f"proof bundle {claims} {min_height} --output new.bin")
+        new = self.verify_with_both(["new.bin", *anchor])
+        self.assertEqual((old["certified_epoch"], new["certified_epoch"]), (0, 1))
+        self.assertEqual(new["receipts"], old["receipts"])
+        pin = f"{new['certified_height']}:{new['certified_digest']}"
+        self.verify_with_both(["old.bin", *anchor, "--pin", pin, "--link", "new.bin"])
+        output = self.run_process(["node", NOBLE_SCRIPT, "new.bin", "validators.json"])
+        self.assertIn("ml-dsa-44", output)
