@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use saltmarsh_engine::sync::{Request, SyncMessage};
+use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
 use saltmarsh_types::Height;
 use saltmarsh_types::testing::build_transfer;
@@ -64,4 +64,20 @@ fn catch_up_follows_snapshots_that_peers_replace_within_the_stall_timeout() {
     assert_eq!(cluster.get_served_height(3), None);
     cluster.remove_filter(filter);
     cluster.wait_for_height(TIMEOUT, &[3], Height(40));
+}
+
+#[test]
+fn blocks_after_a_snapshot_are_requested_without_the_pruned_ones_before_it() {
+    let mut config = build_pruning_config(8, 2);
+    let enable_pruning = config.configure_engine.clone();
+    config.configure_engine = Rc::new(move |engine| {
+        enable_pruning(engine);
+        engine.sync = SyncConfig::default();
+    });
+    let mut cluster = run_without_last_node(config, 14);
+    cluster.kill_node(2);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.start_node(3);
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(16));
+    assert_eq!(cluster.coverage().get_count("path/snapshot_import"), 1);
 }

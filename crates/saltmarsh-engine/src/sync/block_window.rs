@@ -55,7 +55,9 @@ pub(super) fn build_range_task(
 impl BlockWindow {
     pub fn insert_blocks(&mut self, blocks: Vec<Arc<ExecutedBlock>>) {
         let first_height = blocks[0].header.height;
-        if self.requested.remove(&first_height).is_some() {
+        // The window may have moved into the range since it was requested.
+        let heights = first_height..Height(first_height.0 + blocks.len() as u64);
+        if self.requested.extract_if(heights, |_, _| true).count() > 0 {
             self.block_size_bytes = Some((get_size_bytes(&blocks) / blocks.len()) as u64);
             self.downloaded.insert(first_height, blocks);
         }
@@ -123,10 +125,8 @@ impl BlockWindow {
                 self.downloaded.insert(first_height, mem::take(blocks));
                 continue;
             }
-            let (first_height, last_height) = match requested.range(..=next_height).next_back() {
-                Some((&first_height, &last_height)) if last_height >= next_height => {
-                    (first_height, last_height)
-                }
+            let last_height = match requested.range(..=next_height).next_back() {
+                Some((_, &last_height)) if last_height >= next_height => last_height,
                 _ => {
                     let next_starts = [
                         requested
@@ -142,15 +142,15 @@ impl BlockWindow {
                         .into_iter()
                         .flatten()
                         .fold(Height(next_height.0 + block_count), Height::min);
-                    (next_height, end_height.previous())
+                    end_height.previous()
                 }
             };
             let last_height = last_height.min(anchor.height);
-            self.requested.insert(first_height, last_height);
+            self.requested.insert(next_height, last_height);
             tasks.push(build_range_task(
                 config,
                 Purpose::Blocks,
-                first_height,
+                next_height,
                 last_height,
                 anchor.clone(),
             ));
