@@ -157,11 +157,16 @@ impl Archiver {
                     }
                 }
                 self.flush()?;
-                snapshots.commit_snapshot(
-                    height,
-                    &checkpoint.manifest().to_bytes(),
-                    checkpoint.chunk_count() as u32,
-                )?;
+                let manifest = checkpoint.manifest().to_bytes();
+                match snapshots.commit_snapshot(height, &manifest, checkpoint.chunk_count() as u32)
+                {
+                    // Catch-up abandoned a download of the same height and removed its files.
+                    Err(StorageError::MissingChunk { .. }) => {
+                        self.written_chunk_count = 0;
+                        return Ok(());
+                    }
+                    result => result?,
+                }
             }
             self.checkpoints.remove(0);
             self.written_chunk_count = 0;

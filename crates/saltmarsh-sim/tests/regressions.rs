@@ -81,3 +81,19 @@ fn blocks_after_a_snapshot_are_requested_without_the_pruned_ones_before_it() {
     cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(16));
     assert_eq!(cluster.coverage().get_count("path/snapshot_import"), 1);
 }
+
+#[test]
+fn snapshot_is_written_again_if_an_abandoned_download_removes_its_chunks() {
+    let mut cluster = Cluster::start_default(4);
+    let (snapshots, height) = (
+        cluster.get_services(0).unwrap().snapshots.clone(),
+        Height(8),
+    );
+    snapshots.begin_download(height, &[]).unwrap();
+    cluster.wait_until(TIMEOUT, |_| {
+        snapshots.read_chunk(height, 0).unwrap().is_some()
+    });
+    snapshots.begin_download(Height(16), &[]).unwrap();
+    assert_eq!(snapshots.read_chunk(height, 0).unwrap(), None);
+    cluster.wait_until(TIMEOUT, |_| snapshots.list_heights() == [height]);
+}

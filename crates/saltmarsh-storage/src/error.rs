@@ -2,6 +2,8 @@
 
 use std::io;
 
+use saltmarsh_types::Height;
+
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// A storage failure. After a failed write or sync, the validator must stop.
@@ -37,6 +39,8 @@ pub enum StorageError {
         operation: &'static str,
         reason: String,
     },
+    #[error("cannot commit a snapshot: chunk {index} at height {height} is missing")]
+    MissingChunk { height: Height, index: u32 },
     #[error("cannot write {path}: an earlier write or sync failed; restart the validator")]
     Poisoned { path: &'static str },
 }

@@ -204,17 +204,14 @@ impl SnapshotStore {
     /// Atomically commits the snapshot at `height`, then calls [`Self::remove_obsolete_snapshots`].
     ///
     /// # Errors
-    /// Fails if one of the `chunk_count` chunks was not written.
+    /// Returns [`StorageError::MissingChunk`] if one of the `chunk_count` chunks was not written,
+    /// or if another thread has removed it since.
     pub fn commit_snapshot(&self, height: Height, manifest: &[u8], chunk_count: u32) -> Result<()> {
         {
             let _guard = self.0.write_lock.lock();
-            let missing_indexes = self.list_missing_chunks(height, chunk_count)?;
-            check_argument!(
-                missing_indexes.is_empty(),
-                "commit a snapshot",
-                "chunk {} at height {height} is missing",
-                missing_indexes[0]
-            );
+            if let Some(&index) = self.list_missing_chunks(height, chunk_count)?.first() {
+                return Err(StorageError::MissingChunk { height, index });
+            }
             write_contents(
                 &self.0.directory,
                 &get_path(height, MANIFEST_SUFFIX),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_ledger::{Ledger, SnapshotManifest};
-use saltmarsh_storage::{Result, SnapshotStore};
+use saltmarsh_storage::{Result, SnapshotStore, StorageError};
 use saltmarsh_types::{Encode, Header, Height};
 
 use super::import::ImportContent;
@@ -139,9 +139,12 @@ impl SnapshotDownload {
         let Ok(ledger) = Ledger::from_snapshot(services.genesis.clone(), &manifest, chunks) else {
             return read_result.map(|()| None);
         };
-        services
+        match services
             .snapshots
-            .commit_snapshot(height, &manifest.to_bytes(), chunk_count)?;
-        Ok(Some(ImportContent::Snapshot(manifest, Box::new(ledger))))
+            .commit_snapshot(height, &manifest.to_bytes(), chunk_count)
+        {
+            Err(StorageError::MissingChunk { .. }) => Ok(None),
+            result => result.map(|()| Some(ImportContent::Snapshot(manifest, Box::new(ledger)))),
+        }
     }
 }
