@@ -129,8 +129,11 @@ impl Adversary {
             .take(MAX_FORK_DEPTH)
             .collect();
         match parents.split_first()? {
-            (_, earlier @ [_, ..]) if self.draw_behavior(cluster, Behavior::Fork) => {
-                earlier.choose(&mut self.random).copied()
+            (latest, earlier @ [_, ..]) if self.draw_behavior(cluster, Behavior::Fork) => {
+                // Sometimes `parent_view` is false, so that no view appears to be skipped.
+                let &(parent_view, digest) = earlier.choose(&mut self.random)?;
+                let is_concealed = self.random.random_ratio(1, 4);
+                Some((if is_concealed { latest.0 } else { parent_view }, digest))
             }
             (latest, _) => Some(*latest),
         }

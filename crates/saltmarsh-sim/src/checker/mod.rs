@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use saltmarsh_consensus::{Body, Counters, VoteHistory};
-use saltmarsh_engine::sync::{Response, SyncMessage};
+use saltmarsh_engine::sync::{Request, Response, SyncMessage};
 use saltmarsh_engine::{Activity, EngineConfig, Services, StepOutput, Validator};
 use saltmarsh_types::{Decode, Finalization, Genesis, Height, ValidatorId, Vote};
 
@@ -176,16 +176,25 @@ impl Checker {
             self.record_path(node, paths[signatures.vote.kind as usize]);
         } else if let Some(Body::Shards { .. }) = payload.get_body() {
             self.record_path(node, CodePath::BlockRepair);
-        } else if let Some(SyncMessage::Response { response, .. }) = payload.decode_sync_message() {
-            match response {
-                Response::Finalization(bytes) => {
-                    let finalization =
-                        Finalization::from_bytes(bytes).expect("P3: a served finalization decodes");
-                    self.check_finalization(node, &finalization);
-                }
-                Response::Pruned { .. } => self.record_path(node, CodePath::PrunedResponse),
-                _ => {}
+        }
+        match payload.decode_sync_message() {
+            Some(SyncMessage::Request {
+                request: Request::Manifest(_),
+                ..
+            }) => self.nodes[node].recovery.has_requested_snapshot = true,
+            Some(SyncMessage::Response {
+                response: Response::Finalization(bytes),
+                ..
+            }) => {
+                let finalization =
+                    Finalization::from_bytes(bytes).expect("P3: a served finalization decodes");
+                self.check_finalization(node, &finalization);
             }
+            Some(SyncMessage::Response {
+                response: Response::Pruned { .. },
+                ..
+            }) => self.record_path(node, CodePath::PrunedResponse),
+            _ => {}
         }
     }
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use saltmarsh_consensus::{Body, Message, Record, VoteHistory};
 use saltmarsh_engine::{Activity, Services, Validator};
-use saltmarsh_storage::{MemoryFileSystem, Wal};
-use saltmarsh_types::{Decode, Epoch, Header, Height, View, Vote, VoteKind};
+use saltmarsh_storage::{BlockStore, Lookup, MemoryFileSystem, Wal};
+use saltmarsh_types::{Decode, Encode, Epoch, Header, Height, View, Vote, VoteKind};
 
-use super::Checker;
+use super::{Checker, NodeModel};
 use crate::coverage::CodePath;
 use crate::payload::describe_vote;
 use crate::{NodeIndex, Payload};
@@ -29,6 +29,8 @@ pub(super) struct RecoveryModel {
     is_rollback_pending: bool,
     /// The position of the highest vote before an undetectable rollback.
     faulty_position: Option<(Epoch, View)>,
+    /// Whether the history may have a gap below a downloaded snapshot.
+    pub has_requested_snapshot: bool,
     process: ProcessModel,
 }
 
@@ -134,6 +136,31 @@ impl Checker {
         model.recovery.process.earlier_position = model.votes.last().map(get_position);
         if self.are_rules_checked && self.is_intact(node) {
             self.check_durability(node, &services.block_store.get_tip(), &records);
+            self.check_stored_blocks(node, disk);
+        }
+    }
+
+    /// Reads every block from a copy of `disk`, so that the reads repair nothing.
+    fn check_stored_blocks(&self, node: NodeIndex, disk: &MemoryFileSystem) {
+        let NodeModel {
+            config, recovery, ..
+        } = &self.nodes[node];
+        let store = BlockStore::open(
+            Arc::new(disk.deep_copy()),
+            &config.genesis,
+            config.block_store,
+        )
+        .expect("the engine has opened the block store");
+        for height in (1..=store.get_tip().height.0).map(Height) {
+            match store.get_encoded_block(height) {
+                Ok(Lookup::Available(bytes))
+                    if bytes == self.chain.get_block(height).to_bytes() => {}
+                Ok(Lookup::Pruned) => {}
+                Ok(Lookup::Missing) if recovery.has_requested_snapshot => {}
+                result => {
+                    panic!("D2: node {node} restarts with {result:?} at stored height {height}")
+                }
+            }
         }
     }
 
