@@ -9,6 +9,9 @@ use std::time::Instant;
 use clap::Parser;
 use saltmarsh_sim::{Campaign, RunOptions};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL_SEEDS: u64 = 10_000;
 
 /// Runs simulated networks under random faults, and exits with status 1 if a promise is violated.
