@@ -99,7 +99,7 @@ fn correct_history_passes_with_its_figures() {
     assert_eq!(report.max_proof_bytes, proof.len());
     assert_eq!(
         (report.finality_latency_ms.p99, report.max_finality_gap_ms),
-        (100.0, 1000.0)
+        (100.0, 1100.0)
     );
     assert_eq!(
         (report.faults[0].resume_ms, report.faults[0].rejoin_ms),

@@ -1,4 +1,5 @@
 mod checker;
+mod processes;
 mod synthetic_run;
 mod traffic;
 mod workload;

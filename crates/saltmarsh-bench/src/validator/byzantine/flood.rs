@@ -49,7 +49,7 @@ impl Adversary {
             has_payloads: true,
         });
         let bytes = SyncMessage::Request {
-            id: self.tick_count,
+            id: u64::MAX,
             request,
         }
         .to_bytes();

@@ -1,0 +1,297 @@
+//! Small versions of the shipped workloads, on real validator processes.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use parking_lot::Mutex;
+use saltmarsh_bench::clock::get_unix_ms;
+use saltmarsh_bench::history::History;
+use saltmarsh_node::PortReservation;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::get_workload_file;
+
+const SMALL_NETWORK: [&str; 7] = [
+    "network.validators=4",
+    "network.accounts=200",
+    "network.participants=3",
+    "network.block_interval_ms=100",
+    "traffic.reads_per_s=100",
+    "traffic.batch_size={min=1,mean=5,max=50}",
+    "phase=[{duration_s=5,transfers_per_s=250}]",
+];
+
+/// Concurrent clusters would starve each other on 2 cores.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+fn start_command(directory: &Path, arguments: &[&str]) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_saltmarsh-bench"));
+    command
+        .args(arguments)
+        .current_dir(directory)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap()
+}
+
+#[track_caller]
+fn assert_success(child: Child) {
+    let output = child.wait_with_output().unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&[output.stderr, output.stdout].concat())
+    );
+}
+
+/// Runs the `run` or `generate` command in `arguments` for the small version of a workload.
+fn execute_workload(arguments: &[&str], name: &str, overrides: &[&str]) -> TempDir {
+    let (directory, workload_file) = (TempDir::new().unwrap(), get_workload_file(name));
+    let mut arguments = [
+        arguments,
+        &[workload_file.to_str().unwrap(), "--output-directory=output"],
+    ]
+    .concat();
+    arguments.extend(
+        SMALL_NETWORK
+            .iter()
+            .chain(overrides)
+            .flat_map(|assignment| ["--set", assignment]),
+    );
+    assert_success(start_command(directory.path(), &arguments));
+    directory
+}
+
+struct CompletedRun {
+    report: Value,
+    history: History,
+}
+
+impl CompletedRun {
+    /// Asserts what holds for every workload of this file.
+    fn load(directory: &Path) -> Self {
+        let report: Value =
+            saltmarsh_node::read_json(&directory.join("output/report.json")).unwrap();
+        assert_eq!(report["passed"], true);
+        assert_eq!(report["warnings"], Value::Array(Vec::new()));
+        assert_eq!(
+            report["transfers"]["acknowledged"],
+            report["transfers"]["submitted"]
+        );
+        for kind in ["header", "balance", "supply"] {
+            assert!(
+                report["reads"][kind]["count"].as_u64() > Some(0),
+                "{report:#}"
+            );
+        }
+        for fault in report["faults"].as_array().unwrap() {
+            assert!(
+                fault["validator_count"].as_u64() > Some(0) && fault["action_count"] != 0,
+                "{fault:#}"
+            );
+        }
+        Self {
+            report,
+            history: History::load(&[directory.into()]).unwrap(),
+        }
+    }
+
+    /// Returns the largest increase of a counter among the honest validators.
+    fn get_counter(&self, name: &str) -> u64 {
+        self.report["per_validator"]["counters"][name]["max"]
+            .as_u64()
+            .unwrap_or(0)
+    }
+}
+
+fn run_workload(name: &str, overrides: &[&str]) -> CompletedRun {
+    let _guard = CLUSTER_LOCK.lock();
+    let directory = execute_workload(&["run"], name, overrides);
+    let mut entries = directory.path().join("output").read_dir().unwrap();
+    assert!(!entries.any(|entry| {
+        entry
+            .unwrap()
+            .file_name()
+            .to_string_lossy()
+            .starts_with("data-")
+    }));
+    CompletedRun::load(directory.path())
+}
+
+/// Validator 0 has `behavior` throughout the load.
+fn run_behavior(behavior: &str) -> CompletedRun {
+    let fault = format!("fault=[{{at_s=0,kind='byzantine',validators='0',behavior='{behavior}'}}]");
+    run_workload("byzantine", &[&fault])
+}
+
+#[test]
+fn reference_workload_checks_rejections_duplicates_and_proofs() {
+    let overrides = [
+        "network.initial_balance=20000",
+        "network.verify_cost_us=300",
+        "traffic.duplicate_ratio=0.2",
+        "traffic.invalid_signature_ratio=0.1",
+    ];
+    let run = run_workload("reference", &overrides);
+    assert!(
+        run.history
+            .list_submissions()
+            .any(|submission| submission.is_duplicate)
+    );
+    assert!(run.report["failed_attempts"]["invalid_signature"].as_u64() > Some(0));
+    assert!(run.report["max_proof_bytes"].as_u64() > Some(0));
+    for figure in [
+        "sent_bytes_per_block",
+        "vote_verifications_per_block",
+        "cpu_ms_per_block",
+        "peak_rss_bytes",
+    ] {
+        assert!(
+            run.report["per_validator"][figure]["median"].as_f64() > Some(0.0),
+            "{figure}"
+        );
+    }
+}
+
+#[test]
+fn survives_an_outage_and_a_paused_leader() {
+    let faults = "fault=[{at_s=0.5,duration_s=1.5,kind='kill',validators='0'},\
+                  {at_s=3,duration_s=1,kind='pause',validators='next_leaders:1'}]";
+    let run = run_workload("outage", &[faults, "phase.0.duration_s=7"]);
+    assert!(run.report["reads"]["failed"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn survives_a_partition_and_a_restart_of_all_validators() {
+    let faults = "fault=[{at_s=0.5,duration_s=4,kind='partition',validators='0-1'},\
+                  {at_s=6,duration_s=0.2,kind='kill',validators='all'}]";
+    let run = run_workload("partition_restart", &[faults, "phase.0.duration_s=8"]);
+    assert!(
+        run.report["max_finality_gap_ms"].as_f64() > Some(2000.0),
+        "the partition did not stop finality"
+    );
+}
+
+#[test]
+fn suspends_a_sender_of_junk_signatures() {
+    assert!(run_behavior("junk_signatures").get_counter("suspensions") > 0);
+}
+
+#[test]
+fn rejects_invalid_blocks() {
+    assert!(run_behavior("invalid_block").get_counter("invalid_blocks") > 0);
+}
+
+#[test]
+fn survives_combined_byzantine_behaviors() {
+    let assignments = [(0, 7), (1, 8), (2, 9), (3, 9), (4, 7), (5, 8), (6, 8)];
+    let overrides: Vec<_> = assignments
+        .iter()
+        .flat_map(|(index, validator)| {
+            [
+                format!("fault.{index}.validators={validator}"),
+                format!("fault.{index}.at_s=0"),
+            ]
+        })
+        .chain([
+            "network.validators=10".into(),
+            "phase.0.duration_s=10".into(),
+        ])
+        .collect();
+    run_workload(
+        "byzantine",
+        &Vec::from_iter(overrides.iter().map(String::as_str)),
+    );
+}
+
+#[test]
+fn recovers_from_wiped_and_rolled_back_disks() {
+    let faults = "fault=[{at_s=2,duration_s=0.2,kind='wipe_disk',validators='0'},\
+                  {at_s=2,duration_s=0.2,kind='rollback_disk',validators='1'}]";
+    let run = run_workload("disks", &[faults, "network.validators=7"]);
+    for validator in [0, 1] {
+        let events = run
+            .history
+            .finalizations
+            .iter()
+            .filter(|event| event.validator == validator);
+        assert!(
+            !events
+                .map(|event| event.height)
+                .is_sorted_by(|left, right| left < right),
+            "validator {validator} lost no block"
+        );
+    }
+}
+
+#[test]
+fn rejoins_a_generated_chain_with_an_empty_and_an_old_disk() {
+    let overrides = [
+        "network.validators=7",
+        "network.empty_history_blocks=300",
+        "network.history_blocks=10",
+        "network.checkpoint_interval_blocks=16",
+        "traffic.batch_size={min=1,mean=100,max=1000}",
+        "phase.0.transfers_per_s=2000",
+        "fault=[{at_s=1,duration_s=0.2,kind='wipe_disk',validators='0'},\
+         {at_s=0,duration_s=1,kind='old_disk',validators='1',disk_age_blocks=250}]",
+    ];
+    let run = run_workload("rejoin", &overrides);
+    assert_eq!(run.history.clients[0].blocks[0].height, 311);
+}
+
+#[test]
+fn separate_parts_produce_one_report() {
+    let _guard = CLUSTER_LOCK.lock();
+    let reservations = std::iter::repeat_with(|| PortReservation::new(8).unwrap());
+    let reservation = reservations
+        .take(100)
+        .find(|reservation| reservation.ports()[7] == reservation.ports()[0] + 7)
+        .unwrap();
+    let (hosts, base_port) = (
+        ["127.0.0.1", "127.0.0.2"],
+        reservation.ports()[0].to_string(),
+    );
+    let arguments = [
+        "generate",
+        "--hosts",
+        &hosts.join(","),
+        "--base-port",
+        &base_port,
+    ];
+    let directory = execute_workload(&arguments, "reference", &["network.history_blocks=1"]);
+
+    let start_at = format!("--start-at={}", get_unix_ms() / 1000 + 10);
+    let [validator_hosts, load_hosts] = ["host", "load"].map(|command| {
+        hosts.map(|host| {
+            start_command(
+                directory.path(),
+                &[
+                    command,
+                    "output",
+                    &start_at,
+                    "--hosts",
+                    host,
+                    "--output-directory",
+                    host,
+                ],
+            )
+        })
+    });
+    load_hosts.into_iter().for_each(assert_success);
+    for child in validator_hosts {
+        rustix::process::kill_process(
+            rustix::process::Pid::from_child(&child),
+            rustix::process::Signal::TERM,
+        )
+        .unwrap();
+        assert_success(child);
+    }
+    assert_success(start_command(
+        directory.path(),
+        &["check", "output", ".", "--output-directory=output"],
+    ));
+    assert_eq!(CompletedRun::load(directory.path()).history.starts.len(), 4);
+}
