@@ -118,6 +118,7 @@ impl Checker {
         output: &StepOutput,
     ) {
         for block in &output.finalized {
+            self.record_header(block.digest, &block.header);
             self.chain.check_block(node, block, &mut self.coverage);
         }
         self.check_recovery(node, validator);

@@ -43,17 +43,22 @@ impl Checker {
 
     pub fn record_proposal(&mut self, payload: &Payload) {
         if let Some(Body::Proposal(proposal)) = payload.get_body()
-            && !self
-                .votes
-                .proposed_headers
-                .contains_key(&proposal.leader_vote.signed.vote.digest)
+            && self
+                .get_proposed_header(&proposal.leader_vote.signed.vote.digest)
+                .is_none()
         {
-            let header = Box::new(proposal.header.clone());
-            self.votes.proposed_payload_bytes += u64::from(header.payload_size);
-            self.votes
-                .proposed_headers
-                .insert(header.compute_digest(), header);
+            self.record_header(proposal.header.compute_digest(), &proposal.header);
         }
+    }
+
+    pub(super) fn record_header(&mut self, digest: Digest, header: &Header) {
+        self.votes
+            .proposed_headers
+            .entry(digest)
+            .or_insert_with(|| {
+                self.votes.proposed_payload_bytes += u64::from(header.payload_size);
+                Box::new(header.clone())
+            });
     }
 
     pub(super) fn check_vote(&mut self, node: NodeIndex, vote: Vote) {
@@ -104,11 +109,17 @@ impl Checker {
     }
 
     fn check_justification(&mut self, node: NodeIndex, vote: &Vote) {
-        // A header is unknown if its leader has no peers, or crashed before sending it.
-        let Some(header) = self.votes.proposed_headers.get(&vote.digest) else {
+        // A leader sends no proposal if it has no peers, or if it crashes first.
+        let epoch = vote.epoch;
+        let has_peers = self.chain.get_validator_set(epoch).validator_count() > 1;
+        let Some(header) = self
+            .votes
+            .proposed_headers
+            .get(&vote.digest)
+            .filter(|_| has_peers)
+        else {
             return;
         };
-        let epoch = vote.epoch;
         if vote.kind == VoteKind::Finalize {
             assert!(
                 self.is_certifiable(&Vote::notarize(epoch, vote.view, vote.digest)),
