@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
-use saltmarsh_types::Height;
-use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
+use saltmarsh_types::{Height, ValidatorId, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -96,4 +96,36 @@ fn snapshot_is_written_again_if_an_abandoned_download_removes_its_chunks() {
     snapshots.begin_download(Height(16), &[]).unwrap();
     assert_eq!(snapshots.read_chunk(height, 0).unwrap(), None);
     cluster.wait_until(TIMEOUT, |_| snapshots.list_heights() == [height]);
+}
+
+#[test]
+fn removed_validator_supplies_the_finalization_that_only_it_holds() {
+    let mut cluster = run_without_last_node(ClusterConfig::new(4), 1);
+    let filter = cluster.add_filter(|envelope| match envelope.payload.get_vote() {
+        Some(signed) if envelope.sender == 2 && signed.vote.kind == VoteKind::Finalize => {
+            FilterAction::Drop
+        }
+        _ => FilterAction::Deliver,
+    });
+    let change = build_membership_change(
+        cluster.test_network().validators(),
+        &[ValidatorId(2)],
+        1,
+        None,
+    );
+    let batch = change
+        .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
+        .unwrap();
+    cluster.submit_batch(0, &batch).unwrap().unwrap();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.chain().find_batch(&batch.key()).is_some()
+    });
+    cluster.remove_filter(filter);
+    let added_node = cluster.add_node(ValidatorId(4));
+    cluster.start_node(added_node);
+    cluster.wait_for_height(
+        TIMEOUT,
+        &[0, 1, added_node],
+        cluster.chain().get_height().next(),
+    );
 }

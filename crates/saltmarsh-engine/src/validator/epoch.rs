@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Config, Consensus, InitialState};
+use saltmarsh_consensus::{Body, Config, Consensus, InitialState, Message, Status};
 
-use super::{Activity, Validator};
+use super::{Activity, Destination, Validator};
 use crate::{EngineError, Now};
 
 /// A validator that cannot take part in the epoch checks again at this interval.
@@ -34,7 +34,23 @@ impl Validator {
         } else {
             Err(Activity::AwaitingBlocks)
         };
+        if self.consensus.is_err() {
+            self.advertise_position();
+        }
         Ok(())
+    }
+
+    /// Lets peers catch up from this validator, which may be the only holder of a finalization.
+    fn advertise_position(&mut self) {
+        let status = Status {
+            epoch: self.validators.epoch(),
+            finalized_height: self.ledger.get_finalized_header().height,
+            ..Status::default()
+        };
+        let body = Body::Status;
+        self.output
+            .messages
+            .push((Destination::All, Message { status, body }));
     }
 
     fn start_consensus(&mut self, now: Now) -> Result<Consensus, Activity> {
