@@ -88,7 +88,8 @@ pub struct FeedQuery {
     /// By default only settled transfers are returned.
     pub include_rejected: Option<bool>,
     pub limit: Option<u32>,
-    /// How long to wait for a matching entry after reaching the finalized height; by default 0.
+    /// How long to wait for a matching entry after reaching the finalized height; by default 0,
+    /// and 5,000 in a stream.
     pub wait_ms: Option<u64>,
     pub min_height: Option<Height>,
 }
@@ -134,6 +135,11 @@ impl FeedEntry {
             reference,
             outcome: receipt.outcome,
         })
+    }
+
+    /// Returns the amounts that settling this transfer takes from and gives to `account`.
+    pub fn get_debit_and_credit(&self, account: AccountId) -> [Amount; 2] {
+        [self.payer, self.payee].map(|side| if side == account { self.amount } else { 0 })
     }
 
     pub fn to_transfer(&self) -> Transfer {
@@ -221,23 +227,37 @@ pub struct StatementResponse {
 }
 
 impl StatementResponse {
+    /// Extends this statement with `page`, which starts at `next_height`.
+    pub fn append_page(&mut self, mut page: Self) {
+        self.entries.append(&mut page.entries);
+        *self = Self {
+            from_height: self.from_height,
+            opening_balance: self.opening_balance,
+            total_credits: self.total_credits + page.total_credits,
+            total_debits: self.total_debits + page.total_debits,
+            entries: std::mem::take(&mut self.entries),
+            ..page
+        };
+    }
+
     /// Returns the CSV form: a header, the opening balance, one row per entry, and the closing
     /// balance with the totals. No field is free text, so none needs quoting.
     pub fn format_csv(&self) -> String {
-        let Self {
-            account,
-            from_height,
-            to_height,
-            opening_balance,
-            closing_balance,
-            total_credits,
-            total_debits,
-            ..
-        } = self;
-        let mut csv = format!(
+        self.format_csv_opening() + &self.format_csv_entries() + &self.format_csv_closing()
+    }
+
+    /// Returns the header and the opening row of [`Self::format_csv`].
+    pub fn format_csv_opening(&self) -> String {
+        format!(
             "account,record,height,index,timestamp_ms,participant,batch_id,transfer_index,payer,payee,reference,debit,credit,balance\n\
-             {account},opening,{from_height},,,,,,,,,,,{opening_balance}\n"
-        );
+             {},opening,{},,,,,,,,,,,{}\n",
+            self.account, self.from_height, self.opening_balance
+        )
+    }
+
+    /// Returns the transfer rows of [`Self::format_csv`].
+    pub fn format_csv_entries(&self) -> String {
+        let (account, mut csv) = (self.account, String::new());
         for StatementEntry { transfer, balance } in &self.entries {
             let FeedEntry {
                 cursor: Cursor { height, index },
@@ -253,15 +273,24 @@ impl StatementResponse {
                 .reference
                 .map(|reference| reference.to_string())
                 .unwrap_or_default();
-            let [debit, credit] =
-                [payer, payee].map(|side| if side == account { transfer.amount } else { 0 });
+            let [debit, credit] = transfer.get_debit_and_credit(account);
             csv += &format!(
                 "{account},transfer,{height},{index},{timestamp_ms},{participant},{batch_id},{transfer_index},\
                  {payer},{payee},{reference},{debit},{credit},{balance}\n"
             );
         }
-        csv + &format!(
-            "{account},closing,{to_height},,,,,,,,,{total_debits},{total_credits},{closing_balance}\n"
+        csv
+    }
+
+    /// Returns the closing row of [`Self::format_csv`].
+    pub fn format_csv_closing(&self) -> String {
+        format!(
+            "{},closing,{},,,,,,,,,{},{},{}\n",
+            self.account,
+            self.to_height,
+            self.total_debits,
+            self.total_credits,
+            self.closing_balance
         )
     }
 }

@@ -26,18 +26,10 @@ impl Client {
         }
         while let Some(next_height) = statement.next_height {
             (query.from_height, query.from_time_ms) = (Some(next_height), None);
-            let mut page = self
+            let page = self
                 .get_statement_page(account, query, Some(statement.closing_balance))
                 .await?;
-            statement.entries.append(&mut page.entries);
-            statement = StatementResponse {
-                from_height: statement.from_height,
-                opening_balance: statement.opening_balance,
-                total_credits: statement.total_credits + page.total_credits,
-                total_debits: statement.total_debits + page.total_debits,
-                entries: statement.entries,
-                ..page
-            };
+            statement.append_page(page);
         }
         Ok(statement)
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use crate::block_store::account_index::INDEX_DIRECTORY;
 use crate::block_store::{IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY};
 use crate::error::check_argument;
 use crate::file_system::{IoContext, sync_path};
@@ -32,10 +33,11 @@ pub fn copy_history(source_directory: &Path, destination_directory: &Path) -> Re
         destination_directory.display()
     );
     // This order copies the commit files last.
-    for directory in IMMUTABLE_DIRECTORIES
-        .into_iter()
-        .chain([snapshot_store::DIRECTORY, MUTABLE_DIRECTORY])
-    {
+    for directory in IMMUTABLE_DIRECTORIES.into_iter().chain([
+        INDEX_DIRECTORY,
+        snapshot_store::DIRECTORY,
+        MUTABLE_DIRECTORY,
+    ]) {
         destination.create_directory(directory)?;
         for name in source.list_directory(directory)?.iter().rev() {
             let path = format!("{directory}/{name}");

@@ -14,6 +14,7 @@ mod frame;
 mod snapshot_store;
 mod wal;
 
+pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::{
     BlockStore, BlockStoreConfig, FoundBatch, Lookup, MissingRanges, PrunePolicy, ScrubProgress,
 };

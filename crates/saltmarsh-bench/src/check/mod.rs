@@ -1,8 +1,9 @@
-//! The history check. `docs/benchmarking.md` lists the six checks.
+//! The history check. `docs/benchmarking.md` lists the checks.
 //!
 //! It shares no execution logic with the validator, so that one bug cannot hide in both.
 
 mod agreement;
+mod feed;
 mod inclusion;
 mod liveness;
 mod model;
@@ -34,6 +35,7 @@ pub enum Check {
     Monotonicity,
     Proofs,
     Liveness,
+    Feed,
 }
 
 /// The number of violations of each check, and the first messages.
@@ -133,6 +135,7 @@ impl<'a> Analysis<'a> {
         self.check_monotonicity(&mut violations);
         self.check_proofs(&mut violations);
         self.check_liveness(&mut violations);
+        self.check_feeds(&mut violations);
         violations
     }
 

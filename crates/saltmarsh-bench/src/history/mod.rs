@@ -97,6 +97,7 @@ pub struct ClientHistory {
 pub struct History {
     pub starts: Vec<Start>,
     pub clients: Vec<ClientHistory>,
+    pub feeds: Vec<FeedConsumption>,
     pub finalizations: Vec<Finalization>,
     pub fault_changes: Vec<FaultChange>,
     pub process_changes: Vec<ProcessChange>,
@@ -137,6 +138,7 @@ impl History {
                 Record::Submission(submission) => client.submissions.push(submission),
                 Record::FailedAttempt(attempt) => client.failed_attempts.push(attempt),
                 Record::Read(read) => client.reads.push(read),
+                Record::Feed(feed) => self.feeds.push(feed),
                 Record::Block(block) => client.blocks.push(block),
                 Record::Finalization(finalization) => self.finalizations.push(finalization),
                 Record::Fault(change) => self.fault_changes.push(change),

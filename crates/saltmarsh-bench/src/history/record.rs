@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_crypto::Hasher;
-use saltmarsh_types::{Batch, Digest, ExecutedBlock, NetworkId, Outcome};
+use saltmarsh_types::{Batch, Digest, Encode, ExecutedBlock, NetworkId, Outcome, ParticipantId};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Microseconds;
@@ -17,6 +18,7 @@ pub enum Record {
     Submission(Submission),
     FailedAttempt(FailedAttempt),
     Read(Read),
+    Feed(FeedConsumption),
     Block(LedgerBlock),
     Finalization(Finalization),
     Fault(FaultChange),
@@ -181,6 +183,32 @@ pub struct ProvenReceipt {
     pub block: Fingerprint,
     /// The hash of the receipt's encoding.
     pub receipt: Fingerprint,
+}
+
+/// Everything that one feed consumer received.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedConsumption {
+    pub participant: ParticipantId,
+    /// The last block that the consumer had to read.
+    pub target_height: u64,
+    pub end_cursor: Cursor,
+    /// See [`hash_feed_entry`].
+    pub entries_hash: Digest,
+    /// Pairs of the time from a block's timestamp to the arrival of entries, and their number.
+    pub deliveries: Vec<(Microseconds, u64)>,
+}
+
+/// Adds every field of `entry` to `hasher`.
+pub fn hash_feed_entry(hasher: &mut Hasher, entry: &FeedEntry) {
+    let mut bytes = entry.to_transfer().to_bytes();
+    entry.cursor.height.encode(&mut bytes);
+    entry.cursor.index.encode(&mut bytes);
+    entry.timestamp_ms.encode(&mut bytes);
+    entry.participant.encode(&mut bytes);
+    entry.batch_id.encode(&mut bytes);
+    entry.transfer_index.encode(&mut bytes);
+    entry.outcome.encode(&mut bytes);
+    hasher.update(&bytes);
 }
 
 /// A block of the final ledger, as downloaded after the load.

@@ -1,6 +1,7 @@
 //! The open-loop load generator: no request waits for an earlier one.
 
 mod audit;
+mod feed;
 mod reads;
 mod signer;
 mod submit;
@@ -141,6 +142,11 @@ impl Session {
     }
 
     async fn run_requests(self: &Arc<Self>) {
+        self.consume_feeds_during(self.send_load()).await;
+        self.audit_ledger().await;
+    }
+
+    async fn send_load(self: &Arc<Self>) {
         let load_end = tokio::time::sleep(
             self.clock
                 .get_duration_until(self.workload.get_duration_us()),
@@ -153,7 +159,6 @@ impl Session {
         );
         self.tasks.close();
         self.tasks.wait().await;
-        self.audit_ledger().await;
     }
 
     fn pin_validator(&self, validator: usize) -> Client {

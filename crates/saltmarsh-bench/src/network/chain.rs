@@ -76,6 +76,13 @@ impl Network {
                     .expect("last_height is a key");
                 writer.append_block(height, &batches, disk_height)?;
                 if height == disk_height {
+                    for window in writer.block_store.list_unindexed_windows()? {
+                        writer.block_store.build_account_index(
+                            window,
+                            self.workload.network.accounts,
+                            || true,
+                        )?;
+                    }
                     validators.par_iter().try_for_each(|&validator| {
                         copy_history(directory.path(), &self.layout.get_data_directory(validator))
                     })?;

@@ -31,6 +31,8 @@ pub struct Report {
     pub blocks_per_s: f64,
     pub ack_latency_ms: Latency,
     pub finality_latency_ms: Latency,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feed_latency_ms: Option<Latency>,
     pub max_finality_gap_ms: f64,
     pub max_proof_bytes: usize,
     pub faults: Vec<FaultReport>,
@@ -140,6 +142,14 @@ impl Report {
             ),
             ack_latency_ms: compute_ack_latency(&samples),
             finality_latency_ms: compute_finality_latency(analysis),
+            feed_latency_ms: (!history.feeds.is_empty()).then(|| {
+                Latency::from_weighted(
+                    history
+                        .feeds
+                        .iter()
+                        .flat_map(|feed| feed.deliveries.iter().copied()),
+                )
+            }),
             max_finality_gap_ms: to_milliseconds(analysis.find_longest_gap(0, duration_us).1),
             max_proof_bytes: history
                 .list_proofs()

@@ -112,6 +112,11 @@ impl Display for Report {
             ),
             ("acknowledgement", self.ack_latency_ms.to_string()),
         ];
+        rows.extend(
+            self.feed_latency_ms
+                .iter()
+                .map(|latency| ("feed delivery", latency.to_string())),
+        );
         rows.extend(self.faults.iter().map(|fault| ("fault", fault.to_string())));
         rows.extend(
             self.warnings

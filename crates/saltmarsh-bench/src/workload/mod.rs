@@ -87,6 +87,9 @@ pub struct TrafficSettings {
     pub invalid_signature_ratio: f64,
     pub proofs_per_s: f64,
     pub reads_per_s: f64,
+    /// Clients that each follow one participant's feed.
+    #[serde(default)]
+    pub feed_consumers: u32,
     /// Share of transfers that carry a 16-byte reference.
     #[serde(default = "get_default_reference_ratio")]
     pub reference_ratio: f64,

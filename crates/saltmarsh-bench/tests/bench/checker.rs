@@ -18,7 +18,11 @@ fn list_violations(alter_run: impl FnOnce(&mut SyntheticRun)) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_violation(check_number: u8, expected: &str, alter_run: impl FnOnce(&mut SyntheticRun)) {
+pub fn assert_violation(
+    check_number: u8,
+    expected: &str,
+    alter_run: impl FnOnce(&mut SyntheticRun),
+) {
     let (violations, prefix) = (list_violations(alter_run), format!("check {check_number} "));
     assert!(
         violations.iter().any(|message| message.contains(expected)),
@@ -33,7 +37,7 @@ fn assert_violation(check_number: u8, expected: &str, alter_run: impl FnOnce(&mu
 }
 
 #[track_caller]
-fn assert_no_violation(alter_run: impl FnOnce(&mut SyntheticRun)) {
+pub fn assert_no_violation(alter_run: impl FnOnce(&mut SyntheticRun)) {
     assert_eq!(list_violations(alter_run), [""; 0]);
 }
 

@@ -1,5 +1,6 @@
 mod checker;
 mod processes;
+mod feed;
 mod synthetic_run;
 mod traffic;
 mod workload;

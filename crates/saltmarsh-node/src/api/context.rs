@@ -9,15 +9,18 @@ use saltmarsh_api::{ErrorCode, MIN_HEIGHT_WAIT_MS};
 use saltmarsh_types::{Height, ParticipantId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::balance_history::BalanceCache;
 use super::error::{ApiError, ApiResult};
 use super::history::ChainReader;
 use super::middleware::Authenticator;
 use super::prover::ProofCache;
+use super::scan::ScanExecutor;
 use crate::access::AccessScope;
 use crate::error::Result;
 use crate::state::NodeState;
 
 const MAX_BLOCKING_TASKS: usize = 1024;
+const MAX_SCANS: usize = 1024;
 const MAX_BUFFERED_REQUEST_BYTES: usize = 64 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 256 << 20;
 
@@ -57,6 +60,9 @@ pub(super) struct ApiState {
     pub node: Arc<NodeState>,
     pub authenticator: Authenticator,
     pub proof_cache: ProofCache,
+    pub balance_cache: BalanceCache,
+    pub scan_executor: ScanExecutor,
+    pub scans: Capacity,
     pub requests: Capacity,
     pub waiters: Capacity,
     /// One at a time, so that bundles never occupy the whole blocking pool.
@@ -72,6 +78,9 @@ impl ApiState {
         Ok(Self {
             authenticator: Authenticator::load(config)?,
             proof_cache: ProofCache::new(),
+            balance_cache: BalanceCache::default(),
+            scan_executor: ScanExecutor::new(),
+            scans: Capacity::new("feed consumers and statements", MAX_SCANS),
             requests: Capacity::new("concurrent requests", config.max_concurrent_requests),
             waiters: Capacity::new(
                 "requests that wait for finality",

@@ -53,7 +53,7 @@ impl Authenticator {
     }
 
     /// Returns the digest and the scope of the request's token.
-    fn authenticate_request(&self, headers: &HeaderMap) -> ApiResult<(Digest, AccessScope)> {
+    pub fn authenticate_request(&self, headers: &HeaderMap) -> ApiResult<(Digest, AccessScope)> {
         let Some(tokens) = &*self.tokens.read() else {
             return Ok((Digest::ZERO, AccessScope::Operator));
         };

@@ -3,26 +3,30 @@
 //! A handler answers from one [`crate::chain::ChainSnapshot`]. Disk reads and large encodings run
 //! on the blocking pool, so that they do not delay acknowledgements.
 
+mod balance_history;
 mod batch_status;
 mod batches;
 mod blocks;
 mod body;
 mod context;
 mod error;
+mod feed;
 mod history;
 mod ledger;
 mod middleware;
 mod network;
 mod proofs;
 mod prover;
+mod scan;
 mod server;
+mod statement;
 mod status;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, Uri};
-use saltmarsh_api::{BlockFormat, ErrorCode, ErrorResponse, JSON_CONTENT_TYPE};
+use saltmarsh_api::{BlockFormat, ErrorCode, ErrorResponse, JSON_CONTENT_TYPE, StatementFormat};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
@@ -36,7 +40,7 @@ pub(crate) use self::server::ApiServer;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Saltmarsh validator API", description = "Amounts are decimal strings of minor units. Byte strings are hexadecimal."),
-    components(schemas(BlockFormat, ErrorResponse)),
+    components(schemas(BlockFormat, ErrorResponse, StatementFormat)),
     security((), ("access_token" = [])),
 )]
 struct Document;
@@ -49,6 +53,9 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(ledger::get_account))
         .routes(routes!(ledger::get_participant))
         .routes(routes!(ledger::get_supply))
+        .routes(routes!(statement::get_statement))
+        .routes(routes!(feed::get_feed_page))
+        .routes(routes!(feed::stream_feed))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::list_headers))
         .routes(routes!(blocks::get_finalization))

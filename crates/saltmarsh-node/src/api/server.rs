@@ -85,8 +85,14 @@ impl ApiServer {
             .enable_all()
             .build()
             .add_context("start the API runtime")?;
+        let scan_runtime = self
+            .api
+            .scan_executor
+            .start_runtime()
+            .add_context("start the scan thread")?;
         let result = runtime.block_on(self.serve_until_stopped());
         runtime.shutdown_timeout(CLOSE_TIMEOUT);
+        scan_runtime.shutdown_timeout(CLOSE_TIMEOUT);
         result
     }
 
@@ -228,6 +234,16 @@ async fn accept_connections(
     }
 }
 
+/// A request extension with which a streamed response keeps its connection from closing as idle.
+#[derive(Clone, Default)]
+pub(super) struct ConnectionActivity(Arc<AtomicBool>);
+
+impl ConnectionActivity {
+    pub fn record_use(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
 struct ConnectionHandler {
     router: Router,
     builder: Builder<TokioExecutor>,
@@ -257,15 +273,16 @@ impl ConnectionHandler {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> Result<(), BoxError> {
         let mut is_closing = self.is_closing.subscribe();
-        let has_new_request = AtomicBool::new(false);
+        let activity = ConnectionActivity::default();
         let router = TowerToHyperService::new(self.router.clone());
-        let service = service_fn(|request| {
-            has_new_request.store(true, Ordering::Relaxed);
+        let service = service_fn(|mut request: hyper::Request<_>| {
+            activity.record_use();
+            request.extensions_mut().insert(activity.clone());
             router.call(request)
         });
         let wait_until_idle = async {
             sleep(self.read_timeout).await;
-            while has_new_request.swap(false, Ordering::Relaxed) {
+            while activity.0.swap(false, Ordering::Relaxed) {
                 sleep(IDLE_INTERVAL).await;
             }
         };

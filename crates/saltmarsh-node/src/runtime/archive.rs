@@ -18,7 +18,6 @@ pub(super) fn run_checkpoint_loop(
     jobs: Receiver<CheckpointJob>,
     checkpoint_sender: SyncSender<Checkpoint>,
 ) -> Result<()> {
-    #[cfg(target_os = "linux")]
     lower_thread_priority();
     for job in jobs.iter().filter(|_| !node.is_stopping()) {
         let block_digest = job.block_digest();
@@ -35,14 +34,17 @@ pub(super) fn run_checkpoint_loop(
     Ok(())
 }
 
-#[cfg(target_os = "linux")]
-fn lower_thread_priority() {
-    /// A tenth of the default scheduling weight. Blocks wait for a root that is too late.
-    const NICE_VALUE: i32 = 10;
-    if let Err(error) =
-        rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE_VALUE)
+/// Gives this thread a tenth of the default scheduling weight, on Linux. A lower weight would risk
+/// a late state root, for which blocks wait.
+pub(crate) fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
     {
-        tracing::debug!(%error, "cannot lower the checkpoint thread's priority");
+        const NICE_VALUE: i32 = 10;
+        if let Err(error) =
+            rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE_VALUE)
+        {
+            tracing::debug!(%error, "cannot lower the thread's priority");
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 mod archive;
 mod batch;
 mod consensus;
+mod indexer;
 mod membership;
 mod process;
 mod publisher;
@@ -24,6 +25,7 @@ use saltmarsh_engine::{Engine, EngineConfig, open_engine};
 use saltmarsh_storage::DiskFileSystem;
 use saltmarsh_types::{Genesis, ValidatorId};
 
+pub(crate) use self::archive::lower_thread_priority;
 use self::membership::{Membership, find_own_id, read_known_sets};
 pub use self::process::{raise_open_file_limit, run_node};
 use crate::api::ApiServer;
@@ -136,6 +138,7 @@ pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNo
     node.spawn_thread("archive", move |state| {
         archive::run_archive_loop(state, archiver, checkpoints, &archive_membership)
     })?;
+    node.spawn_thread("indexer", indexer::run_index_loop)?;
     node.spawn_thread("api", move |_| server.run())?;
     Ok(node)
 }
@@ -206,6 +209,7 @@ impl RunningNode {
         self.state.api_stop.notify_one();
         let deadline = Instant::now() + STOP_TIMEOUT;
         for thread in self.threads.drain(..) {
+            thread.thread().unpark();
             while !thread.is_finished() {
                 if Instant::now() >= deadline {
                     let name = thread.thread().name().unwrap_or_default();

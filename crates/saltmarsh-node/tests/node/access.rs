@@ -158,3 +158,42 @@ async fn participant_sees_only_its_own_data() {
         expect_error(request, ErrorCode::Forbidden).await;
     }
 }
+
+#[tokio::test]
+async fn feed_is_limited_to_the_token_and_ends_when_it_is_revoked() {
+    use crate::feed::{build_query, build_statement_get};
+
+    let cluster = start_protected_validator().await;
+    let layout = &cluster.network.layout;
+    let endpoint = build_endpoint(
+        &cluster,
+        Some(layout.get_participant_config_file(ParticipantId(1))),
+    );
+    for query in [
+        "",
+        "participant=0",
+        "account=0",
+        "participant=0&account=10",
+        "account=4294967295",
+    ] {
+        for path in [paths::FEED, paths::FEED_STREAM] {
+            expect_error(build_query(&endpoint, path, query), ErrorCode::Forbidden).await;
+        }
+    }
+    expect_error(build_statement_get(&endpoint, 0, ""), ErrorCode::Forbidden).await;
+    fetch_bytes(build_statement_get(&endpoint, 10, "")).await;
+    fetch_bytes(build_query(&endpoint, paths::FEED, "account=10")).await;
+
+    let stream = build_query(&endpoint, paths::FEED_STREAM, "participant=1&wait_ms=100")
+        .send()
+        .await
+        .unwrap();
+    AccessTokens::default()
+        .save(&layout.get_access_tokens_file())
+        .unwrap();
+    let events = stream.text().await.unwrap();
+    assert!(
+        events.contains("event: error\ndata: {\"code\":\"unauthenticated\""),
+        "{events}"
+    );
+}

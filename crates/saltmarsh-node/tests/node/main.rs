@@ -3,6 +3,7 @@
 mod access;
 mod configuration;
 mod epochs;
+mod feed;
 mod limits;
 mod proofs;
 mod reads;

@@ -7,6 +7,7 @@
 //! - No thread performs I/O while it holds the `state` or `cache` lock. Lock order: `writer`, then
 //!   one of those two.
 
+pub(crate) mod account_index;
 mod backfill;
 mod cache;
 mod commit;

@@ -85,6 +85,14 @@ impl BlockStore {
         )
     }
 
+    /// Like [`Self::get_block`], without evicting other blocks from the cache.
+    pub fn get_uncached_block(&self, height: Height) -> Result<Lookup<Arc<ExecutedBlock>>> {
+        convert_to_lookup(
+            self.locate_block(height.0)
+                .and_then(|source| self.decode_uncached_block(height.0, source)),
+        )
+    }
+
     /// Returns the encoding of [`Self::get_block`] without decoding or caching it.
     pub fn get_encoded_block(&self, height: Height) -> Result<Lookup<Bytes>> {
         convert_to_lookup(
@@ -271,13 +279,24 @@ impl BlockStore {
         }
     }
 
-    fn decode_block(&self, height: u64, source: BlockSource) -> ReadResult<Arc<ExecutedBlock>> {
+    fn decode_uncached_block(
+        &self,
+        height: u64,
+        source: BlockSource,
+    ) -> ReadResult<Arc<ExecutedBlock>> {
         if let BlockSource::Memory(block) = source {
             return Ok(block);
         }
         let block = ExecutedBlock::from_bytes(self.read_encoded_block(height, source)?).ok();
-        let block = Arc::new(self.require_intact_payload(height, block)?);
-        self.cache_block(&block);
+        Ok(Arc::new(self.require_intact_payload(height, block)?))
+    }
+
+    fn decode_block(&self, height: u64, source: BlockSource) -> ReadResult<Arc<ExecutedBlock>> {
+        let is_in_memory = matches!(source, BlockSource::Memory(_));
+        let block = self.decode_uncached_block(height, source)?;
+        if !is_in_memory {
+            self.cache_block(&block);
+        }
         Ok(block)
     }
 

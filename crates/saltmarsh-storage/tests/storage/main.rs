@@ -1,5 +1,6 @@
 //! Tests of the public storage interface, by topic.
 
+mod account_index;
 mod backfill;
 mod block_store;
 mod block_store_faults;

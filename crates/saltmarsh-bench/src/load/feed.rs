@@ -1,0 +1,99 @@
+//! Feed consumers. Consumer `i` follows participant `i` modulo their number, through the SDK.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use saltmarsh_api::Cursor;
+use saltmarsh_client::FeedOptions;
+use saltmarsh_crypto::Hasher;
+use saltmarsh_types::{Height, ParticipantId};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::Session;
+use crate::clock::{MILLISECOND, Microseconds, SECOND};
+use crate::history::{FeedConsumption, Record, hash_feed_entry};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long after the load a consumer may take to reach the final height.
+const DRAIN_TIMEOUT: Microseconds = 30 * SECOND;
+
+#[derive(Clone, Copy)]
+struct StopCondition {
+    height: u64,
+    deadline_us: Microseconds,
+}
+
+impl Session {
+    /// Runs the consumers until `load` has ended and they have reached the highest height it saw.
+    pub(super) async fn consume_feeds_during(self: &Arc<Self>, load: impl Future<Output = ()>) {
+        let network = &self.workload.network;
+        let (stop_sender, stop_receiver) = watch::channel(None);
+        let consumers: JoinSet<_> = (0..self.workload.traffic.feed_consumers)
+            .filter(|&index| {
+                self.signer
+                    .validators
+                    .contains(&(index as usize % network.validators))
+            })
+            .map(|index| {
+                self.clone().consume_feed(
+                    ParticipantId(index % network.participants),
+                    stop_receiver.clone(),
+                )
+            })
+            .collect();
+        load.await;
+        stop_sender.send_replace(Some(StopCondition {
+            height: self.max_height.load(Ordering::Relaxed),
+            deadline_us: self.clock.get_time_us() + DRAIN_TIMEOUT,
+        }));
+        consumers.join_all().await;
+    }
+
+    async fn consume_feed(
+        self: Arc<Self>,
+        participant: ParticipantId,
+        stop_receiver: watch::Receiver<Option<StopCondition>>,
+    ) {
+        let mut feed = self.client.open_feed(FeedOptions {
+            cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
+            participant: Some(participant),
+            ..FeedOptions::default()
+        });
+        let (mut hasher, mut deliveries) = (Hasher::new(), Vec::new());
+        let target_height = loop {
+            if let Some(stop) = *stop_receiver.borrow()
+                && (feed.cursor().height.0 > stop.height
+                    || self.clock.get_time_us() > stop.deadline_us)
+            {
+                break stop.height;
+            }
+            let Ok(entries) = feed.next_page(true).await else {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            let unix_us =
+                self.clock.start_unix_ms() as Microseconds * MILLISECOND + self.clock.get_time_us();
+            for block_entries in
+                entries.chunk_by(|left, right| left.cursor.height == right.cursor.height)
+            {
+                let latency_us =
+                    unix_us - block_entries[0].timestamp_ms as Microseconds * MILLISECOND;
+                deliveries.push((latency_us, block_entries.len() as u64));
+                self.max_height
+                    .fetch_max(block_entries[0].cursor.height.0, Ordering::Relaxed);
+            }
+            entries
+                .iter()
+                .for_each(|entry| hash_feed_entry(&mut hasher, entry));
+        };
+        self.recorder.append_record(Record::Feed(FeedConsumption {
+            participant,
+            target_height,
+            end_cursor: feed.cursor(),
+            entries_hash: hasher.finalize(),
+            deliveries,
+        }));
+    }
+}

@@ -1,0 +1,158 @@
+//! Balances at past heights, derived from the nearest known balance: the latest state, genesis, or
+//! an earlier result. Whole index windows cost one lookup each; the rest is read from blocks.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use saltmarsh_api::{ErrorCode, FeedEntry};
+use saltmarsh_storage::IndexWindow;
+use saltmarsh_types::{AccountId, ExecutedBlock, Genesis, Height};
+
+use super::error::{ApiError, ApiResult};
+use super::history::ChainReader;
+use super::scan::{BlockScan, list_entries};
+
+/// The work limit of one search, checked between windows: about 3,000 full blocks, or ten months of
+/// indexed history.
+const MAX_SEARCH_BYTES: u64 = 512 << 20;
+const MAX_CACHED_BALANCES: usize = 4096;
+
+/// The balance of `account` before the block at `height`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct KnownBalance {
+    pub account: AccountId,
+    pub height: Height,
+    pub balance: u64,
+}
+
+/// Recent results, from which the next page or the retry of a search continues.
+#[derive(Default)]
+pub(super) struct BalanceCache(Mutex<VecDeque<KnownBalance>>);
+
+impl BalanceCache {
+    pub fn insert_balance(&self, known: KnownBalance) {
+        let mut balances = self.0.lock();
+        balances.retain(|other| *other != known);
+        balances.truncate(MAX_CACHED_BALANCES - 1);
+        balances.push_front(known);
+    }
+}
+
+/// Returns the balance of `account` before `height`, which is at most 1 above that of `reader`.
+pub(super) async fn find_balance(
+    reader: &ChainReader,
+    account: AccountId,
+    height: Height,
+) -> ApiResult<u64> {
+    let mut known = find_nearest_balance(reader, account, height);
+    let mut scanned_bytes = 0;
+    while known.height != height && scanned_bytes < MAX_SEARCH_BYTES {
+        if known.height < height {
+            let end = IndexWindow::from_height(known.height)
+                .heights()
+                .end
+                .min(height);
+            let change =
+                sum_changes(reader, account, known.height..end, &mut scanned_bytes).await?;
+            (known.height, known.balance) = (end, known.balance.wrapping_add(change));
+        } else {
+            let start = IndexWindow::from_height(known.height.previous())
+                .heights()
+                .start
+                .max(height);
+            let change =
+                sum_changes(reader, account, start..known.height, &mut scanned_bytes).await?;
+            (known.height, known.balance) = (start, known.balance.wrapping_sub(change));
+        }
+        tokio::task::yield_now().await;
+    }
+    reader.context.api.balance_cache.insert_balance(known);
+    if known.height != height {
+        let message = format!(
+            "the search for the balance at height {height} reached its work limit of {MAX_SEARCH_BYTES} bytes at height {}; repeat the request to continue it",
+            known.height
+        );
+        return Err(ApiError::new(ErrorCode::HistoryUnavailable, message));
+    }
+    Ok(known.balance)
+}
+
+/// Prefers a balance that no pruned or missing block separates from `height`.
+fn find_nearest_balance(reader: &ChainReader, account: AccountId, height: Height) -> KnownBalance {
+    let state = reader.state();
+    let latest = KnownBalance {
+        account,
+        height: state.height().next(),
+        balance: state.get_account(account).map_or(0, |state| state.balance),
+    };
+    let genesis = KnownBalance {
+        account,
+        height: Height(0),
+        balance: get_genesis_balance(state.genesis(), account),
+    };
+    let available_ranges = reader.block_store().list_available_ranges().into_iter();
+    let reachable_heights = available_ranges
+        .map(|range| *range.start()..=range.end().next())
+        .find(|range| range.contains(&height))
+        .unwrap_or(height..=height);
+    let cache = reader.context.api.balance_cache.0.lock();
+    let cached = cache
+        .iter()
+        .filter(|known| known.account == account && known.height <= latest.height);
+    *[&latest, &genesis]
+        .into_iter()
+        .chain(cached)
+        .min_by_key(|known| {
+            (
+                !reachable_heights.contains(&known.height),
+                known.height.0.abs_diff(height.0),
+            )
+        })
+        .expect("there are at least two candidates")
+}
+
+/// Returns 0 for an account that was opened after genesis.
+fn get_genesis_balance(genesis: &Genesis, account: AccountId) -> u64 {
+    let mut end_account = 0;
+    let range = genesis.fields().accounts.iter().find(|range| {
+        end_account += range.account_count;
+        account.0 < end_account
+    });
+    range.map_or(0, |range| range.initial_balance)
+}
+
+/// Returns the net change, modulo 2^64, over `heights`, which are within one window.
+async fn sum_changes(
+    reader: &ChainReader,
+    account: AccountId,
+    heights: Range<Height>,
+    scanned_bytes: &mut u64,
+) -> ApiResult<u64> {
+    let window = IndexWindow::from_height(heights.start);
+    let mut scan = BlockScan::new(reader, Some(account), heights.clone());
+    let mut net_change = 0_u64;
+    if heights == window.heights()
+        && let Some(activity) = scan.find_activity(window)
+    {
+        net_change = activity.net_change;
+    } else {
+        while let Some(block) = scan.read_next_block(u64::MAX).await? {
+            for entry in list_settled_entries(&block, account) {
+                let [debit, credit] = entry.get_debit_and_credit(account);
+                net_change = net_change.wrapping_sub(debit).wrapping_add(credit);
+            }
+        }
+    }
+    *scanned_bytes += scan.scanned_bytes();
+    Ok(net_change)
+}
+
+pub(super) fn list_settled_entries(
+    block: &ExecutedBlock,
+    account: AccountId,
+) -> impl Iterator<Item = FeedEntry> {
+    list_entries(block, move |_, transfer, outcome| {
+        (transfer.payer == account || transfer.payee == account) && outcome.is_settled()
+    })
+}

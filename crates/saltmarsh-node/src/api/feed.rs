@@ -1,0 +1,298 @@
+//! The feed of finalized transfers, as pages and as server-sent events.
+//!
+//! A consumer's only state is its cursor. Each page is read from the block store when the consumer
+//! is ready for it, so a slow consumer needs no queue and can miss nothing.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use saltmarsh_api::{
+    Cursor, ErrorCode, FeedPage, FeedQuery, JSON_CONTENT_TYPE, MAX_WAIT_MS, paths,
+};
+use saltmarsh_ledger::OwnedRange;
+use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout_at};
+
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult, Query, check_range};
+use super::history::ChainReader;
+use super::ledger::read_account;
+use super::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
+use super::server::ConnectionActivity;
+
+const EVENT_STREAM_CONTENT_TYPE: &str = "text/event-stream";
+/// The default `wait_ms` of a stream: the longest time between two events.
+const HEARTBEAT_INTERVAL_MS: u64 = 5_000;
+const MIN_HEARTBEAT_INTERVAL_MS: u64 = 100;
+
+/// Returns the finalized transfers from a cursor, in ledger order.
+#[utoipa::path(get, path = paths::FEED, params(FeedQuery),
+    responses((status = 200, description = "One page", body = FeedPage)))]
+pub(super) async fn get_feed_page(
+    context: RequestContext,
+    Query(query): Query<FeedQuery>,
+) -> ApiResult<Response> {
+    let mut consumer = Consumer::open(context, query, PageFormat::Json).await?;
+    Ok((
+        [(CONTENT_TYPE, JSON_CONTENT_TYPE)],
+        consumer.read_page().await?,
+    )
+        .into_response())
+}
+
+/// Streams the finalized transfers from a cursor as server-sent events.
+///
+/// The data of each event is a `FeedPage`, and its ID is the page's `next_cursor`. A failure ends
+/// the stream with an event of type `error`, whose data is an `ErrorResponse`.
+#[utoipa::path(get, path = paths::FEED_STREAM,
+    params(FeedQuery, ("Last-Event-ID" = Option<String>, Header, description = "Overrides `cursor`.")),
+    responses((status = 200, description = "The events", body = String, content_type = "text/event-stream")))]
+pub(super) async fn stream_feed(
+    context: RequestContext,
+    Query(mut query): Query<FeedQuery>,
+    Extension(activity): Extension<ConnectionActivity>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    if let Some(event_id) = headers
+        .get("last-event-id")
+        .filter(|value| !value.is_empty())
+    {
+        let cursor = String::from_utf8_lossy(event_id.as_bytes()).parse();
+        query.cursor = Some(cursor.map_err(|error| {
+            ApiError::new(ErrorCode::InvalidRequest, format!("Last-Event-ID: {error}"))
+        })?);
+    }
+    let wait_ms = query.wait_ms.take().unwrap_or(HEARTBEAT_INTERVAL_MS);
+    let wait_ms = check_range("wait_ms", wait_ms, MIN_HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS)?;
+    let mut consumer = Consumer::open(context, query, PageFormat::Event).await?;
+    // Reading the first page before the response head gives a pruned cursor its HTTP status.
+    let first_event = consumer.read_page().await?;
+    consumer.max_wait = Duration::from_millis(wait_ms);
+    let later_events = stream::unfold(Some((consumer, headers)), |state| async move {
+        let (mut consumer, headers) = state?;
+        Some(match consumer.read_authorized_page(&headers).await {
+            Ok(event) => (event, Some((consumer, headers))),
+            Err(ApiError(error)) => {
+                let data = serde_json::to_string(&error).ok()?;
+                (format!("event: error\ndata: {data}\n\n").into(), None)
+            }
+        })
+    });
+    let events = stream::iter([first_event])
+        .chain(later_events)
+        .inspect(move |_| activity.record_use());
+    let headers = [
+        (CONTENT_TYPE, EVENT_STREAM_CONTENT_TYPE),
+        (CACHE_CONTROL, "no-store"),
+    ];
+    Ok((headers, Body::from_stream(events.map(Ok::<_, Infallible>))).into_response())
+}
+
+#[derive(Clone, Copy)]
+enum PageFormat {
+    Json,
+    Event,
+}
+
+impl PageFormat {
+    fn encode_page(self, page: &FeedPage) -> ApiResult<Vec<u8>> {
+        let (prefix, suffix) = match self {
+            Self::Json => (String::new(), ""),
+            Self::Event => (format!("id: {}\ndata: ", page.next_cursor), "\n\n"),
+        };
+        let mut bytes = prefix.into_bytes();
+        serde_json::to_writer(&mut bytes, page).map_err(ApiError::from_internal_error)?;
+        bytes.extend_from_slice(suffix.as_bytes());
+        Ok(bytes)
+    }
+}
+
+struct Consumer {
+    context: RequestContext,
+    query: FeedQuery,
+    format: PageFormat,
+    cursor: Cursor,
+    limit: usize,
+    max_wait: Duration,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Consumer {
+    async fn open(
+        context: RequestContext,
+        query: FeedQuery,
+        format: PageFormat,
+    ) -> ApiResult<Self> {
+        let limit = check_page_limit(query.limit)?;
+        let wait_ms = check_range("wait_ms", query.wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
+        authorize_filter(&context.wait_for_height(query.min_height).await?, &query)?;
+        Ok(Self {
+            _permit: context.api.scans.reserve_units(1)?,
+            context,
+            query,
+            format,
+            cursor: query.cursor.unwrap_or_default(),
+            limit,
+            max_wait: Duration::from_millis(wait_ms),
+        })
+    }
+
+    /// Checks the access token again, because a stream may outlive it.
+    async fn read_authorized_page(&mut self, headers: &HeaderMap) -> ApiResult<Bytes> {
+        let page = self.read_page().await?;
+        self.context.scope = Some(
+            self.context
+                .api
+                .authenticator
+                .authenticate_request(headers)?
+                .1,
+        );
+        authorize_filter(&self.context.get_reader()?, &self.query)?;
+        Ok(page)
+    }
+
+    /// Returns the next page once it has an entry, the work limit ends it, or `max_wait` elapses.
+    async fn read_page(&mut self) -> ApiResult<Bytes> {
+        let deadline = Instant::now() + self.max_wait;
+        let mut changes = self.context.node().snapshot.subscribe();
+        loop {
+            if self.context.node().is_stopping() {
+                return Err(ApiError::new(
+                    ErrorCode::NotReady,
+                    "the validator is shutting down",
+                ));
+            }
+            let Self {
+                query,
+                format,
+                cursor,
+                limit,
+                ..
+            } = *self;
+            let scan = self.context.run_scan(cursor.height, |reader| async move {
+                let page = scan_page(&reader, &query, cursor, limit).await?;
+                let is_idle =
+                    page.entries.is_empty() && page.next_cursor.height > page.finalized_height;
+                let bytes = reader
+                    .context
+                    .reserve_response_bytes(format.encode_page(&page)?)?;
+                Ok((bytes, page.next_cursor, is_idle))
+            });
+            let (bytes, next_cursor, is_idle) = scan.await?;
+            self.cursor = next_cursor;
+            if !is_idle
+                || Instant::now() >= deadline
+                || timeout_at(deadline, changes.changed()).await.is_err()
+            {
+                return Ok(bytes);
+            }
+        }
+    }
+}
+
+/// Fails unless the access token may see every transfer that `query` can match.
+fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
+    let account = query
+        .account
+        .filter(|&account| account != AccountId::ISSUANCE);
+    match (query.participant, account) {
+        (Some(participant), _) => {
+            reader.context.authorize_participant(participant)?;
+            match reader.state().get_public_key(participant) {
+                Some(_) => Ok(()),
+                None => Err(ApiError::new(
+                    ErrorCode::ParticipantNotFound,
+                    format!("participant {participant} is not registered"),
+                )),
+            }
+        }
+        (None, Some(account)) => read_account(reader, account).map(drop),
+        (None, None) => reader.context.authorize_operator().map_err(|_| {
+            let message =
+                "with a participant's access token, set the filter participant or account";
+            ApiError::new(ErrorCode::Forbidden, message)
+        }),
+    }
+}
+
+async fn scan_page(
+    reader: &ChainReader,
+    query: &FeedQuery,
+    cursor: Cursor,
+    limit: usize,
+) -> ApiResult<FeedPage> {
+    let filter = Filter::new(reader, query);
+    let mut scan = BlockScan::new(reader, query.account, cursor.height..reader.height().next());
+    let mut entries = Vec::new();
+    let next_cursor = loop {
+        let block = match scan.read_next_block(MAX_PAGE_SCAN_BYTES).await {
+            Ok(Some(block)) => block,
+            Err(error) if scan.get_next_height() == cursor.height => return Err(error),
+            // The page ends before an unavailable block, and the next one reports the error.
+            Ok(None) | Err(_) => break Cursor::from_height(scan.get_next_height()).max(cursor),
+        };
+        let matches = list_entries(&block, |signer, transfer, outcome| {
+            filter.is_match(signer, transfer, outcome)
+        });
+        entries.extend(
+            matches
+                .filter(|entry| entry.cursor >= cursor)
+                .take(limit - entries.len()),
+        );
+        if entries.len() == limit {
+            break entries[limit - 1].cursor.next();
+        }
+    };
+    Ok(FeedPage {
+        entries,
+        next_cursor,
+        finalized_height: reader.height(),
+    })
+}
+
+struct Filter<'a> {
+    query: &'a FeedQuery,
+    /// The accounts of `query.participant`, in ascending order.
+    owned_ranges: Vec<OwnedRange>,
+}
+
+impl<'a> Filter<'a> {
+    fn new(reader: &ChainReader, query: &'a FeedQuery) -> Self {
+        let ranges = reader.state().account_ranges().iter().copied();
+        let owned_ranges = ranges
+            .filter(|range| Some(range.owner) == query.participant)
+            .collect();
+        Self {
+            query,
+            owned_ranges,
+        }
+    }
+
+    fn is_owned(&self, account: AccountId) -> bool {
+        let end = self
+            .owned_ranges
+            .partition_point(|range| range.first_account <= account);
+        self.owned_ranges
+            .get(end.saturating_sub(1))
+            .is_some_and(|range| range.contains(account))
+    }
+
+    fn is_match(&self, signer: ParticipantId, transfer: &Transfer, outcome: Outcome) -> bool {
+        let Transfer { payer, payee, .. } = *transfer;
+        self.query
+            .account
+            .is_none_or(|account| account == payer || account == payee)
+            && (outcome.is_settled() || self.query.include_rejected == Some(true))
+            && self.query.participant.is_none_or(|participant| {
+                participant == signer || self.is_owned(payer) || self.is_owned(payee)
+            })
+    }
+}

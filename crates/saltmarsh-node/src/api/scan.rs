@@ -1,0 +1,227 @@
+//! Scans of stored blocks, for the feed and for statements.
+//!
+//! All scans share one low-priority thread and yield after each block, so they delay neither
+//! acknowledgements and proofs nor the consumers that follow the latest block.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use saltmarsh_api::{Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, MAX_PAGE_ENTRIES};
+use saltmarsh_storage::{AccountActivity, IndexWindow};
+use saltmarsh_types::{
+    AccountId, ExecutedBlock, Height, Outcome, ParticipantId, Receipt, Transfer,
+};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+use tokio::task::{JoinSet, yield_now};
+
+use super::context::RequestContext;
+use super::error::{ApiError, ApiResult, check_range};
+use super::history::ChainReader;
+use crate::runtime::lower_thread_priority;
+
+/// Bounds the memory of partial pages. Other long scans wait in order of arrival.
+const MAX_RUNNING_LONG_SCANS: usize = 8;
+/// The latest blocks, which the block store's cache holds. A scan of only these never yields.
+const RECENT_BLOCK_COUNT: u64 = 8;
+/// The work limit of one page: about 1,500 full blocks.
+pub(super) const MAX_PAGE_SCAN_BYTES: u64 = 256 << 20;
+/// The cost of an index lookup, and of a block in addition to its payload.
+const READ_COST_BYTES: u64 = 8 << 10;
+
+pub(super) struct ScanExecutor {
+    runtime: OnceLock<Handle>,
+    long_scans: Semaphore,
+}
+
+impl ScanExecutor {
+    pub fn new() -> Self {
+        Self {
+            runtime: OnceLock::new(),
+            long_scans: Semaphore::new(MAX_RUNNING_LONG_SCANS),
+        }
+    }
+
+    /// Starts the thread, which runs until the result is shut down.
+    pub fn start_runtime(&self) -> std::io::Result<Runtime> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("api-scan")
+            .on_thread_start(lower_thread_priority)
+            .build()?;
+        self.runtime.get_or_init(|| runtime.handle().clone());
+        Ok(runtime)
+    }
+}
+
+impl RequestContext {
+    /// Runs `scan`, which reads no block below `min_height`, on the scan thread. Dropping the
+    /// future cancels it.
+    pub async fn run_scan<T: Send + 'static, F: Future<Output = ApiResult<T>> + Send + 'static>(
+        &self,
+        min_height: Height,
+        scan: impl FnOnce(ChainReader) -> F,
+    ) -> ApiResult<T> {
+        let executor = &self.api.scan_executor;
+        let is_long = !self.get_reader()?.is_recent(min_height);
+        let _permit = match is_long {
+            true => Some(executor.long_scans.acquire().await),
+            false => None,
+        };
+        let runtime = executor
+            .runtime
+            .get()
+            .expect("the server starts the runtime");
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(scan(self.get_reader()?), runtime);
+        let result = tasks.join_next().await.expect("the set has one task");
+        result.map_err(ApiError::from_internal_error)?
+    }
+}
+
+impl ChainReader {
+    fn is_recent(&self, height: Height) -> bool {
+        self.height().0.saturating_sub(height.0) < RECENT_BLOCK_COUNT
+    }
+}
+
+/// Reads the blocks of a range in ascending order, and counts the work. With an account, it skips
+/// blocks that are known not to name it. An unavailable block is an error.
+pub(super) struct BlockScan<'a> {
+    reader: &'a ChainReader,
+    account: Option<AccountId>,
+    /// The heights to read before `remaining_heights`.
+    candidates: VecDeque<Height>,
+    remaining_heights: Range<Height>,
+    scanned_bytes: u64,
+}
+
+impl<'a> BlockScan<'a> {
+    /// `heights` must not extend beyond the height of `reader`.
+    pub fn new(
+        reader: &'a ChainReader,
+        account: Option<AccountId>,
+        heights: Range<Height>,
+    ) -> Self {
+        Self {
+            reader,
+            account,
+            candidates: VecDeque::new(),
+            remaining_heights: heights,
+            scanned_bytes: 0,
+        }
+    }
+
+    /// Returns the lowest height that was neither returned nor skipped. An error does not change it.
+    pub fn get_next_height(&self) -> Height {
+        *self
+            .candidates
+            .front()
+            .unwrap_or(&self.remaining_heights.start)
+    }
+
+    pub fn scanned_bytes(&self) -> u64 {
+        self.scanned_bytes
+    }
+
+    /// Returns the next block, or `None` at the end of the range or after `max_bytes` of work.
+    pub async fn read_next_block(
+        &mut self,
+        max_bytes: u64,
+    ) -> ApiResult<Option<Arc<ExecutedBlock>>> {
+        while self.scanned_bytes < max_bytes {
+            if !self.reader.is_recent(self.get_next_height()) {
+                yield_now().await;
+            }
+            if let Some(&height) = self.candidates.front() {
+                let block = self.read_block(height)?;
+                self.candidates.pop_front();
+                return Ok(Some(block));
+            }
+            if self.remaining_heights.is_empty() {
+                break;
+            }
+            self.select_candidates();
+        }
+        Ok(None)
+    }
+
+    /// Returns the index record of the scan's account, if `window` is indexed.
+    pub fn find_activity(&mut self, window: IndexWindow) -> Option<AccountActivity> {
+        self.scanned_bytes += READ_COST_BYTES;
+        let result = self
+            .reader
+            .block_store()
+            .find_account_activity(window, self.account?);
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the account index"))
+            .ok()?
+    }
+
+    /// Moves the first window of `remaining_heights` to `candidates`.
+    fn select_candidates(&mut self) {
+        let Range { start, end } = self.remaining_heights;
+        let window = IndexWindow::from_height(start);
+        let end = end.min(window.heights().end);
+        self.remaining_heights.start = end;
+        match self.find_activity(window) {
+            Some(activity) => {
+                self.candidates = activity.heights.into();
+                self.candidates
+                    .retain(|height| (start..end).contains(height));
+            }
+            None => self.candidates.extend((start.0..end.0).map(Height)),
+        }
+    }
+
+    fn read_block(&mut self, height: Height) -> ApiResult<Arc<ExecutedBlock>> {
+        let store = self.reader.block_store();
+        // Old blocks must not evict the ones that acknowledgements need.
+        let lookup = match self.reader.is_recent(height) {
+            true => store.get_block(height),
+            false => store.get_uncached_block(height),
+        };
+        let block = self
+            .reader
+            .require_available(lookup, format_args!("block {height}"))?;
+        self.scanned_bytes += READ_COST_BYTES + block.payload.len() as u64;
+        Ok(block)
+    }
+}
+
+/// Returns the transfers of `block` for which `is_match(signer, transfer, outcome)` holds.
+pub(super) fn list_entries(
+    block: &ExecutedBlock,
+    is_match: impl Fn(ParticipantId, &Transfer, Outcome) -> bool + Copy,
+) -> impl Iterator<Item = FeedEntry> {
+    block.list_batches().flat_map(move |executed| {
+        let batch_key = executed.batch.key();
+        let transfers = executed.batch.transfers().iter().zip(executed.outcomes);
+        transfers
+            .enumerate()
+            .filter(move |(_, (transfer, outcome))| {
+                is_match(batch_key.participant, transfer, **outcome)
+            })
+            .filter_map(move |(index, (&transfer, &outcome))| {
+                let cursor = Cursor {
+                    height: block.header.height,
+                    index: (executed.first_receipt_index + index) as u16,
+                };
+                let receipt = Receipt {
+                    batch_key,
+                    batch_digest: executed.batch.digest(),
+                    index: index as u16,
+                    transfer: Some(transfer),
+                    outcome,
+                };
+                FeedEntry::from_receipt(cursor, block.header.timestamp_ms, &receipt)
+            })
+    })
+}
+
+/// Returns the number of entries per page for the query parameter `limit`.
+pub(super) fn check_page_limit(limit: Option<u32>) -> ApiResult<usize> {
+    let limit = limit.unwrap_or(DEFAULT_PAGE_ENTRIES);
+    Ok(check_range("limit", limit.into(), 1, MAX_PAGE_ENTRIES.into())? as usize)
+}

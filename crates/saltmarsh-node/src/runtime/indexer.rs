@@ -1,0 +1,74 @@
+//! The thread that builds the account index. Nothing waits for it, and the index can be rebuilt, so
+//! its failures do not stop the validator.
+
+use std::time::{Duration, Instant};
+
+use saltmarsh_storage::StorageError;
+
+use super::lower_thread_priority;
+use crate::error::Result;
+use crate::state::NodeState;
+
+/// The delay between passes is random up to this many block intervals, so that validators do not
+/// all build a file at the same time.
+const MAX_DELAY_INTERVALS: u64 = 128;
+/// The thread sleeps three times as long as it works.
+const IDLE_RATIO: u32 = 3;
+const WORK_SLICE: Duration = Duration::from_millis(2);
+
+pub(super) fn run_index_loop(node: &NodeState) -> Result<()> {
+    lower_thread_priority();
+    let max_delay_ms = MAX_DELAY_INTERVALS * node.services.genesis.parameters().block_interval_ms;
+    while sleep_unless_stopping(
+        node,
+        Duration::from_millis(rand::random_range(0..=max_delay_ms)),
+    ) {
+        if let Err(error) = update_index(node) {
+            tracing::warn!(%error, "cannot update the account index");
+        }
+    }
+    Ok(())
+}
+
+/// Builds the missing files, latest first.
+fn update_index(node: &NodeState) -> Result<(), StorageError> {
+    let store = &node.services.block_store;
+    store.prune_account_index()?;
+    let (height, account_count) = {
+        let state = node.services.ledger.get_state();
+        (state.height(), state.account_count())
+    };
+    let windows = store.list_unindexed_windows()?.into_iter().rev();
+    for window in windows.filter(|window| window.heights().end <= height.next()) {
+        if node.is_stopping()
+            || node.get_snapshot().is_none()
+            || node.describe_low_disk_space().is_some()
+        {
+            break;
+        }
+        let (mut slice_start, mut work_time) = (Instant::now(), Duration::ZERO);
+        let is_built = store.build_account_index(window, account_count, || {
+            let elapsed = slice_start.elapsed();
+            if elapsed >= WORK_SLICE {
+                work_time += elapsed;
+                sleep_unless_stopping(node, elapsed * IDLE_RATIO);
+                slice_start = Instant::now();
+            }
+            !node.is_stopping()
+        })?;
+        if is_built {
+            node.metrics
+                .record_stage("account_index", work_time + slice_start.elapsed());
+        }
+    }
+    Ok(())
+}
+
+/// Returns `false` if the node is stopping. Shutdown unparks the thread.
+fn sleep_unless_stopping(node: &NodeState, duration: Duration) -> bool {
+    let deadline = Instant::now() + duration;
+    while !node.is_stopping() && Instant::now() < deadline {
+        std::thread::park_timeout(deadline.saturating_duration_since(Instant::now()));
+    }
+    !node.is_stopping()
+}

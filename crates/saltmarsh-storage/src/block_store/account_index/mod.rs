@@ -1,0 +1,245 @@
+//! The account index: for each window of blocks, every account's net balance change and the blocks
+//! that name it. `docs/feed.md` specifies the format.
+//!
+//! A file is immutable and derived from its window's blocks alone. A lookup that finds damage
+//! removes the file, so losing any file costs time and never changes an answer.
+
+mod build;
+
+use std::ops::Range;
+
+use saltmarsh_types::{AccountId, DecodeError, Height, Reader};
+
+use super::BlockStore;
+use crate::envelope::{CHECKSUM_BYTES, compute_checksum};
+use crate::{File, Result};
+
+pub(crate) const INDEX_DIRECTORY: &str = "account-index";
+const INDEX_SUFFIX: &str = ".index";
+/// Part of every checksum, so a file of another format version is rebuilt.
+const INDEX_TAG: &[u8; 8] = b"SM1:AIDX";
+/// `page_count`, `account_count` and their checksum.
+const HEADER_BYTES: usize = 8 + CHECKSUM_BYTES;
+/// The page index in the header's checksum.
+const HEADER_PAGE_INDEX: u32 = u32::MAX;
+/// A page's start and end offsets, in the table that follows the header.
+const PAGE_ENTRY_BYTES: usize = 8;
+
+/// [`Self::BLOCK_COUNT`] consecutive heights, starting at a multiple of that count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct IndexWindow(u64);
+
+impl IndexWindow {
+    pub const BLOCK_COUNT: u64 = 1024;
+
+    /// Returns the window that contains `height`.
+    pub fn from_height(height: Height) -> Self {
+        Self(height.0 / Self::BLOCK_COUNT)
+    }
+
+    pub fn heights(self) -> Range<Height> {
+        let start = self.0 * Self::BLOCK_COUNT;
+        Height(start)..Height(start.saturating_add(Self::BLOCK_COUNT))
+    }
+
+    fn get_path(self) -> String {
+        format!("{INDEX_DIRECTORY}/{:012}{INDEX_SUFFIX}", self.0)
+    }
+}
+
+/// What happened to one account in one [`IndexWindow`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct AccountActivity {
+    /// Credits minus debits, modulo 2^64. It is 0 for [`AccountId::ISSUANCE`].
+    pub net_change: u64,
+    /// Ascending. Includes every block with a settled or rejected transfer that names the account.
+    pub heights: Vec<Height>,
+}
+
+impl BlockStore {
+    /// Returns `None` if `window` has no intact index file.
+    pub fn find_account_activity(
+        &self,
+        window: IndexWindow,
+        account: AccountId,
+    ) -> Result<Option<AccountActivity>> {
+        let (file_system, path) = (&self.0.directory.file_system, window.get_path());
+        let Some(file) = file_system.open_file(&path)? else {
+            return Ok(None);
+        };
+        let activity = self.read_activity(&*file, window, account)?;
+        if activity.is_none() && !file_system.is_read_only() {
+            file_system.remove_file(&path)?;
+        }
+        Ok(activity)
+    }
+
+    /// Returns, in ascending order, the windows that have all their blocks and no index file.
+    pub fn list_unindexed_windows(&self) -> Result<Vec<IndexWindow>> {
+        let indexed = self
+            .0
+            .directory
+            .list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        let complete = self.list_available_ranges().into_iter().flat_map(|range| {
+            range.start().0.div_ceil(IndexWindow::BLOCK_COUNT)
+                ..range.end().next().0 / IndexWindow::BLOCK_COUNT
+        });
+        Ok(complete
+            .filter(|number| indexed.binary_search(number).is_err())
+            .map(IndexWindow)
+            .collect())
+    }
+
+    /// Removes the index files of the windows whose payloads are all pruned.
+    pub fn prune_account_index(&self) -> Result<()> {
+        let directory = &self.0.directory;
+        let first_retained = IndexWindow::from_height(self.get_prune_height());
+        let numbers = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        numbers
+            .into_iter()
+            .filter(|&number| number < first_retained.0)
+            .try_for_each(|number| {
+                directory
+                    .file_system
+                    .remove_file(&IndexWindow(number).get_path())
+            })
+    }
+
+    fn read_activity(
+        &self,
+        file: &dyn File,
+        window: IndexWindow,
+        account: AccountId,
+    ) -> Result<Option<AccountActivity>> {
+        let header =
+            self.read_index_page(file, window, HEADER_PAGE_INDEX, 0..HEADER_BYTES as u32)?;
+        let Some([page_count @ 1..=u32::MAX, account_count]) =
+            header.as_deref().and_then(decode_pair)
+        else {
+            return Ok(None);
+        };
+        let key = get_key(account, account_count);
+        let page_index = key % page_count;
+        let table_offset = HEADER_BYTES + page_index as usize * PAGE_ENTRY_BYTES;
+        let Some([start, end]) = decode_pair(&file.read_at(table_offset as u64, PAGE_ENTRY_BYTES)?)
+        else {
+            return Ok(None);
+        };
+        if u64::from(end) > file.get_size()? {
+            return Ok(None);
+        }
+        let page = self.read_index_page(file, window, page_index, start..end)?;
+        Ok(page.and_then(|page| find_record(page, window, key / page_count).ok()))
+    }
+
+    /// Returns the page at `offsets` without its checksum, or `None` if it is damaged.
+    fn read_index_page(
+        &self,
+        file: &dyn File,
+        window: IndexWindow,
+        page_index: u32,
+        offsets: Range<u32>,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut page = file.read_at(offsets.start.into(), offsets.len())?;
+        let checksum = page.split_off(page.len().saturating_sub(CHECKSUM_BYTES));
+        Ok((checksum == self.compute_page_checksum(window, page_index, &page)).then_some(page))
+    }
+
+    fn compute_page_checksum(
+        &self,
+        window: IndexWindow,
+        page_index: u32,
+        page: &[u8],
+    ) -> [u8; CHECKSUM_BYTES] {
+        compute_checksum(&[
+            INDEX_TAG,
+            &self.0.directory.network_id.0.0,
+            &window.0.to_be_bytes(),
+            &page_index.to_be_bytes(),
+            page,
+        ])
+    }
+}
+
+/// All numbers that are not accounts, [`AccountId::ISSUANCE`] included, share the last key.
+fn get_key(account: AccountId, account_count: u32) -> u32 {
+    account.0.min(account_count)
+}
+
+fn decode_pair(bytes: &[u8]) -> Option<[u32; 2]> {
+    Some(bytes.as_chunks().0.first_chunk()?.map(u32::from_be_bytes))
+}
+
+/// Maps two's complement values of small magnitude to small unsigned values.
+fn encode_zigzag(value: u64) -> u64 {
+    (value << 1) ^ (value >> 63).wrapping_neg()
+}
+
+fn decode_zigzag(value: u64) -> u64 {
+    (value >> 1) ^ (value & 1).wrapping_neg()
+}
+
+/// Returns the record of `page` whose key divided by `page_count` is `slot`.
+fn find_record(
+    page: Vec<u8>,
+    window: IndexWindow,
+    slot: u32,
+) -> Result<AccountActivity, DecodeError> {
+    let mut reader = Reader::new(page.into());
+    let mut remaining_slots = u64::from(slot);
+    while reader.remaining() > 0 {
+        let Some(difference) = remaining_slots.checked_sub(reader.read_varint()?) else {
+            break;
+        };
+        remaining_slots = difference;
+        let net_change = decode_zigzag(reader.read_varint()?);
+        let list_bytes = reader.read_count("height list size", reader.remaining())?;
+        if remaining_slots > 0 {
+            reader.read_slice(list_bytes)?;
+            continue;
+        }
+        let mut gaps = Reader::new(reader.read_raw(list_bytes)?);
+        let (
+            Range {
+                start: mut height,
+                end,
+            },
+            mut heights,
+        ) = (window.heights(), Vec::new());
+        while gaps.remaining() > 0 {
+            height.0 += gaps.read_count("height gap", (end.0 - 1 - height.0) as usize)? as u64;
+            heights.push(height);
+        }
+        return Ok(AccountActivity {
+            net_change,
+            heights,
+        });
+    }
+    Ok(AccountActivity::default())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_pages_never_yield_heights_outside_the_window() {
+        let mut generator = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (window, mut height_count) = (IndexWindow(3), 0);
+        for _ in 0..50_000 {
+            let page = (0..generator.random_range(0..40))
+                .map(|_| generator.random::<u8>() >> generator.random_range(0..8))
+                .collect();
+            let heights = find_record(page, window, 1).unwrap_or_default().heights;
+            assert!(
+                heights
+                    .iter()
+                    .all(|height| window.heights().contains(height))
+            );
+            height_count += heights.len();
+        }
+        assert!(height_count > 0);
+    }
+}
