@@ -29,6 +29,8 @@ pub const HEADERS: &str = "/v1/headers";
 pub const STATUS: &str = "/v1/status";
 /// `RecentBlocksQuery`; returns `RecentBlocksResponse`.
 pub const RECENT_BLOCKS: &str = "/v1/status/blocks";
+/// Returns `ParticipationResponse`.
+pub const PARTICIPATION: &str = "/v1/status/validators";
 /// Returns `NetworkResponse`.
 pub const NETWORK: &str = "/v1/network";
 /// Returns `GenesisResponse`.

@@ -112,3 +112,22 @@ pub struct RecentBlocksResponse {
     pub blocks: Vec<RecentBlock>,
     pub finalized_height: Height,
 }
+
+/// A member of the current validator set, as the responding validator sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct MemberParticipation {
+    pub id: ValidatorId,
+    pub name: String,
+    pub is_connected: bool,
+    /// Whether the member voted in one of the last few views.
+    pub is_voting: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ParticipationResponse {
+    pub quorum: u32,
+    pub validators: Vec<MemberParticipation>,
+    pub finalized_height: Height,
+}

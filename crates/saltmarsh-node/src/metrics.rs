@@ -25,8 +25,6 @@ const LATENCY_BUCKETS_S: [f64; 20] = [
     0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5,
     0.7, 1.0, 2.0, 5.0, 15.0,
 ];
-/// A peer counts as voting if its latest vote is at most this many views old.
-const VOTING_PEER_VIEW_COUNT: u64 = 4;
 
 type Label<T> = [(&'static str, T); 1];
 type CounterFamily<T> = Family<Label<T>, Counter>;
@@ -117,6 +115,10 @@ pub(crate) fn encode_metrics(node: &NodeState) -> String {
     let mut registry = Registry::with_prefix("saltmarsh");
     let status = node.status.lock().clone();
     let transport = node.transport.get_statistics();
+    // `increase()` misses the first event of a series that does not start at 0.
+    for &(peer, _) in status.peers.iter() {
+        node.metrics.record_invalid_signatures(peer, 0);
+    }
     node.metrics.register_events(&mut registry);
     register_counters(&mut registry, &status, &transport);
     register_lane_counters(&mut registry, &transport);
@@ -193,9 +195,7 @@ fn list_gauges(
     let queued = mempool.ingress + mempool.forwarded;
     let view = status.view.unwrap_or_default().0;
     let voting_count = status.peers.iter()
-        .filter(|(id, _)| *id != node.own_id)
-        .filter_map(|(_, peer)| peer.latest_vote_view)
-        .filter(|vote_view| view.saturating_sub(vote_view.0) <= VOTING_PEER_VIEW_COUNT)
+        .filter(|(id, peer)| *id != node.own_id && status.has_recent_vote(peer))
         .count();
     let missing_count = services.block_store.list_missing_ranges().heights.iter()
         .map(|range| range.end().0 - range.start().0 + 1)
@@ -229,6 +229,8 @@ fn list_gauges(
         let header = snapshot.state.header();
         gauges.extend([
             ("epoch", "Current epoch", snapshot.state.validator_set().epoch().0),
+            ("validators", "Members of the current set", snapshot.state.validator_set().validator_count() as u64),
+            ("quorum", "Votes in a certificate", snapshot.state.validator_set().quorum() as u64),
             ("finalized_height", "Height of the latest final block", header.height.0),
             ("finalized_transfers", "Transfers since genesis", header.total_transfer_count),
         ]);

@@ -23,6 +23,8 @@ use crate::metrics::Metrics;
 
 /// Finality counts as stalled no sooner than after this many block intervals.
 const MIN_STALL_INTERVALS: u64 = 4;
+/// A peer counts as voting if its latest vote is at most this many views old.
+const VOTING_PEER_VIEW_COUNT: u64 = 4;
 
 /// Work that another thread has the consensus thread do before its next step.
 pub(crate) type ValidatorCommand =
@@ -41,6 +43,14 @@ pub(crate) struct ConsensusStatus {
     pub peers: Arc<[(ValidatorId, PeerSummary)]>,
     /// The monotonic time at which the latest snapshot was published.
     pub published_at: Duration,
+}
+
+impl ConsensusStatus {
+    pub fn has_recent_vote(&self, peer: &PeerSummary) -> bool {
+        let view = self.view.unwrap_or_default();
+        peer.latest_vote_view
+            .is_some_and(|vote_view| view.0.saturating_sub(vote_view.0) <= VOTING_PEER_VIEW_COUNT)
+    }
 }
 
 impl Default for ConsensusStatus {

@@ -117,7 +117,10 @@ pub(super) async fn handle_request(
 }
 
 async fn run_handler(api: &Arc<ApiState>, mut request: Request, next: Next) -> ApiResult<Response> {
-    let (scope, _permit) = if PUBLIC_PATHS.contains(&request.uri().path()) {
+    let path = request.uri().path();
+    let (scope, _permit) = if PUBLIC_PATHS.contains(&path)
+        || super::status_page::contains_path(path)
+    {
         (None, None)
     } else {
         let (token_digest, scope) = api.authenticator.authenticate_request(request.headers())?;

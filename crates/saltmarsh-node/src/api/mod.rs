@@ -21,6 +21,7 @@ mod scan;
 mod server;
 mod statement;
 mod status;
+mod status_page;
 
 use std::sync::Arc;
 
@@ -72,6 +73,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(proofs::build_bundle_proof))
         .routes(routes!(status::get_status))
         .routes(routes!(status::list_recent_blocks))
+        .routes(routes!(status::get_participation))
         .routes(routes!(status::get_liveness))
         .routes(routes!(status::get_readiness))
         .routes(routes!(status::get_metrics))
@@ -80,6 +82,7 @@ fn list_routes() -> OpenApiRouter {
 
 fn build_router(api: Arc<ApiState>) -> Router {
     Router::from(list_routes())
+        .merge(status_page::build_router())
         .fallback(async |uri: Uri| {
             ApiError::new(
                 ErrorCode::NotFound,

@@ -1,5 +1,6 @@
 //! The validator's own state: status, health and metrics.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use axum::Json;
@@ -7,8 +8,8 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use saltmarsh_api::{
-    HealthResponse, JSON_CONTENT_TYPE, ReadQuery, Readiness, RecentBlocksQuery,
-    RecentBlocksResponse, StatusResponse, UpcomingLeader, paths,
+    HealthResponse, JSON_CONTENT_TYPE, MemberParticipation, ParticipationResponse, ReadQuery,
+    Readiness, RecentBlocksQuery, RecentBlocksResponse, StatusResponse, UpcomingLeader, paths,
 };
 use saltmarsh_engine::Activity;
 
@@ -74,6 +75,37 @@ pub(super) async fn list_recent_blocks(
     context.build_json_response(&RecentBlocksResponse {
         blocks,
         finalized_height,
+    })
+}
+
+/// Returns which members of the current validator set are connected to this validator and vote.
+#[utoipa::path(get, path = paths::PARTICIPATION, params(ReadQuery),
+    responses((status = 200, description = "Every member", body = ParticipationResponse)))]
+pub(super) async fn get_participation(
+    context: RequestContext,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Response> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    let (node, validator_set) = (context.node(), reader.state().validator_set());
+    let status = node.status.lock().clone();
+    let peers: BTreeMap<_, _> = status.peers.iter().map(|(id, peer)| (*id, peer)).collect();
+    let validators = validator_set.members().iter().map(|member| {
+        let (is_connected, is_voting) = match peers.get(&member.id) {
+            _ if member.id == node.own_id => (true, status.activity == Activity::Voting),
+            Some(peer) => (peer.is_connected, status.has_recent_vote(peer)),
+            None => (false, false),
+        };
+        MemberParticipation {
+            id: member.id,
+            name: member.name.clone(),
+            is_connected,
+            is_voting,
+        }
+    });
+    context.build_json_response(&ParticipationResponse {
+        quorum: validator_set.quorum() as u32,
+        validators: validators.collect(),
+        finalized_height: reader.height(),
     })
 }
 

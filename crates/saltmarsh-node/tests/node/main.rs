@@ -5,6 +5,7 @@ mod configuration;
 mod epochs;
 mod feed;
 mod limits;
+mod monitoring;
 mod proofs;
 mod reads;
 mod recovery;

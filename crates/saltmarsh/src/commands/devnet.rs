@@ -132,6 +132,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 fn print_instructions(cluster: &LocalCluster, genesis: &Genesis) -> Result<()> {
     let layout = cluster.layout();
     print_field("network ID", genesis.network_id())?;
+    print_field("status page", &genesis.validator_set().members()[0].api_url)?;
     for (index, member) in genesis
         .validator_set()
         .members()

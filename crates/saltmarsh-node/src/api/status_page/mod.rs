@@ -1,0 +1,52 @@
+//! The status page. Its files are public; its script reads the API with the user's access token.
+
+use axum::Router;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::routing::get;
+
+/// The path, content type and contents of each file.
+const FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    (
+        "/assets/style.css",
+        "text/css; charset=utf-8",
+        include_str!("style.css"),
+    ),
+    (
+        "/assets/main.js",
+        "text/javascript; charset=utf-8",
+        include_str!("main.js"),
+    ),
+    (
+        "/assets/render.js",
+        "text/javascript; charset=utf-8",
+        include_str!("render.js"),
+    ),
+    (
+        "/assets/icon.svg",
+        "image/svg+xml",
+        include_str!("icon.svg"),
+    ),
+];
+const SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+pub(super) fn contains_path(path: &str) -> bool {
+    FILES.iter().any(|file| file.0 == path)
+}
+
+pub(super) fn build_router() -> Router {
+    FILES
+        .into_iter()
+        .fold(Router::new(), |router, (path, content_type, contents)| {
+            let headers = [
+                (CONTENT_TYPE, content_type),
+                (CONTENT_SECURITY_POLICY, SECURITY_POLICY),
+                (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+                (CACHE_CONTROL, "no-cache"),
+            ];
+            router.route(path, get((headers, contents)))
+        })
+}

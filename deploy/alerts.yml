@@ -1,0 +1,114 @@
+# Example Prometheus alert rules for validators in a scrape job named "saltmarsh".
+# The thresholds assume a block interval of 400 ms and a scrape interval of 15 s.
+groups:
+  - name: saltmarsh
+    rules:
+      - alert: SaltmarshValidatorDown
+        expr: up{job="saltmarsh"} == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The validator does not answer scrapes."
+
+      - alert: SaltmarshFinalityStalled
+        expr: changes(saltmarsh_finalized_height[1m]) == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "No block became final for a minute. Check whether a quorum is running and connected."
+
+      - alert: SaltmarshNotReady
+        expr: saltmarsh_ready == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The readiness check fails. /health/ready gives the reason."
+
+      - alert: SaltmarshNotVoting
+        expr: saltmarsh_voting == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The validator does not vote. Check its keys, its membership and the log."
+
+      - alert: SaltmarshQuorumAtRisk
+        expr: saltmarsh_voting_peers + saltmarsh_voting - saltmarsh_quorum < (saltmarsh_validators - saltmarsh_quorum) / 2
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "More than half of the tolerated number of validators do not vote. Postpone maintenance."
+
+      - alert: SaltmarshSlowFinality
+        expr: histogram_quantile(0.99, rate(saltmarsh_finality_latency_seconds_bucket[5m])) > 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The p99 finality latency is {{ $value | humanizeDuration }}. Check the stage latencies and the clock."
+
+      - alert: SaltmarshSlowDisk
+        expr: histogram_quantile(0.99, rate(saltmarsh_stage_latency_seconds_bucket{stage="commit"}[5m])) > 0.2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "WAL writes take {{ $value | humanizeDuration }} per block at p99."
+
+      - alert: SaltmarshFrequentViewTimeouts
+        expr: rate(saltmarsh_view_timeouts_total[10m]) > 0.05 * deriv(saltmarsh_view[10m]) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "More than 5% of the views time out."
+
+      - alert: SaltmarshDiskSpaceLow
+        expr: saltmarsh_disk_free_bytes < 10e9
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The data directory has {{ $value | humanize }}B free. Add space or enable pruning."
+
+      - alert: SaltmarshDiskFillsWithinWeek
+        expr: predict_linear(saltmarsh_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "At the current rate the disk is full within 7 days."
+
+      - alert: SaltmarshHistoryIncomplete
+        expr: saltmarsh_sync_missing_blocks > 0 and delta(saltmarsh_sync_missing_blocks[15m]) >= 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Backfill of {{ $value }} missing or damaged blocks makes no progress."
+
+      - alert: SaltmarshConflictingVotes
+        expr: delta(saltmarsh_evidence_items[1h]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "A validator signed conflicting votes. /v1/evidence has the proof."
+
+      - alert: SaltmarshInvalidSignatures
+        expr: increase(saltmarsh_invalid_signatures_total[15m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "Peer {{ $labels.peer }} sent invalid signatures in the last 15 minutes."
+
+      - alert: SaltmarshApiErrors
+        expr: sum without (status) (rate(saltmarsh_http_responses_total{status=~"5.."}[5m])) / sum without (status) (rate(saltmarsh_http_responses_total[5m])) > 0.05
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the API responses are server errors or overload refusals."

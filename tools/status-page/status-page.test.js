@@ -1,0 +1,163 @@
+// Tests the status page in Chromium against four processes of the binary that SALTMARSH names.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { launchBrowser } from "./browser.js";
+
+const TIMEOUT_MS = 60_000;
+const TOKEN_SCOPES = { operator: '"operator"', participant: "{ participant = 0 }" };
+const directory = mkdtempSync(join(tmpdir(), "saltmarsh-status-page-"));
+const validators = new Map();
+let browser, page, pageErrors, url;
+
+function getConfigFile(index) {
+  return join(directory, "validators", String(index), "node.toml");
+}
+
+async function generateNetwork() {
+  const devnet = spawn(process.env.SALTMARSH, ["devnet", "--output-directory", directory], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  createInterface(devnet.stdout).on("line", (line) => {
+    if (line.startsWith("status page")) {
+      url = line.split(" ").at(-1);
+      devnet.kill("SIGINT");
+    }
+  });
+  assert.deepEqual(await once(devnet, "close"), [0, null]);
+}
+
+function requireTokens(index) {
+  const tokensFile = join(directory, "tokens.toml");
+  const entries = Object.entries(TOKEN_SCOPES).map(([token, scope]) => {
+    const digest = createHash("sha256").update(token).digest("hex");
+    return `[[token]]\nname = "${token}"\nsha256 = "${digest}"\nscope = ${scope}\n`;
+  });
+  writeFileSync(tokensFile, entries.join(""));
+  const config = readFileSync(getConfigFile(index), "utf8");
+  writeFileSync(
+    getConfigFile(index),
+    config.replace("[api]", `[api]\naccess_tokens_file = "${tokensFile}"`),
+  );
+}
+
+function startValidators(...indexes) {
+  for (const index of indexes.filter((index) => !validators.has(index))) {
+    const child = spawn(process.env.SALTMARSH, ["node", "--config", getConfigFile(index)], {
+      stdio: "ignore",
+    });
+    validators.set(index, { child, exit: once(child, "exit") });
+  }
+}
+
+async function killValidators(...indexes) {
+  for (const index of indexes) {
+    validators.get(index).child.kill("SIGKILL");
+    await validators.get(index).exit;
+    validators.delete(index);
+  }
+}
+
+async function submitToken(token) {
+  await page.getByLabel("Access token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
+}
+
+function waitForText(selector, hasText) {
+  return page.locator(selector, { hasText }).waitFor();
+}
+
+before(async () => {
+  await generateNetwork();
+  requireTokens(0);
+  browser = await launchBrowser();
+});
+
+beforeEach(async () => {
+  startValidators(0, 1, 2, 3);
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await fetch(`${url}/health/ready`).catch(() => undefined))?.ok) {
+    assert.ok(Date.now() < deadline, "validator 0 did not become ready");
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+  page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  pageErrors = [];
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("console", (message) => {
+    if (message.text().includes("Content Security Policy")) pageErrors.push(message.text());
+  });
+  page.on("request", (request) => {
+    if (!request.url().startsWith(url)) pageErrors.push(`external request to ${request.url()}`);
+  });
+  await page.goto(url);
+});
+
+afterEach(async () => {
+  await page.close();
+  assert.deepEqual(pageErrors, []);
+});
+
+after(async () => {
+  await browser?.close();
+  await killValidators(...validators.keys());
+  rmSync(directory, { recursive: true });
+});
+
+test("shows nothing without a valid token, and no metrics with a participant's", async () => {
+  await submitToken("mistyped");
+  await waitForText("#notice", "not valid");
+  assert.ok(await page.locator("#dashboard").isHidden());
+  await submitToken("participant");
+  await waitForText("#disk-detail", "operator's token");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Access token").waitFor();
+});
+
+test("shows live blocks, latency, votes, traffic and disk use", async () => {
+  await submitToken("operator");
+  await waitForText("#voting", "4 of 4");
+  const height = await page.locator("#height").textContent();
+  await page.locator("#height", { hasNotText: new RegExp(`^${height}$`) }).waitFor();
+  await waitForText("#latency", /^[\d,]+ ms$/);
+  await waitForText("#traffic", /^[\d.]+ kB\/s$/);
+  await waitForText("#disk", /^[\d.]+ [kM]B$/);
+  await page.locator("#blocks tr").nth(5).waitFor();
+  await page.setViewportSize({ width: 375, height: 700 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+});
+
+test("shows markup in a validator's name as text", async () => {
+  const name = '<b id="markup">Smith & "Sons"</b>';
+  await page.route("**/v1/status/validators", async (route) => {
+    const validator = { id: 0, name, is_connected: true, is_voting: true };
+    await route.fulfill({ json: { quorum: 1, validators: [validator] } });
+  });
+  await submitToken("operator");
+  await waitForText("#validators li", name);
+  await waitForText("h1", name);
+  assert.equal(await page.locator("#markup").count(), 0);
+});
+
+test("reports a stopped peer, a stall, an outage and the recovery", async () => {
+  await submitToken("operator");
+  await killValidators(3);
+  await waitForText("#legend", "1 disconnected");
+  await waitForText("#skipped", /^[1-9]/);
+  await killValidators(2);
+  await waitForText("#readiness", "stalled");
+  await killValidators(0);
+  await waitForText("#readiness", "unreachable");
+  startValidators(0);
+  await waitForText("#readiness", "recovering");
+  await page.locator("#dashboard.stale").waitFor();
+  startValidators(2, 3);
+  await waitForText("#dashboard:not(.stale) #voting", "4 of 4");
+});
