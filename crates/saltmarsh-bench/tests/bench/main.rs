@@ -1,6 +1,6 @@
 mod checker;
-mod processes;
 mod feed;
+mod processes;
 mod synthetic_run;
 mod traffic;
 mod workload;
