@@ -1,0 +1,118 @@
+//! Signals, exit codes and logs of the `node` command, under the process supervisor.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::time::Duration;
+
+use saltmarsh_node::{
+    LocalCluster, LogFormat, NetworkSpec, NodeConfig, PortReservation, generate_network,
+};
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_saltmarsh");
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn build_spec(directory: &TempDir, validator_count: usize) -> NetworkSpec {
+    let mut spec = NetworkSpec::new(directory.path(), validator_count);
+    spec.node_config.storage.min_free_bytes = 0;
+    spec.node_config.log.format = LogFormat::Json;
+    spec
+}
+
+#[test]
+fn restarts_after_sigkill_and_exits_cleanly_on_sigterm() {
+    let directory = TempDir::new().unwrap();
+    let network = generate_network(&build_spec(&directory, 2)).unwrap();
+    let mut cluster = LocalCluster::new(&network.layout, PROGRAM);
+    // The children must outlive the thread that started them.
+    std::thread::scope(|scope| scope.spawn(|| cluster.start_all().unwrap()).join().unwrap());
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+    let process_id = cluster.get_process_id(1);
+    cluster.restart_validator(1).unwrap();
+    assert_ne!(cluster.get_process_id(1), process_id);
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+
+    cluster.pause_validator(0);
+    assert!(
+        cluster
+            .stop_all()
+            .iter()
+            .all(|status| status.unwrap().success())
+    );
+    let log = fs::read_to_string(network.layout.get_log_file(0)).unwrap();
+    let events: Vec<serde_json::Value> = log
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    assert_eq!(events.last().unwrap()["message"], "the validator stopped");
+}
+
+#[test]
+fn reports_the_exit_code_and_log_of_a_validator_whose_port_is_taken() {
+    let directory = TempDir::new().unwrap();
+    let network = generate_network(&build_spec(&directory, 1)).unwrap();
+    let config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
+    let _listener = TcpListener::bind(config.api.listen_address).unwrap();
+    let mut cluster = LocalCluster::new(&network.layout, PROGRAM);
+    cluster.start_all().unwrap();
+    let message = cluster.wait_until_ready(TIMEOUT).unwrap_err().to_string();
+    assert!(
+        message.contains("exit status: 71") && message.contains("api.listen_address"),
+        "{message}"
+    );
+}
+
+#[test]
+fn probes_readiness_over_tls() {
+    let directory = TempDir::new().unwrap();
+    let reservation = PortReservation::new(2).unwrap();
+    let mut endpoints = reservation.list_endpoints();
+    endpoints[0]
+        .api_listen_address
+        .set_ip(Ipv4Addr::UNSPECIFIED.into());
+    let network = generate_network(&NetworkSpec {
+        endpoints: Some(endpoints),
+        ..build_spec(&directory, 1)
+    })
+    .unwrap();
+    let config_file = network.layout.get_node_config_file(0);
+    let mut config = NodeConfig::load(&config_file).unwrap();
+    assert!(config.api.tls_certificate_file.is_some());
+    config.api.listen_address.set_ip(Ipv4Addr::LOCALHOST.into());
+    config.save(&config_file).unwrap();
+    let mut cluster = LocalCluster::new(&network.layout, PROGRAM);
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn validators_exit_when_their_supervisor_is_killed() {
+    use std::net::TcpStream;
+    use std::process::{Command, Stdio};
+    use std::time::Instant;
+
+    let directory = TempDir::new().unwrap();
+    let network = generate_network(&build_spec(&directory, 1)).unwrap();
+    let config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
+    let wait_for_listener = |should_exist| {
+        let deadline = Instant::now() + TIMEOUT;
+        let is_reached = || TcpStream::connect(config.api.listen_address).is_ok() == should_exist;
+        while !is_reached() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        is_reached()
+    };
+    let mut supervisor = Command::new(PROGRAM)
+        .args(["devnet", "--validators", "1", "--output-directory"])
+        .arg(directory.path())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let has_started = wait_for_listener(true);
+    supervisor.kill().unwrap();
+    supervisor.wait().unwrap();
+    assert!(has_started);
+    assert!(wait_for_listener(false));
+}
