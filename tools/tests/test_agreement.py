@@ -43,6 +43,8 @@ class AgreementTests(unittest.TestCase):
         )
         for receipt in rust_report.get("receipts", []):
             receipt.pop("operation", None)
+            if receipt["transfer"]:
+                receipt["transfer"].setdefault("reference", None)
         for key in ("validator",) if "validator" in python_report else COMPARED_KEYS:
             self.assertEqual(rust_report[key], python_report[key], key)
         return python_report
