@@ -19,6 +19,12 @@ impl Digest {
     pub const fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
+
+    /// Returns the concatenation of `digests` without copying.
+    pub(crate) fn flatten_slice(digests: &[Self]) -> &[u8] {
+        // SAFETY: `Digest` is a transparent wrapper of a byte array.
+        unsafe { std::slice::from_raw_parts(digests.as_ptr().cast(), size_of_val(digests)) }
+    }
 }
 
 impl AsRef<[u8]> for Digest {

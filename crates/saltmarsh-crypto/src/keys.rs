@@ -48,6 +48,10 @@ impl PublicKey {
         &self.0.encoded
     }
 
+    pub(crate) fn verifier(&self) -> &dyn Verifier {
+        &*self.0.verifier
+    }
+
     /// Verifies `signature` over `message` with the scheme's library.
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &[u8]) -> bool {

@@ -13,12 +13,15 @@ mod hash;
 mod keys;
 pub mod merkle;
 mod ml_dsa;
+mod multi_buffer;
 mod scheme;
+mod unroll;
 
 pub use crate::error::CryptoError;
-pub use crate::falcon::Falcon512;
+pub use crate::falcon::{Falcon512, FalconBackend};
 pub use crate::hash::{Digest, Hasher, hash_bytes, hash_parts};
 pub use crate::keys::{PublicKey, SecretKey, Signature, VerifyItem, verify_batch};
 pub use crate::ml_dsa::MlDsa44;
+pub use crate::multi_buffer::Sha256Backend;
 pub use crate::scheme::{Scheme, SignatureScheme, Signer, Verifier, register_scheme};
 pub use zeroize::Zeroizing;

@@ -3,7 +3,7 @@
 //! The complete subtree `(level, index)` covers the `2^level` leaves that start at
 //! `index * 2^level`. Level 0 holds the leaf hashes. Paths list siblings from leaf to root.
 
-use crate::{Digest, hash_bytes, hash_parts};
+use crate::{Digest, Sha256Backend, hash_bytes, hash_parts};
 
 const LEAF_PREFIX: u8 = 0;
 const NODE_PREFIX: u8 = 1;
@@ -15,7 +15,7 @@ pub fn hash_leaf(leaf: &[u8]) -> Digest {
 
 /// Returns [`hash_leaf`] of each element of `leaves`.
 pub fn hash_leaves(leaves: &[&[u8]]) -> Vec<Digest> {
-    leaves.iter().map(|leaf| hash_leaf(leaf)).collect()
+    Sha256Backend::detect_fastest().hash_prefixed(LEAF_PREFIX, leaves)
 }
 
 /// Returns `SHA-256(0x01 || left || right)`.
@@ -26,8 +26,13 @@ pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
 /// Hashes adjacent pairs of `nodes`. An unpaired last node is promoted unchanged.
 fn compute_parents(nodes: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = nodes.as_chunks::<2>();
-    let parents = pairs.iter().map(|[left, right]| hash_node(left, right));
-    parents.chain(unpaired.iter().copied()).collect()
+    let bodies: Vec<_> = pairs
+        .iter()
+        .map(|pair| Digest::flatten_slice(pair))
+        .collect();
+    let mut parents = Sha256Backend::detect_fastest().hash_prefixed(NODE_PREFIX, &bodies);
+    parents.extend_from_slice(unpaired);
+    parents
 }
 
 /// Returns the root over `leaf_hashes`. The empty tree's root is SHA-256 of the empty string.

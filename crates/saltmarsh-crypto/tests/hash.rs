@@ -1,7 +1,7 @@
 //! SHA-256 and the text form of digests.
 
 use rand::prelude::*;
-use saltmarsh_crypto::{CryptoError, Digest, hash_bytes, hash_parts};
+use saltmarsh_crypto::{CryptoError, Digest, Sha256Backend, hash_bytes, hash_parts};
 
 #[test]
 fn matches_the_fips_180_example() {
@@ -37,4 +37,41 @@ fn digest_errors_name_the_cause() {
             index: 2
         })
     );
+}
+
+fn assert_backends_match_library(rng: &mut StdRng, lengths: &[usize]) {
+    let prefix = rng.random();
+    let buffers: Vec<Vec<u8>> = lengths
+        .iter()
+        .map(|&length| rng.random_iter().take(length).collect())
+        .collect();
+    let bodies: Vec<_> = buffers.iter().map(Vec::as_slice).collect();
+    let expected: Vec<_> = bodies
+        .iter()
+        .map(|body| hash_parts(&[&[prefix], body]))
+        .collect();
+    for backend in Sha256Backend::detect_all() {
+        let actual = backend.hash_prefixed(prefix, &bodies);
+        assert_eq!(actual, expected, "{}, lengths {lengths:?}", backend.name());
+    }
+}
+
+#[test]
+fn backends_match_the_library_at_every_padding_length() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for length in (0..300).chain([1984, 27_776, 70_000]) {
+        assert_backends_match_library(&mut rng, &[length; 23]);
+    }
+}
+
+#[test]
+fn backends_match_the_library_on_unequal_lengths() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for _ in 0..2000 {
+        let max_length = rng.random_range(0..600);
+        let lengths: Vec<_> = (0..rng.random_range(0..50))
+            .map(|_| rng.random_range(0..=max_length))
+            .collect();
+        assert_backends_match_library(&mut rng, &lengths);
+    }
 }

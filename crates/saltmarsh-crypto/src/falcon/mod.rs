@@ -1,6 +1,17 @@
-//! Round-3 Falcon-512 with padded signatures, from the `fn-dsa` library.
+//! Round-3 Falcon-512 with padded signatures.
+//!
+//! Key generation, signing and single verification use the `fn-dsa` library. Batch verification
+//! uses the vectorized verifier in [`batch`].
 
+mod batch;
+mod decompress;
+mod hash_to_point;
+mod keccak;
+mod ntt;
 mod secret_key;
+mod simd;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use fn_dsa::{
     DOMAIN_NONE, FN_DSA_LOGN_512, HASH_ID_ORIGINAL_FALCON, KeyPairGenerator, KeyPairGenerator512,
@@ -10,11 +21,15 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{OsRng, SeedableRng};
 use zeroize::Zeroizing;
 
-use crate::{Signature, SignatureScheme, Signer, Verifier};
+pub use self::batch::FalconBackend;
+use self::ntt::TransformedKey;
+use crate::{Signature, SignatureScheme, Signer, Verifier, VerifyItem};
 
 const DEGREE: usize = 1 << FN_DSA_LOGN_512;
 const MODULUS: u16 = 12_289;
 const SIGNATURE_SIZE: usize = fn_dsa::signature_size(FN_DSA_LOGN_512);
+const NONCE_SIZE: usize = 40;
+const COMPRESSED_SIZE: usize = SIGNATURE_SIZE - 1 - NONCE_SIZE;
 const PUBLIC_KEY_SIZE: usize = fn_dsa::vrfy_key_size(FN_DSA_LOGN_512);
 const SECRET_KEY_SIZE: usize = fn_dsa::sign_key_size(FN_DSA_LOGN_512);
 
@@ -60,7 +75,19 @@ impl SignatureScheme for Falcon512 {
 
     fn decode_public_key(&self, bytes: &[u8]) -> Option<Box<dyn Verifier>> {
         let library_key = VerifyingKey512::decode(bytes)?;
-        Some(Box::new(FalconVerifier { library_key }))
+        let mut coefficients = [0; DEGREE];
+        fn_dsa_comm::codec::modq_decode(bytes.get(1..)?, &mut coefficients)?;
+        Some(Box::new(FalconVerifier {
+            library_key,
+            transformed_key: TransformedKey::new(&coefficients),
+        }))
+    }
+
+    fn verify_batch(&self, items: &[VerifyItem<'_>]) -> Vec<bool> {
+        let fastest = FalconBackend::detect_all().next();
+        fastest
+            .expect("the portable backend is always supported")
+            .verify_batch(items)
     }
 }
 
@@ -98,6 +125,7 @@ impl Signer for FalconSigner {
 
 struct FalconVerifier {
     library_key: VerifyingKey512,
+    transformed_key: TransformedKey,
 }
 
 impl Verifier for FalconVerifier {
