@@ -1,0 +1,80 @@
+//! Running a model to the end of its state space, or to its first counterexample.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+use crate::HONEST_COUNT;
+
+/// Validator `index` of a permuted state is validator `permutation[index]` of the original.
+pub(crate) type Permutation = [usize; HONEST_COUNT];
+
+const PERMUTATIONS: [Permutation; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+/// A model whose actions and properties treat all honest validators alike.
+pub trait SymmetricModel: Model {
+    fn permute_validators(state: &Self::State, permutation: Permutation) -> Self::State;
+
+    fn has_removed_rule(&self) -> bool;
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Counterexample {
+    pub property: &'static str,
+    pub actions: Vec<String>,
+}
+
+#[derive(Debug)]
+pub struct Report {
+    pub state_count: usize,
+    pub counterexample: Option<Counterexample>,
+    /// Situations that the model is meant to cover, but that the search did not reach.
+    pub unreached_situations: Vec<&'static str>,
+}
+
+/// Checks every reachable state of `model`, up to a permutation of the validators.
+///
+/// A model with a removed rule is searched breadth first and without that reduction, which gives a
+/// short counterexample.
+pub fn check_model<M>(model: M, thread_count: usize) -> Report
+where
+    M: SymmetricModel + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + Ord + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+{
+    let has_removed_rule = model.has_removed_rule();
+    let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    if has_removed_rule {
+        build_report(&builder.spawn_bfs().join())
+    } else {
+        build_report(&builder.symmetry_fn(find_representative::<M>).spawn_dfs().join())
+    }
+}
+
+fn find_representative<M: SymmetricModel<State: Ord>>(state: &M::State) -> M::State {
+    let states = PERMUTATIONS.into_iter().map(|permutation| M::permute_validators(state, permutation));
+    states.min().expect("PERMUTATIONS is not empty")
+}
+
+fn build_report<M>(checker: &impl Checker<M>) -> Report
+where
+    M: Model<State: Clone + Hash + PartialEq, Action: Clone + Debug + PartialEq>,
+{
+    let mut report = Report {
+        state_count: checker.unique_state_count(),
+        counterexample: None,
+        unreached_situations: Vec::new(),
+    };
+    for property in checker.model().properties() {
+        match (property.expectation, checker.discovery(property.name)) {
+            (Expectation::Sometimes, None) => report.unreached_situations.push(property.name),
+            (Expectation::Always, Some(path)) if report.counterexample.is_none() => {
+                let actions = path.into_actions().into_iter().map(|action| format!("{action:?}"));
+                report.counterexample = Some(Counterexample { property: property.name, actions: actions.collect() });
+            }
+            _ => {}
+        }
+    }
+    report
+}

@@ -1,0 +1,47 @@
+//! Checks one model within the bounds given on the command line.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+use saltmarsh_model::{RecoveryModel, RepairModel, VotingModel, check_model};
+
+/// Checks a model of the consensus protocol. Exits with 1 if it finds a counterexample.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    model: SelectedModel,
+    #[arg(long, global = true, default_value = "2")]
+    thread_count: std::num::NonZeroUsize,
+}
+
+#[derive(Subcommand)]
+enum SelectedModel {
+    /// Safety of voting under equivocating leaders, and of the last block of an epoch.
+    Voting(VotingModel),
+    /// Safety and progress without certificate broadcast.
+    Repair(RepairModel),
+    /// Crashes, lost WALs and rollbacks, within one epoch or across a boundary.
+    Recovery(RecoveryModel),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let (thread_count, started_at) = (arguments.thread_count.get(), Instant::now());
+    let report = match arguments.model {
+        SelectedModel::Voting(model) => check_model(model, thread_count),
+        SelectedModel::Repair(model) => check_model(model, thread_count),
+        SelectedModel::Recovery(model) => check_model(model, thread_count),
+    };
+    println!("{} states in {:.1?}", report.state_count, started_at.elapsed());
+    if let Some(counterexample) = report.counterexample {
+        println!("violated after {} actions: {}", counterexample.actions.len(), counterexample.property);
+        counterexample.actions.iter().for_each(|action| println!("  {action}"));
+        return ExitCode::FAILURE;
+    }
+    println!("no counterexample");
+    for situation in report.unreached_situations {
+        println!("not reached within these bounds: {situation}");
+    }
+    ExitCode::SUCCESS
+}

@@ -1,0 +1,227 @@
+//! Recovery from crashes, lost WALs and rollbacks (D1, R1 to R5), across an epoch boundary (E2).
+//!
+//! The voting model assumes S1 and S2. This one shows that they survive disk faults: a validator is
+//! never permitted to sign in the view of a vote that it has forgotten. Votes have no kind and no
+//! block here, so any two honest votes of a view form a certificate, which permits more than the
+//! protocol. The Byzantine validator answers every query at once and claims view 0.
+//!
+//! A rollback that the validator's own query misses is a second fault, so the model excludes it.
+
+mod progress;
+mod state;
+
+use stateright::{Model, Property};
+
+use self::state::{FIRST_VIEW, MAX_EPOCH_COUNT, Phase, State, Validator, Wal};
+use crate::checker::Permutation;
+use crate::{HONEST_COUNT, NO_SECOND_VOTE, PROGRESS, QUORUM, Rule, SymmetricModel};
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct RecoveryModel {
+    /// The views of each epoch in which validators vote.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=32))]
+    pub view_count: u8,
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_EPOCH_COUNT as i64))]
+    pub epoch_count: u8,
+    /// Wiped and rolled-back disks in one run. Crashes are unlimited.
+    #[arg(long)]
+    pub max_disk_faults: u8,
+    #[arg(long)]
+    pub removed_rule: Option<Rule>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    SignVote,
+    EnterNextView,
+    /// Learns that the block of `block_view` is final and is the last of epoch 0.
+    EnterNextEpoch { block_view: u8 },
+    Restart,
+    WipeDisk,
+    RollBackDisk { epoch: u8, view: u8 },
+    DetectRollback,
+    ReceiveAnswer { peer_index: usize },
+    EndQuery,
+    ClearLostRecord,
+}
+
+impl RecoveryModel {
+    fn has_rule(&self, rule: Rule) -> bool {
+        rule.is_enabled(self.removed_rule)
+    }
+
+    /// Returns the state after validator `index` takes `action`, if the action is possible.
+    fn apply_action(&self, previous: &State, index: usize, action: Action) -> Option<State> {
+        let mut state = *previous;
+        let validator = &mut state.validators[index];
+        let certified_view = previous.get_certified_view(validator.epoch);
+        match action {
+            Action::SignVote => {
+                check_condition(validator.is_voting())?;
+                let signed_view = &mut validator.signed_views[usize::from(validator.epoch)];
+                *signed_view = validator.view.max(*signed_view);
+            }
+            Action::EnterNextView => {
+                check_condition(validator.view <= certified_view)?;
+                validator.view += 1;
+            }
+            Action::EnterNextEpoch { block_view } => {
+                check_condition(validator.epoch + 1 < self.epoch_count)?;
+                check_condition((previous.final_block_view..=certified_view).contains(&block_view))?;
+                check_condition(!previous.has_epoch_ended || block_view == previous.final_block_view)?;
+                self.enter_next_epoch(validator);
+                (state.final_block_view, state.has_epoch_ended) = (block_view, true);
+            }
+            Action::Restart => self.restart_validator(validator),
+            Action::WipeDisk => {
+                validator.restart_at(0, FIRST_VIEW);
+                validator.wal = if self.has_rule(Rule::MissingWalIsLost) { Wal::Lost } else { Wal::Trusted };
+                state.disk_fault_count += 1;
+            }
+            Action::RollBackDisk { epoch, view } => {
+                check_condition((epoch, view) <= (validator.epoch, validator.view))?;
+                validator.restart_at(epoch, view);
+                validator.wal = if self.has_rule(Rule::RollbackDetection) { Wal::RolledBack } else { Wal::Trusted };
+                if !self.has_rule(Rule::QueryAtEveryStart) {
+                    validator.phase = Phase::UNRESTRICTED;
+                }
+                state.disk_fault_count += 1;
+            }
+            Action::DetectRollback => {
+                check_condition(validator.wal == Wal::RolledBack && !validator.is_voting())?;
+                validator.wal = Wal::Lost;
+            }
+            Action::ReceiveAnswer { peer_index } => {
+                check_condition(peer_index != index)?;
+                self.receive_answer(validator, peer_index, &previous.validators[peer_index])?;
+            }
+            Action::EndQuery => validator.phase = self.end_query(validator)?,
+            Action::ClearLostRecord => {
+                let Phase::Ended { first_voting_view } = validator.phase else { return None };
+                check_condition(validator.wal == Wal::Lost && first_voting_view < validator.view)?;
+                (validator.wal, validator.phase) = (Wal::Trusted, Phase::UNRESTRICTED);
+                // By E1, no block of a view above that of the epoch's last block is ever final.
+                if validator.epoch + 1 < self.epoch_count && first_voting_view > state.final_block_view && self.has_rule(Rule::ClearByBlockView) {
+                    check_condition(!state.has_epoch_ended)?;
+                    state.final_block_view = first_voting_view;
+                }
+            }
+        }
+        (state != *previous).then_some(state)
+    }
+
+    fn enter_next_epoch(&self, validator: &mut Validator) {
+        (validator.epoch, validator.view) = (validator.epoch + 1, FIRST_VIEW);
+        if matches!(validator.phase, Phase::Ended { .. }) && !self.has_rule(Rule::QueryInNextEpoch) {
+            (validator.wal, validator.phase) = (Wal::Trusted, Phase::UNRESTRICTED);
+        } else if validator.phase != Phase::UNRESTRICTED {
+            validator.phase = Phase::NEW_QUERY;
+        }
+    }
+
+    fn restart_validator(&self, validator: &mut Validator) {
+        validator.phase = Phase::NEW_QUERY;
+        if !self.has_rule(Rule::SyncBeforeSend) {
+            validator.restart_at(validator.epoch, validator.view);
+        }
+        if !self.has_rule(Rule::DurableEpochStart) && validator.epoch > 0 {
+            validator.restart_at(0, validator.signed_views[0] + 1);
+        }
+        if !self.has_rule(Rule::DurableLostRecord) && validator.wal == Wal::Lost {
+            validator.wal = Wal::Trusted;
+        }
+    }
+
+    /// An answer is stored when it is sent. A delayed answer equals a delayed end of the query.
+    fn receive_answer(&self, validator: &mut Validator, peer_index: usize, peer: &Validator) -> Option<()> {
+        let Phase::Querying { has_answered, highest_claimed_view } = &mut validator.phase else { return None };
+        let restriction = if peer.wal == Wal::Lost { Rule::LostValidatorIsSilent } else { Rule::ConfirmedAnswers };
+        check_condition(validator.wal != Wal::Trusted && !has_answered[peer_index])?;
+        check_condition(peer.is_voting() || !self.has_rule(restriction))?;
+        check_condition(peer.epoch == validator.epoch || !self.has_rule(Rule::IgnoreOtherEpochs))?;
+        has_answered[peer_index] = true;
+        if self.has_rule(Rule::FreshNonce) {
+            *highest_claimed_view = peer.view.max(*highest_claimed_view);
+        }
+        Some(())
+    }
+
+    /// The query of a trusted WAL may end at any time, which permits more than R3.
+    fn end_query(&self, validator: &Validator) -> Option<Phase> {
+        let Phase::Querying { has_answered, highest_claimed_view } = validator.phase else { return None };
+        if validator.wal != Wal::Lost {
+            return (validator.wal == Wal::Trusted).then_some(Phase::UNRESTRICTED);
+        }
+        let answer_count = 1 + has_answered.iter().filter(|&&has_answered| has_answered).count();
+        check_condition(answer_count >= QUORUM - usize::from(!self.has_rule(Rule::LostAnswerCount)))?;
+        check_condition(validator.view >= highest_claimed_view || !self.has_rule(Rule::ReachClaimedView))?;
+        let abstention_length = 1 + u8::from(self.has_rule(Rule::AbstentionLength));
+        Some(Phase::Ended { first_voting_view: validator.view + abstention_length })
+    }
+}
+
+fn check_condition(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl Model for RecoveryModel {
+    type State = State;
+    /// A validator's index and its action.
+    type Action = (usize, Action);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        for index in 0..HONEST_COUNT {
+            let mut add_action = |action| actions.push((index, action));
+            [Action::SignVote, Action::EnterNextView, Action::Restart, Action::DetectRollback, Action::EndQuery, Action::ClearLostRecord]
+                .into_iter()
+                .chain((0..HONEST_COUNT).map(|peer_index| Action::ReceiveAnswer { peer_index }))
+                .chain((FIRST_VIEW..=self.view_count).map(|block_view| Action::EnterNextEpoch { block_view }))
+                .for_each(&mut add_action);
+            if state.disk_fault_count < self.max_disk_faults {
+                add_action(Action::WipeDisk);
+                for epoch in 0..self.epoch_count {
+                    (FIRST_VIEW..=self.view_count).for_each(|view| add_action(Action::RollBackDisk { epoch, view }));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, action): Self::Action) -> Option<State> {
+        check_condition(action != Action::SignVote || state.validators[index].view <= self.view_count)?;
+        self.apply_action(state, index, action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            // A validator that may sign below its highest forgotten vote can also reach that view.
+            Property::<Self>::always(NO_SECOND_VOTE, |_, state| {
+                state.validators.iter().all(|validator| !validator.is_voting() || validator.view != validator.forgotten_views[usize::from(validator.epoch)])
+            }),
+            Property::<Self>::always(PROGRESS, Self::can_progress),
+            Property::<Self>::sometimes("two validators vote again after forgetting votes", |model, state| {
+                let has_recovered = |validator: &&Validator| validator.is_voting() && validator.epoch + 1 == model.epoch_count && validator.forgotten_views[0] > 0;
+                state.validators.iter().filter(has_recovered).count() >= usize::from(model.max_disk_faults.min(2))
+            }),
+        ]
+    }
+}
+
+impl SymmetricModel for RecoveryModel {
+    fn permute_validators(state: &State, permutation: Permutation) -> State {
+        let mut validators = permutation.map(|index| state.validators[index]);
+        for validator in &mut validators {
+            if let Phase::Querying { has_answered, .. } = &mut validator.phase {
+                *has_answered = permutation.map(|index| has_answered[index]);
+            }
+        }
+        State { validators, ..*state }
+    }
+
+    fn has_removed_rule(&self) -> bool {
+        self.removed_rule.is_some()
+    }
+}

@@ -1,0 +1,77 @@
+//! The rules that a model can run without.
+
+/// A rule of `docs/protocol.md`. Each description states the behavior without the rule.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rule {
+    /// A certificate has q - 1 signers.
+    QuorumSize,
+    /// S1: a validator votes to notarize several blocks in one view.
+    SingleVote,
+    /// S2: a validator votes both to nullify and to finalize a view.
+    NullifyOrFinalize,
+    /// V2: the parent need not be complete.
+    CompleteParent,
+    /// V2: skipped views need not be nullified.
+    NullifiedSkips,
+    /// V4: a validator votes to finalize a block that is not notarized.
+    FinalizeComplete,
+    /// V6: a validator that holds a view's nullification never completes that view.
+    CompleteNullifiedView,
+    /// E1: the last block of an epoch can have a child in that epoch.
+    ChildlessBoundary,
+
+    /// C1: a vote that the network lost is not sent again.
+    Retransmission,
+    /// C3: an advertised finalization is not requested.
+    FinalizationRepair,
+    /// C3: the notarization of an advertised complete view is not requested.
+    NotarizationRepair,
+    /// C3: the nullification below an advertised view is not requested.
+    NullificationRepair,
+    /// C3: the notarization of a proposal's parent is not requested.
+    ParentRepair,
+    /// C3: the nullifications of skipped views are not requested.
+    SkipRepair,
+    /// C3: the block of a finalization is not requested.
+    BlockRepair,
+    /// C5: f advertisers prove a skip.
+    AdvertiserCount,
+
+    /// D1: a vote is sent before it is synced.
+    SyncBeforeSend,
+    /// R1: a missing WAL is treated as a new one.
+    MissingWalIsLost,
+    /// R2: an answer to an earlier query is accepted.
+    FreshNonce,
+    /// R2: an answer counts before the validator has reached the view that it claims.
+    ReachClaimedView,
+    /// R2: a vote that is absent from the WAL is ignored.
+    RollbackDetection,
+    /// R3: a validator whose WAL opens votes without a query.
+    QueryAtEveryStart,
+    /// R4: a restart forgets that the WAL was lost.
+    DurableLostRecord,
+    /// R4: q - 1 answers end the query of a lost validator.
+    LostAnswerCount,
+    /// R4: a lost validator counts the answer of a peer whose own query has not ended.
+    ConfirmedAnswers,
+    /// R4: a lost validator abstains only through view c + 1.
+    AbstentionLength,
+    /// R4: the query does not start again in the next epoch.
+    QueryInNextEpoch,
+    /// R4: the view of a finalization, instead of its block's own view, clears the lost record.
+    ClearByBlockView,
+    /// R5: the answer of a lost validator counts before that validator has entered view c + 3.
+    LostValidatorIsSilent,
+    /// E2: the next epoch starts before the last block is durably final.
+    DurableEpochStart,
+    /// E2: an answer from another epoch counts.
+    IgnoreOtherEpochs,
+}
+
+impl Rule {
+    /// Whether this rule applies in a model that runs without `removed_rule`.
+    pub(crate) fn is_enabled(self, removed_rule: Option<Self>) -> bool {
+        removed_rule != Some(self)
+    }
+}
