@@ -69,3 +69,58 @@ impl Timing {
         (self.delay / 2).max(MIN_REPAIR_INTERVAL)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DEFAULT_TIMEOUT_FLOOR;
+
+    fn build_timing(delays_ms: impl IntoIterator<Item = u64>) -> Timing {
+        let mut timing = Timing::new(DEFAULT_TIMEOUT_FLOOR);
+        for delay_ms in delays_ms {
+            timing.record_delay(Duration::from_millis(delay_ms));
+        }
+        timing
+    }
+
+    #[test]
+    fn minority_of_extreme_samples_does_not_move_the_timeout() {
+        for extreme_ms in [0, u64::MAX] {
+            let timing = build_timing([50; 8].into_iter().chain([extreme_ms; 7]));
+            assert_eq!(timing.get_timeout(), Duration::from_millis(300));
+        }
+    }
+
+    #[test]
+    fn old_samples_expire_and_large_ones_are_limited() {
+        let timing = build_timing([u64::MAX; 100]);
+        assert_eq!(
+            timing.get_timeout(),
+            DEFAULT_TIMEOUT_FLOOR + 2 * MAX_DELAY_SAMPLE
+        );
+        let timing = build_timing([u64::MAX; 100].into_iter().chain([0; 8]));
+        assert_eq!(timing.get_timeout(), DEFAULT_TIMEOUT_FLOOR);
+        assert_eq!(timing.get_repair_interval(), MIN_REPAIR_INTERVAL);
+    }
+
+    #[test]
+    fn backoff_grows_to_its_limit_and_only_a_finalization_resets_it() {
+        let mut timing = build_timing([]);
+        let expected_ms = [400, 400, 400, 600, 900, 1350, 2025, 3037]
+            .into_iter()
+            .chain([4000; 100]);
+        for expected_ms in expected_ms {
+            timing.record_timeout();
+            timing.record_delay(INITIAL_DELAY);
+            assert_eq!(timing.get_timeout().as_millis(), expected_ms);
+        }
+        timing.record_finalization();
+        assert_eq!(timing.get_timeout(), Duration::from_millis(400));
+    }
+
+    #[test]
+    fn floor_above_the_backoff_limit_applies() {
+        let timeout_floor = 2 * MAX_BACKOFF_TIMEOUT;
+        assert!(Timing::new(timeout_floor).get_timeout() > timeout_floor);
+    }
+}

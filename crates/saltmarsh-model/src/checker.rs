@@ -10,7 +10,14 @@ use crate::HONEST_COUNT;
 /// Validator `index` of a permuted state is validator `permutation[index]` of the original.
 pub(crate) type Permutation = [usize; HONEST_COUNT];
 
-const PERMUTATIONS: [Permutation; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+const PERMUTATIONS: [Permutation; 6] = [
+    [0, 1, 2],
+    [0, 2, 1],
+    [1, 0, 2],
+    [1, 2, 0],
+    [2, 0, 1],
+    [2, 1, 0],
+];
 
 /// A model whose actions and properties treat all honest validators alike.
 pub trait SymmetricModel: Model {
@@ -44,16 +51,26 @@ where
     M::Action: Clone + Debug + PartialEq + Send + Sync,
 {
     let has_removed_rule = model.has_removed_rule();
-    let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    let builder = model
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures);
     if has_removed_rule {
         build_report(&builder.spawn_bfs().join())
     } else {
-        build_report(&builder.symmetry_fn(find_representative::<M>).spawn_dfs().join())
+        build_report(
+            &builder
+                .symmetry_fn(find_representative::<M>)
+                .spawn_dfs()
+                .join(),
+        )
     }
 }
 
 fn find_representative<M: SymmetricModel<State: Ord>>(state: &M::State) -> M::State {
-    let states = PERMUTATIONS.into_iter().map(|permutation| M::permute_validators(state, permutation));
+    let states = PERMUTATIONS
+        .into_iter()
+        .map(|permutation| M::permute_validators(state, permutation));
     states.min().expect("PERMUTATIONS is not empty")
 }
 
@@ -70,8 +87,14 @@ where
         match (property.expectation, checker.discovery(property.name)) {
             (Expectation::Sometimes, None) => report.unreached_situations.push(property.name),
             (Expectation::Always, Some(path)) if report.counterexample.is_none() => {
-                let actions = path.into_actions().into_iter().map(|action| format!("{action:?}"));
-                report.counterexample = Some(Counterexample { property: property.name, actions: actions.collect() });
+                let actions = path
+                    .into_actions()
+                    .into_iter()
+                    .map(|action| format!("{action:?}"));
+                report.counterexample = Some(Counterexample {
+                    property: property.name,
+                    actions: actions.collect(),
+                });
             }
             _ => {}
         }

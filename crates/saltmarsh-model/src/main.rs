@@ -33,10 +33,21 @@ fn main() -> ExitCode {
         SelectedModel::Repair(model) => check_model(model, thread_count),
         SelectedModel::Recovery(model) => check_model(model, thread_count),
     };
-    println!("{} states in {:.1?}", report.state_count, started_at.elapsed());
+    println!(
+        "{} states in {:.1?}",
+        report.state_count,
+        started_at.elapsed()
+    );
     if let Some(counterexample) = report.counterexample {
-        println!("violated after {} actions: {}", counterexample.actions.len(), counterexample.property);
-        counterexample.actions.iter().for_each(|action| println!("  {action}"));
+        println!(
+            "violated after {} actions: {}",
+            counterexample.actions.len(),
+            counterexample.property
+        );
+        counterexample
+            .actions
+            .iter()
+            .for_each(|action| println!("  {action}"));
         return ExitCode::FAILURE;
     }
     println!("no counterexample");

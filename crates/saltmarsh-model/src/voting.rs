@@ -67,22 +67,28 @@ fn list_notarized(certificates: &[Certificate], view: u8) -> Vec<Chain> {
     if view == 0 {
         return vec![Chain::default()];
     }
-    let blocks = certificates.iter().filter_map(|certificate| match certificate.vote {
-        Vote::Notarize(block) if certificate.view == view => Some(block),
-        _ => None,
-    });
+    let blocks = certificates
+        .iter()
+        .filter_map(|certificate| match certificate.vote {
+            Vote::Notarize(block) if certificate.view == view => Some(block),
+            _ => None,
+        });
     blocks.collect()
 }
 
 fn list_finalized(certificates: &[Certificate]) -> impl Iterator<Item = (u8, Chain)> {
-    certificates.iter().filter_map(|certificate| match certificate.vote {
-        Vote::Finalize(block) => Some((certificate.view, block)),
-        _ => None,
-    })
+    certificates
+        .iter()
+        .filter_map(|certificate| match certificate.vote {
+            Vote::Finalize(block) => Some((certificate.view, block)),
+            _ => None,
+        })
 }
 
 fn has_certificate(certificates: &[Certificate], view: u8, vote: Vote) -> bool {
-    certificates.iter().any(|certificate| (certificate.view, certificate.vote) == (view, vote))
+    certificates
+        .iter()
+        .any(|certificate| (certificate.view, certificate.vote) == (view, vote))
 }
 
 impl VotingModel {
@@ -99,14 +105,17 @@ impl VotingModel {
                 parents.extend(self.list_acceptable(certificates, parent_view));
             }
             for parent in parents {
-                let is_boundary = self.has_epoch_boundary && parent.get_payloads().last() == Some(&BOUNDARY_PAYLOAD);
+                let is_boundary = self.has_epoch_boundary
+                    && parent.get_payloads().last() == Some(&BOUNDARY_PAYLOAD);
                 if is_boundary && self.has_rule(Rule::ChildlessBoundary) {
                     blocks.push(parent);
                 } else {
                     blocks.extend(parent.list_children(view));
                 }
             }
-            if self.has_rule(Rule::NullifiedSkips) && !has_certificate(certificates, parent_view, Vote::Nullify) {
+            if self.has_rule(Rule::NullifiedSkips)
+                && !has_certificate(certificates, parent_view, Vote::Nullify)
+            {
                 break;
             }
         }
@@ -116,13 +125,18 @@ impl VotingModel {
     /// Whether S1 or S2 forbids a validator to sign both certificates.
     fn has_conflict(&self, first: &Certificate, second: &Certificate) -> bool {
         let are_exclusive = match (first.vote, second.vote) {
-            (Vote::Notarize(_), Vote::Notarize(_)) | (Vote::Finalize(_), Vote::Finalize(_)) => self.has_rule(Rule::SingleVote),
-            (Vote::Nullify, Vote::Finalize(_)) | (Vote::Finalize(_), Vote::Nullify) => self.has_rule(Rule::NullifyOrFinalize),
+            (Vote::Notarize(_), Vote::Notarize(_)) | (Vote::Finalize(_), Vote::Finalize(_)) => {
+                self.has_rule(Rule::SingleVote)
+            }
+            (Vote::Nullify, Vote::Finalize(_)) | (Vote::Finalize(_), Vote::Nullify) => {
+                self.has_rule(Rule::NullifyOrFinalize)
+            }
             _ => false,
         };
         are_exclusive
             && first.view == second.view
-            && (0..HONEST_COUNT).any(|index| first.honest_signers[index] && second.honest_signers[index])
+            && (0..HONEST_COUNT)
+                .any(|index| first.honest_signers[index] && second.honest_signers[index])
     }
 
     fn list_signer_sets(&self) -> impl Iterator<Item = [bool; HONEST_COUNT]> {
@@ -145,11 +159,25 @@ impl Model for VotingModel {
     fn actions(&self, state: &Self::State, actions: &mut Vec<Certificate>) {
         for view in 1..=self.view_count {
             let acceptable = self.list_acceptable(state, view);
-            let complete = if self.has_rule(Rule::FinalizeComplete) { list_notarized(state, view) } else { acceptable.clone() };
-            let votes = acceptable.into_iter().map(Vote::Notarize).chain(complete.into_iter().map(Vote::Finalize)).chain([Vote::Nullify]);
+            let complete = if self.has_rule(Rule::FinalizeComplete) {
+                list_notarized(state, view)
+            } else {
+                acceptable.clone()
+            };
+            let votes = acceptable
+                .into_iter()
+                .map(Vote::Notarize)
+                .chain(complete.into_iter().map(Vote::Finalize))
+                .chain([Vote::Nullify]);
             for vote in votes.filter(|&vote| !has_certificate(state, view, vote)) {
-                let certificates = self.list_signer_sets().map(|honest_signers| Certificate { view, vote, honest_signers });
-                actions.extend(certificates.filter(|new| !state.iter().any(|old| self.has_conflict(old, new))));
+                let certificates = self.list_signer_sets().map(|honest_signers| Certificate {
+                    view,
+                    vote,
+                    honest_signers,
+                });
+                actions.extend(
+                    certificates.filter(|new| !state.iter().any(|old| self.has_conflict(old, new))),
+                );
             }
         }
     }
@@ -162,21 +190,39 @@ impl Model for VotingModel {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always(AGREEMENT, |_, state| {
-                list_finalized(state).all(|(_, first)| list_finalized(state).all(|(_, second)| first.extends(&second) || second.extends(&first)))
+                list_finalized(state).all(|(_, first)| {
+                    list_finalized(state)
+                        .all(|(_, second)| first.extends(&second) || second.extends(&first))
+                })
             }),
-            Property::<Self>::sometimes("a finalized block bypasses a notarized one", |_, state| {
-                let bypassed = list_notarized(state, 1);
-                list_finalized(state).any(|(_, block)| bypassed.iter().any(|other| !block.extends(other)))
-            }),
+            Property::<Self>::sometimes(
+                "a finalized block bypasses a notarized one",
+                |_, state| {
+                    let bypassed = list_notarized(state, 1);
+                    list_finalized(state)
+                        .any(|(_, block)| bypassed.iter().any(|other| !block.extends(other)))
+                },
+            ),
         ];
         if self.has_epoch_boundary {
             properties.extend([
                 Property::<Self>::always(EPOCH_END, |_, state| {
-                    list_finalized(state).all(|(_, block)| block.get_payloads().iter().rev().skip(1).all(|&payload| payload != BOUNDARY_PAYLOAD))
+                    list_finalized(state).all(|(_, block)| {
+                        block
+                            .get_payloads()
+                            .iter()
+                            .rev()
+                            .skip(1)
+                            .all(|&payload| payload != BOUNDARY_PAYLOAD)
+                    })
                 }),
-                Property::<Self>::sometimes("the last block is finalized in a later view", |_, state| {
-                    list_finalized(state).any(|(view, block)| block.get_payloads().len() < view.into())
-                }),
+                Property::<Self>::sometimes(
+                    "the last block is finalized in a later view",
+                    |_, state| {
+                        list_finalized(state)
+                            .any(|(view, block)| block.get_payloads().len() < view.into())
+                    },
+                ),
             ]);
         }
         properties

@@ -35,12 +35,19 @@ pub enum Action {
     SignVote,
     EnterNextView,
     /// Learns that the block of `block_view` is final and is the last of epoch 0.
-    EnterNextEpoch { block_view: u8 },
+    EnterNextEpoch {
+        block_view: u8,
+    },
     Restart,
     WipeDisk,
-    RollBackDisk { epoch: u8, view: u8 },
+    RollBackDisk {
+        epoch: u8,
+        view: u8,
+    },
     DetectRollback,
-    ReceiveAnswer { peer_index: usize },
+    ReceiveAnswer {
+        peer_index: usize,
+    },
     EndQuery,
     ClearLostRecord,
 }
@@ -67,21 +74,33 @@ impl RecoveryModel {
             }
             Action::EnterNextEpoch { block_view } => {
                 check_condition(validator.epoch + 1 < self.epoch_count)?;
-                check_condition((previous.final_block_view..=certified_view).contains(&block_view))?;
-                check_condition(!previous.has_epoch_ended || block_view == previous.final_block_view)?;
+                check_condition(
+                    (previous.final_block_view..=certified_view).contains(&block_view),
+                )?;
+                check_condition(
+                    !previous.has_epoch_ended || block_view == previous.final_block_view,
+                )?;
                 self.enter_next_epoch(validator);
                 (state.final_block_view, state.has_epoch_ended) = (block_view, true);
             }
             Action::Restart => self.restart_validator(validator),
             Action::WipeDisk => {
                 validator.restart_at(0, FIRST_VIEW);
-                validator.wal = if self.has_rule(Rule::MissingWalIsLost) { Wal::Lost } else { Wal::Trusted };
+                validator.wal = if self.has_rule(Rule::MissingWalIsLost) {
+                    Wal::Lost
+                } else {
+                    Wal::Trusted
+                };
                 state.disk_fault_count += 1;
             }
             Action::RollBackDisk { epoch, view } => {
                 check_condition((epoch, view) <= (validator.epoch, validator.view))?;
                 validator.restart_at(epoch, view);
-                validator.wal = if self.has_rule(Rule::RollbackDetection) { Wal::RolledBack } else { Wal::Trusted };
+                validator.wal = if self.has_rule(Rule::RollbackDetection) {
+                    Wal::RolledBack
+                } else {
+                    Wal::Trusted
+                };
                 if !self.has_rule(Rule::QueryAtEveryStart) {
                     validator.phase = Phase::UNRESTRICTED;
                 }
@@ -97,11 +116,16 @@ impl RecoveryModel {
             }
             Action::EndQuery => validator.phase = self.end_query(validator)?,
             Action::ClearLostRecord => {
-                let Phase::Ended { first_voting_view } = validator.phase else { return None };
+                let Phase::Ended { first_voting_view } = validator.phase else {
+                    return None;
+                };
                 check_condition(validator.wal == Wal::Lost && first_voting_view < validator.view)?;
                 (validator.wal, validator.phase) = (Wal::Trusted, Phase::UNRESTRICTED);
                 // By E1, no block of a view above that of the epoch's last block is ever final.
-                if validator.epoch + 1 < self.epoch_count && first_voting_view > state.final_block_view && self.has_rule(Rule::ClearByBlockView) {
+                if validator.epoch + 1 < self.epoch_count
+                    && first_voting_view > state.final_block_view
+                    && self.has_rule(Rule::ClearByBlockView)
+                {
                     check_condition(!state.has_epoch_ended)?;
                     state.final_block_view = first_voting_view;
                 }
@@ -112,7 +136,8 @@ impl RecoveryModel {
 
     fn enter_next_epoch(&self, validator: &mut Validator) {
         (validator.epoch, validator.view) = (validator.epoch + 1, FIRST_VIEW);
-        if matches!(validator.phase, Phase::Ended { .. }) && !self.has_rule(Rule::QueryInNextEpoch) {
+        if matches!(validator.phase, Phase::Ended { .. }) && !self.has_rule(Rule::QueryInNextEpoch)
+        {
             (validator.wal, validator.phase) = (Wal::Trusted, Phase::UNRESTRICTED);
         } else if validator.phase != Phase::UNRESTRICTED {
             validator.phase = Phase::NEW_QUERY;
@@ -133,9 +158,24 @@ impl RecoveryModel {
     }
 
     /// An answer is stored when it is sent. A delayed answer equals a delayed end of the query.
-    fn receive_answer(&self, validator: &mut Validator, peer_index: usize, peer: &Validator) -> Option<()> {
-        let Phase::Querying { has_answered, highest_claimed_view } = &mut validator.phase else { return None };
-        let restriction = if peer.wal == Wal::Lost { Rule::LostValidatorIsSilent } else { Rule::ConfirmedAnswers };
+    fn receive_answer(
+        &self,
+        validator: &mut Validator,
+        peer_index: usize,
+        peer: &Validator,
+    ) -> Option<()> {
+        let Phase::Querying {
+            has_answered,
+            highest_claimed_view,
+        } = &mut validator.phase
+        else {
+            return None;
+        };
+        let restriction = if peer.wal == Wal::Lost {
+            Rule::LostValidatorIsSilent
+        } else {
+            Rule::ConfirmedAnswers
+        };
         check_condition(validator.wal != Wal::Trusted && !has_answered[peer_index])?;
         check_condition(peer.is_voting() || !self.has_rule(restriction))?;
         check_condition(peer.epoch == validator.epoch || !self.has_rule(Rule::IgnoreOtherEpochs))?;
@@ -148,15 +188,30 @@ impl RecoveryModel {
 
     /// The query of a trusted WAL may end at any time, which permits more than R3.
     fn end_query(&self, validator: &Validator) -> Option<Phase> {
-        let Phase::Querying { has_answered, highest_claimed_view } = validator.phase else { return None };
+        let Phase::Querying {
+            has_answered,
+            highest_claimed_view,
+        } = validator.phase
+        else {
+            return None;
+        };
         if validator.wal != Wal::Lost {
             return (validator.wal == Wal::Trusted).then_some(Phase::UNRESTRICTED);
         }
-        let answer_count = 1 + has_answered.iter().filter(|&&has_answered| has_answered).count();
-        check_condition(answer_count >= QUORUM - usize::from(!self.has_rule(Rule::LostAnswerCount)))?;
-        check_condition(validator.view >= highest_claimed_view || !self.has_rule(Rule::ReachClaimedView))?;
+        let answer_count = 1 + has_answered
+            .iter()
+            .filter(|&&has_answered| has_answered)
+            .count();
+        check_condition(
+            answer_count >= QUORUM - usize::from(!self.has_rule(Rule::LostAnswerCount)),
+        )?;
+        check_condition(
+            validator.view >= highest_claimed_view || !self.has_rule(Rule::ReachClaimedView),
+        )?;
         let abstention_length = 1 + u8::from(self.has_rule(Rule::AbstentionLength));
-        Some(Phase::Ended { first_voting_view: validator.view + abstention_length })
+        Some(Phase::Ended {
+            first_voting_view: validator.view + abstention_length,
+        })
     }
 }
 
@@ -176,36 +231,65 @@ impl Model for RecoveryModel {
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for index in 0..HONEST_COUNT {
             let mut add_action = |action| actions.push((index, action));
-            [Action::SignVote, Action::EnterNextView, Action::Restart, Action::DetectRollback, Action::EndQuery, Action::ClearLostRecord]
-                .into_iter()
-                .chain((0..HONEST_COUNT).map(|peer_index| Action::ReceiveAnswer { peer_index }))
-                .chain((FIRST_VIEW..=self.view_count).map(|block_view| Action::EnterNextEpoch { block_view }))
-                .for_each(&mut add_action);
+            [
+                Action::SignVote,
+                Action::EnterNextView,
+                Action::Restart,
+                Action::DetectRollback,
+                Action::EndQuery,
+                Action::ClearLostRecord,
+            ]
+            .into_iter()
+            .chain((0..HONEST_COUNT).map(|peer_index| Action::ReceiveAnswer { peer_index }))
+            .chain(
+                (FIRST_VIEW..=self.view_count)
+                    .map(|block_view| Action::EnterNextEpoch { block_view }),
+            )
+            .for_each(&mut add_action);
             if state.disk_fault_count < self.max_disk_faults {
                 add_action(Action::WipeDisk);
                 for epoch in 0..self.epoch_count {
-                    (FIRST_VIEW..=self.view_count).for_each(|view| add_action(Action::RollBackDisk { epoch, view }));
+                    (FIRST_VIEW..=self.view_count)
+                        .for_each(|view| add_action(Action::RollBackDisk { epoch, view }));
                 }
             }
         }
     }
 
     fn next_state(&self, state: &State, (index, action): Self::Action) -> Option<State> {
-        check_condition(action != Action::SignVote || state.validators[index].view <= self.view_count)?;
-        self.apply_action(state, index, action)
+        check_condition(
+            action != Action::SignVote || state.validators[index].view <= self.view_count,
+        )?;
+        let mut state = self.apply_action(state, index, action)?;
+        // The query of a trusted WAL only disables actions, so the search ends it at once.
+        if state.validators[index].wal == Wal::Trusted {
+            state.validators[index].phase = Phase::UNRESTRICTED;
+        }
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             // A validator that may sign below its highest forgotten vote can also reach that view.
             Property::<Self>::always(NO_SECOND_VOTE, |_, state| {
-                state.validators.iter().all(|validator| !validator.is_voting() || validator.view != validator.forgotten_views[usize::from(validator.epoch)])
+                state.validators.iter().all(|validator| {
+                    !validator.is_voting()
+                        || validator.view != validator.forgotten_views[usize::from(validator.epoch)]
+                })
             }),
             Property::<Self>::always(PROGRESS, Self::can_progress),
-            Property::<Self>::sometimes("two validators vote again after forgetting votes", |model, state| {
-                let has_recovered = |validator: &&Validator| validator.is_voting() && validator.epoch + 1 == model.epoch_count && validator.forgotten_views[0] > 0;
-                state.validators.iter().filter(has_recovered).count() >= usize::from(model.max_disk_faults.min(2))
-            }),
+            Property::<Self>::sometimes(
+                "two validators vote again after forgetting votes",
+                |model, state| {
+                    let has_recovered = |validator: &&Validator| {
+                        validator.is_voting()
+                            && validator.epoch + 1 == model.epoch_count
+                            && validator.forgotten_views[0] > 0
+                    };
+                    state.validators.iter().filter(has_recovered).count()
+                        >= usize::from(model.max_disk_faults.min(2))
+                },
+            ),
         ]
     }
 }
@@ -218,7 +302,10 @@ impl SymmetricModel for RecoveryModel {
                 *has_answered = permutation.map(|index| has_answered[index]);
             }
         }
-        State { validators, ..*state }
+        State {
+            validators,
+            ..*state
+        }
     }
 
     fn has_removed_rule(&self) -> bool {

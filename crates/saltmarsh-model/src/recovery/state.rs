@@ -9,13 +9,23 @@ pub const FIRST_VIEW: u8 = 1;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Phase {
     /// The answers are those that count if the WAL is lost.
-    Querying { has_answered: [bool; HONEST_COUNT], highest_claimed_view: u8 },
-    Ended { first_voting_view: u8 },
+    Querying {
+        has_answered: [bool; HONEST_COUNT],
+        highest_claimed_view: u8,
+    },
+    Ended {
+        first_voting_view: u8,
+    },
 }
 
 impl Phase {
-    pub const NEW_QUERY: Self = Self::Querying { has_answered: [false; HONEST_COUNT], highest_claimed_view: 0 };
-    pub const UNRESTRICTED: Self = Self::Ended { first_voting_view: 0 };
+    pub const NEW_QUERY: Self = Self::Querying {
+        has_answered: [false; HONEST_COUNT],
+        highest_claimed_view: 0,
+    };
+    pub const UNRESTRICTED: Self = Self::Ended {
+        first_voting_view: 0,
+    };
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,13 +85,20 @@ impl State {
             signed_views: [0; MAX_EPOCH_COUNT],
             forgotten_views: [0; MAX_EPOCH_COUNT],
         };
-        Self { validators: [validator; HONEST_COUNT], final_block_view: 0, has_epoch_ended: false, disk_fault_count: 0 }
+        Self {
+            validators: [validator; HONEST_COUNT],
+            final_block_view: 0,
+            has_epoch_ended: false,
+            disk_fault_count: 0,
+        }
     }
 
     /// Returns the highest view of `epoch` that can have a certificate: two honest validators have
     /// signed in it or later. Every lower view has one too.
     pub fn get_certified_view(&self, epoch: u8) -> u8 {
-        let mut views = self.validators.map(|validator| validator.signed_views[usize::from(epoch)]);
+        let mut views = self
+            .validators
+            .map(|validator| validator.signed_views[usize::from(epoch)]);
         views.sort_unstable();
         views[HONEST_COUNT - crate::HONEST_SIGNER_COUNT]
     }

@@ -24,7 +24,9 @@ pub struct RepairModel {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
-    VoteNotarize { parent_view: u8 },
+    VoteNotarize {
+        parent_view: u8,
+    },
     VoteNullify,
     CompleteView(u8),
     ReceiveNullification(u8),
@@ -47,7 +49,8 @@ impl RepairModel {
     }
 
     fn list_finalized_views(&self, state: &State) -> impl Iterator<Item = u8> {
-        (1..=self.view_count).filter(|&view| state.is_certified(view, |validator| validator.finalize_votes))
+        (1..=self.view_count)
+            .filter(|&view| state.is_certified(view, |validator| validator.finalize_votes))
     }
 }
 
@@ -62,35 +65,54 @@ impl Model for RepairModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (index, validator) in state.validators.iter().enumerate() {
-            let mut add_action = |is_enabled: bool, action| actions.extend(is_enabled.then_some((index, action)));
+            let mut add_action =
+                |is_enabled: bool, action| actions.extend(is_enabled.then_some((index, action)));
             let current_view = validator.get_view();
             if current_view <= self.view_count {
                 add_action(true, Action::VoteNullify);
                 let proposed_parent = state.parent_views[usize::from(current_view)];
                 for parent_view in 0..current_view {
                     add_action(
-                        proposed_parent.is_none_or(|view| view == parent_view) && validator.accepts_parent(parent_view),
+                        proposed_parent.is_none_or(|view| view == parent_view)
+                            && validator.accepts_parent(parent_view),
                         Action::VoteNotarize { parent_view },
                     );
                 }
             }
             for view in validator.finalization_view + 1..=self.view_count {
-                add_action(state.is_certified(view, |signer| signer.notarize_votes), Action::CompleteView(view));
-                add_action(state.is_certified(view, |signer| signer.nullify_votes), Action::ReceiveNullification(view));
-                add_action(state.is_certified(view, |signer| signer.finalize_votes), Action::ReceiveFinalization(view));
+                add_action(
+                    state.is_certified(view, |signer| signer.notarize_votes),
+                    Action::CompleteView(view),
+                );
+                add_action(
+                    state.is_certified(view, |signer| signer.nullify_votes),
+                    Action::ReceiveNullification(view),
+                );
+                add_action(
+                    state.is_certified(view, |signer| signer.finalize_votes),
+                    Action::ReceiveFinalization(view),
+                );
                 // The Byzantine validator advertises every view. An honest advertisement can be
                 // arbitrarily old, so any view that some validator could have skipped qualifies.
                 let has_honest_advertiser = state.validators.iter().any(|peer| {
                     peer.skippable_views.contains(view)
-                        || (peer.finalized_view > view && state.is_certified(view, |signer| signer.nullify_votes))
+                        || (peer.finalized_view > view
+                            && state.is_certified(view, |signer| signer.nullify_votes))
                 });
                 add_action(
-                    view < current_view && (has_honest_advertiser || !self.has_rule(Rule::AdvertiserCount)),
+                    view < current_view
+                        && (has_honest_advertiser || !self.has_rule(Rule::AdvertiserCount)),
                     Action::AcceptAdvertisedSkip(view),
                 );
             }
-            add_action(validator.finalized_view < validator.finalization_view, Action::ReceiveFinalizedBlock);
-            add_action(validator.skippable_views != validator.nullifications, Action::Restart);
+            add_action(
+                validator.finalized_view < validator.finalization_view,
+                Action::ReceiveFinalizedBlock,
+            );
+            add_action(
+                validator.skippable_views != validator.nullifications,
+                Action::Restart,
+            );
         }
     }
 
@@ -104,7 +126,10 @@ impl Model for RepairModel {
                 state.parent_views[usize::from(current_view)] = Some(parent_view);
                 // Nothing depends on who signed a notarization, so all signer sets are one state.
                 if state.is_certified(current_view, |signer| signer.notarize_votes) {
-                    state.validators.iter_mut().for_each(|signer| signer.notarize_votes.insert(current_view));
+                    state
+                        .validators
+                        .iter_mut()
+                        .for_each(|signer| signer.notarize_votes.insert(current_view));
                 }
             }
             Action::VoteNullify => validator.nullify_votes.insert(current_view),
@@ -122,15 +147,30 @@ impl Model for RepairModel {
         vec![
             Property::<Self>::always(AGREEMENT, |model, state| {
                 let later_views = model.list_finalized_views(state).skip(1);
-                later_views.zip(model.list_finalized_views(state)).all(|(later, earlier)| state.extends(later, earlier))
+                later_views
+                    .zip(model.list_finalized_views(state))
+                    .all(|(later, earlier)| state.extends(later, earlier))
             }),
-            Property::<Self>::always(PROGRESS, |model, state| model.can_progress(state) && model.can_accept_early_proposals(state)),
-            Property::<Self>::sometimes("validators leave one view by different certificates", |_, state| {
-                let held = state.validators.map(|validator| (validator.complete_views.contains(1), validator.nullifications.contains(1)));
-                held.contains(&(true, false)) && held.contains(&(false, true))
+            Property::<Self>::always(PROGRESS, |model, state| {
+                model.can_progress(state) && model.can_accept_early_proposals(state)
             }),
+            Property::<Self>::sometimes(
+                "validators leave one view by different certificates",
+                |_, state| {
+                    let held = state.validators.map(|validator| {
+                        (
+                            validator.complete_views.contains(1),
+                            validator.nullifications.contains(1),
+                        )
+                    });
+                    held.contains(&(true, false)) && held.contains(&(false, true))
+                },
+            ),
             Property::<Self>::sometimes("a skip rests on advertisements alone", |_, state| {
-                state.validators.iter().any(|validator| validator.skippable_views != validator.nullifications)
+                state
+                    .validators
+                    .iter()
+                    .any(|validator| validator.skippable_views != validator.nullifications)
             }),
         ]
     }
@@ -138,7 +178,10 @@ impl Model for RepairModel {
 
 impl SymmetricModel for RepairModel {
     fn permute_validators(state: &State, permutation: Permutation) -> State {
-        State { validators: permutation.map(|index| state.validators[index]), ..*state }
+        State {
+            validators: permutation.map(|index| state.validators[index]),
+            ..*state
+        }
     }
 
     fn has_removed_rule(&self) -> bool {

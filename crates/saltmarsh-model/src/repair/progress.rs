@@ -22,13 +22,20 @@ impl RepairModel {
         if !state.validators.iter().all(can_nullify) {
             return false;
         }
-        state.validators.iter_mut().for_each(|validator| validator.add_nullification(view));
+        state
+            .validators
+            .iter_mut()
+            .for_each(|validator| validator.add_nullification(view));
         // Nobody has voted in the next view. If all accept its proposal, their three votes notarize
         // it, their three shards decode it, and their three finalize votes finalize it.
         state.validators.iter().all(|leader| {
             let (mut state, parent_view) = (state, leader.get_complete_view());
             self.run_repair(&mut state, Some(parent_view));
-            leader.accepts_parent(parent_view) && state.validators.iter().all(|voter| voter.accepts_parent(parent_view))
+            leader.accepts_parent(parent_view)
+                && state
+                    .validators
+                    .iter()
+                    .all(|voter| voter.accepts_parent(parent_view))
         })
     }
 
@@ -37,11 +44,19 @@ impl RepairModel {
     pub(super) fn can_accept_early_proposals(&self, state: &State) -> bool {
         state.validators.iter().all(|leader| {
             let (mut state, parent_view) = (*state, leader.get_complete_view());
-            if !leader.accepts_parent(parent_view) || state.validators.iter().any(|peer| peer.get_view() > leader.get_view()) {
+            if !leader.accepts_parent(parent_view)
+                || state
+                    .validators
+                    .iter()
+                    .any(|peer| peer.get_view() > leader.get_view())
+            {
                 return true;
             }
             self.run_repair(&mut state, Some(parent_view));
-            state.validators.iter().all(|voter| voter.accepts_parent(parent_view))
+            state
+                .validators
+                .iter()
+                .all(|voter| voter.accepts_parent(parent_view))
         })
     }
 
@@ -68,29 +83,53 @@ impl RepairModel {
         if self.has_rule(Rule::FinalizationRepair) {
             state.add_finalization(index, peer.finalization_view);
         }
-        if self.has_rule(Rule::BlockRepair) && state.holds_block(peer_index, state.validators[index].finalization_view) {
+        if self.has_rule(Rule::BlockRepair)
+            && state.holds_block(peer_index, state.validators[index].finalization_view)
+        {
             state.validators[index].commit_block();
         }
         let validator = &mut state.validators[index];
-        if self.has_rule(Rule::NotarizationRepair) && peer.get_complete_view() > validator.get_complete_view().max(peer.finalization_view) {
+        if self.has_rule(Rule::NotarizationRepair)
+            && peer.get_complete_view() > validator.get_complete_view().max(peer.finalization_view)
+        {
             self.complete_view(validator, peer.get_complete_view());
         }
         let last_view = peer.get_view() - 1;
-        if self.has_rule(Rule::NullificationRepair) && last_view >= validator.get_view() && peer.nullifications.contains(last_view) {
+        if self.has_rule(Rule::NullificationRepair)
+            && last_view >= validator.get_view()
+            && peer.nullifications.contains(last_view)
+        {
             validator.add_nullification(last_view);
         }
     }
 
-    fn request_missing(&self, validator: &mut Validator, peers: &[Validator], proposed_parent: Option<u8>) {
-        let parent_view = proposed_parent.unwrap_or(validator.get_complete_view()).max(validator.finalization_view);
-        let list_responders = |view| peers.iter().filter(move |peer| peer.finalization_view < view);
-        if self.has_rule(Rule::ParentRepair) && list_responders(parent_view).any(|peer| peer.complete_views.contains(parent_view)) {
+    fn request_missing(
+        &self,
+        validator: &mut Validator,
+        peers: &[Validator],
+        proposed_parent: Option<u8>,
+    ) {
+        let parent_view = proposed_parent
+            .unwrap_or(validator.get_complete_view())
+            .max(validator.finalization_view);
+        let list_responders = |view| {
+            peers
+                .iter()
+                .filter(move |peer| peer.finalization_view < view)
+        };
+        if self.has_rule(Rule::ParentRepair)
+            && list_responders(parent_view).any(|peer| peer.complete_views.contains(parent_view))
+        {
             self.complete_view(validator, parent_view);
         }
         for view in parent_view + 1..validator.get_view() {
-            if validator.skippable_views.contains(view) || peers.iter().all(|peer| peer.advertises_skip(view)) {
+            if validator.skippable_views.contains(view)
+                || peers.iter().all(|peer| peer.advertises_skip(view))
+            {
                 validator.skippable_views.insert(view);
-            } else if self.has_rule(Rule::SkipRepair) && list_responders(view).any(|peer| peer.nullifications.contains(view)) {
+            } else if self.has_rule(Rule::SkipRepair)
+                && list_responders(view).any(|peer| peer.nullifications.contains(view))
+            {
                 validator.add_nullification(view);
             }
         }

@@ -49,7 +49,10 @@ impl Validator {
 
     /// V6.
     pub fn get_view(&self) -> u8 {
-        self.get_complete_view().max(self.nullifications.get_highest()).max(self.finalization_view) + 1
+        self.get_complete_view()
+            .max(self.nullifications.get_highest())
+            .max(self.finalization_view)
+            + 1
     }
 
     /// Whether every view from `first_view` up to the current one, excluded, is nullified.
@@ -64,7 +67,8 @@ impl Validator {
 
     /// V1 and V2.
     pub fn accepts_parent(&self, parent_view: u8) -> bool {
-        (parent_view == self.finalized_view || self.complete_views.contains(parent_view)) && self.may_skip_from(parent_view + 1)
+        (parent_view == self.finalized_view || self.complete_views.contains(parent_view))
+            && self.may_skip_from(parent_view + 1)
     }
 
     pub fn add_nullification(&mut self, view: u8) {
@@ -88,7 +92,11 @@ impl Validator {
     /// Finalizes the block of the highest finalization, and discards the certificates below it.
     pub fn commit_block(&mut self) {
         self.finalized_view = self.finalization_view;
-        for views in [&mut self.complete_views, &mut self.nullifications, &mut self.skippable_views] {
+        for views in [
+            &mut self.complete_views,
+            &mut self.nullifications,
+            &mut self.skippable_views,
+        ] {
             views.remove_through(self.finalized_view);
         }
     }
@@ -104,18 +112,24 @@ pub struct State {
 impl State {
     /// Whether the votes that `get_votes` selects form a certificate with the Byzantine vote.
     pub fn is_certified(&self, view: u8, get_votes: fn(&Validator) -> ViewSet) -> bool {
-        self.validators.iter().filter(|validator| get_votes(validator).contains(view)).count() >= HONEST_SIGNER_COUNT
+        self.validators
+            .iter()
+            .filter(|validator| get_votes(validator).contains(view))
+            .count()
+            >= HONEST_SIGNER_COUNT
     }
 
     /// Whether the block of `view` is that of `ancestor_view` or descends from it.
     pub fn extends(&self, view: u8, ancestor_view: u8) -> bool {
-        std::iter::successors(Some(view), |&view| self.parent_views[usize::from(view)]).any(|view| view == ancestor_view)
+        std::iter::successors(Some(view), |&view| self.parent_views[usize::from(view)])
+            .any(|view| view == ancestor_view)
     }
 
     pub fn holds_block(&self, index: usize, view: u8) -> bool {
         let validator = &self.validators[index];
         (view..=validator.get_complete_view()).any(|tip| {
-            (tip == validator.finalized_view || validator.complete_views.contains(tip)) && self.extends(tip, view)
+            (tip == validator.finalized_view || validator.complete_views.contains(tip))
+                && self.extends(tip, view)
         })
     }
 

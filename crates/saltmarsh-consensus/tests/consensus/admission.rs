@@ -1,0 +1,298 @@
+//! Forged, repeated, obsolete and unsolicited messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltmarsh_consensus::{Body, Message, Offense, Status, VoteHistory, VoteMessage};
+use saltmarsh_types::{Certificate, Digest, Epoch, ValidatorIndex, View, Vote, VoteKind};
+
+use crate::fixture::{
+    Fixture, LONG_DELAY, PAYLOAD, REPAIR_DELAY, build_nullify_vote, build_status,
+};
+
+fn build_forged_vote(fixture: &Fixture, signer: ValidatorIndex, vote: Vote) -> VoteMessage {
+    let signature = vec![1; fixture.validators().scheme().signature_size()].into();
+    VoteMessage {
+        signed: saltmarsh_types::SignedVote {
+            vote,
+            signer,
+            signature,
+        },
+        shard: None,
+    }
+}
+
+/// Makes the validator send `peer` a request, so that it accepts a response.
+fn trigger_request(fixture: &mut Fixture, peer: ValidatorIndex) {
+    fixture.deliver_message(peer, build_status(3), Body::Status);
+    fixture.advance_time(REPAIR_DELAY);
+}
+
+#[test]
+fn forged_votes_do_not_displace_an_unverified_valid_vote() {
+    let mut fixture = Fixture::start_voter();
+    let (vote, peers) = (build_nullify_vote(2), fixture.peers.clone());
+    fixture.deliver_vote(peers[0], vote);
+    fixture.deliver_vote(peers[1], vote);
+    for sender in [peers[0], peers[1]] {
+        fixture.deliver_body(
+            sender,
+            Body::Vote(build_forged_vote(&fixture, peers[0], vote)),
+        );
+    }
+    assert_eq!(
+        fixture.take_offenses(),
+        [(peers[1], Offense::MalformedMessage)]
+    );
+    fixture.deliver_vote(peers[2], vote);
+    assert!(fixture.has_certificate(vote));
+}
+
+#[test]
+fn invalid_signatures_suspend_their_sender_for_a_growing_bounded_time() {
+    let mut fixture = Fixture::start_voter();
+    fixture.advance_time(LONG_DELAY);
+    fixture.deliver_vote(fixture.peers[0], build_nullify_vote(1));
+    for expected_s in [2, 4, 8, 16, 16] {
+        fixture.deliver_body(
+            fixture.peers[1],
+            Body::Vote(build_forged_vote(
+                &fixture,
+                fixture.peers[1],
+                build_nullify_vote(1),
+            )),
+        );
+        let suspension = fixture.effects.suspensions.pop().unwrap();
+        assert_eq!(
+            (suspension.peer, suspension.duration),
+            (fixture.peers[1], Duration::from_secs(expected_s))
+        );
+        fixture.advance_time(suspension.duration);
+    }
+    assert!(!fixture.has_certificate(build_nullify_vote(1)));
+}
+
+#[test]
+fn flood_of_future_votes_is_retained_within_a_bound_and_honest_votes_count() {
+    let mut fixture = Fixture::start_voter();
+    let [flooder, honest] = fixture.list_voters(1)[..] else {
+        unreachable!()
+    };
+    let mut signatures: Vec<Bytes> = Vec::new();
+    for view in (1..200).cycle().take(4000) {
+        for kind in [VoteKind::Notarize, VoteKind::Finalize] {
+            let vote = Vote {
+                kind,
+                digest: Digest([1; 32]),
+                ..build_nullify_vote(view)
+            };
+            let message = build_forged_vote(&fixture, flooder, vote);
+            signatures.push(message.signed.signature.clone());
+            fixture.consensus.handle_message(
+                fixture.now,
+                flooder,
+                Message {
+                    status: fixture.peer_status,
+                    body: Body::Vote(message),
+                },
+            );
+        }
+    }
+    // Two kinds in the current view and the next eight, and the latest vote.
+    assert_eq!(
+        signatures
+            .iter()
+            .filter(|signature| !signature.is_unique())
+            .count(),
+        2 * 9 + 1
+    );
+    let block = fixture.build_first_block(b"");
+    fixture.deliver_proposal(&block);
+    fixture.deliver_vote(honest, block.get_notarize_vote());
+    assert_eq!(
+        (fixture.consensus.view(), fixture.get_verification_count()),
+        (View(2), 2)
+    );
+}
+
+#[test]
+fn unsolicited_responses_are_neither_verified_nor_stored() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(b"");
+    fixture.deliver_notarize_votes(&block);
+    let expected = (fixture.wal.len(), fixture.get_verification_count());
+    let responses = [
+        fixture.build_signatures(block.get_finalize_vote()),
+        Body::Shards {
+            header: Box::new(block.header),
+            shards: Vec::new(),
+        },
+    ];
+    for response in responses.iter().cycle().take(100) {
+        fixture.deliver_body(fixture.get_leader(2), response.clone());
+    }
+    assert_eq!(
+        (fixture.wal.len(), fixture.get_verification_count()),
+        expected
+    );
+    assert_eq!(
+        fixture.take_offenses(),
+        [(fixture.get_leader(2), Offense::UnsolicitedResponses)]
+    );
+}
+
+#[test]
+fn proposal_flood_is_not_validated_but_the_notarized_block_is() {
+    let mut fixture = Fixture::start_voter();
+    let blocks: Vec<_> = (0..100)
+        .map(|byte| fixture.build_first_block(&[byte]))
+        .collect();
+    blocks
+        .iter()
+        .for_each(|block| fixture.deliver_proposal(block));
+    assert_eq!(
+        (
+            fixture.application.validation_count,
+            fixture.get_verification_count()
+        ),
+        (0, 2)
+    );
+    assert_eq!(fixture.effects.evidence.len(), 1);
+    let holder = fixture.list_voters(1)[0];
+    trigger_request(&mut fixture, holder);
+    fixture.deliver_body(
+        holder,
+        fixture.build_signatures(blocks[50].get_notarize_vote()),
+    );
+    fixture.serve_block(&blocks[50]);
+    assert_eq!(
+        (
+            fixture.application.validation_count,
+            fixture.consensus.view()
+        ),
+        (1, View(2))
+    );
+}
+
+#[test]
+fn duplicate_votes_cause_no_write_and_no_verification() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(PAYLOAD);
+    fixture.deliver_notarized_block(&block);
+    let expected = (fixture.wal.len(), fixture.get_verification_count());
+    let proposal = fixture.build_proposal(&block);
+    let leader = fixture.get_leader(1);
+    for body in [
+        Body::Vote(proposal.leader_vote.clone()),
+        Body::Proposal(proposal),
+    ]
+    .iter()
+    .cycle()
+    .take(100_000)
+    {
+        fixture.deliver_body(leader, body.clone());
+    }
+    assert_eq!(
+        (fixture.wal.len(), fixture.get_verification_count()),
+        expected
+    );
+}
+
+#[test]
+fn replayed_messages_of_a_finalized_view_cause_no_work() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(PAYLOAD);
+    let mut deliver_view = || {
+        fixture.deliver_notarized_block(&block);
+        fixture.deliver_quorum(block.get_finalize_vote());
+        (
+            fixture.wal.len(),
+            fixture.consensus.counters(),
+            fixture.application.validation_count,
+            fixture.effects.messages.len(),
+        )
+    };
+    let expected = deliver_view();
+    assert_eq!(deliver_view(), expected);
+}
+
+#[test]
+fn out_of_range_index_is_rejected_in_every_message_type() {
+    let mut fixture = Fixture::start_voter();
+    let (block, sender) = (fixture.build_first_block(PAYLOAD), fixture.get_leader(1));
+    fixture.deliver_quorum(block.get_notarize_vote());
+    for index in [4, 151, 999, u16::MAX].map(ValidatorIndex) {
+        let proposal = fixture.build_proposal(&block);
+        let [mut wrong_signer, mut wrong_shard, mut wrong_recipient] =
+            [0; 3].map(|_| proposal.clone());
+        wrong_signer.leader_vote.signed.signer = index;
+        wrong_shard.leader_vote.shard.as_mut().unwrap().index = index;
+        wrong_recipient.recipient_shard.as_mut().unwrap().index = index;
+        let signed = wrong_signer.leader_vote.signed.clone();
+        let bodies = [
+            Body::Vote(wrong_signer.leader_vote.clone()),
+            Body::Vote(wrong_shard.leader_vote.clone()),
+            Body::Shards {
+                header: Box::new(block.header.clone()),
+                shards: wrong_recipient.recipient_shard.iter().cloned().collect(),
+            },
+            Body::Signatures(Certificate::assemble(
+                build_nullify_vote(1),
+                fixture.validators().scheme(),
+                [(index, &signed.signature[..])],
+            )),
+            Body::RecoveryResponse {
+                nonce: 1,
+                latest_vote: Some(signed),
+            },
+            Body::Proposal(wrong_signer),
+            Body::Proposal(wrong_shard),
+            Body::Proposal(wrong_recipient),
+        ];
+        for body in bodies {
+            fixture.config.recovery_nonce = 0;
+            fixture.restart_process(VoteHistory::Unconfirmed);
+            trigger_request(&mut fixture, sender);
+            let name = body.name();
+            fixture.consensus.handle_message(
+                fixture.now,
+                sender,
+                Message {
+                    status: fixture.peer_status,
+                    body,
+                },
+            );
+            fixture.run_step();
+            assert_eq!(
+                fixture.take_offenses().len(),
+                1,
+                "{name} with index {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn each_vote_and_certificate_is_checked_against_its_own_epoch() {
+    let mut fixture = Fixture::start_voter();
+    let (peer, vote) = (fixture.peers[0], Vote::nullify(Epoch(1), View(1)));
+    for body in [
+        fixture.build_signatures(vote),
+        Body::Vote(fixture.build_vote(peer, vote)),
+    ] {
+        fixture.restart_and_recover();
+        trigger_request(&mut fixture, peer);
+        fixture.deliver_message(
+            peer,
+            Status {
+                epoch: Epoch(1),
+                ..build_status(1)
+            },
+            body.clone(),
+        );
+        assert_eq!(fixture.take_offenses(), []);
+        fixture.deliver_body(peer, body);
+        assert_eq!(fixture.take_offenses(), [(peer, Offense::MalformedMessage)]);
+        assert_eq!(fixture.consensus.view(), View(1));
+    }
+}

@@ -1,0 +1,159 @@
+//! Properties of the erasure code for 1 to 1,000 validators.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, subsequence};
+use saltmarsh_consensus::{Coder, Dispersal};
+use saltmarsh_types::{Digest, Header, MAX_VALIDATORS, ValidatorIndex, get_quorum};
+
+use crate::fixture::build_property_config;
+
+fn build_header(payload_size: usize, shards: &[Bytes]) -> Header {
+    Header {
+        payload_size: payload_size as u32,
+        shard_root: Dispersal::new(shards.to_vec()).root(),
+        ..Header::default()
+    }
+}
+
+fn encode_shards(validator_count: usize, payload: &[u8]) -> Vec<Bytes> {
+    let dispersal = Coder::new(validator_count).encode_payload(&Bytes::copy_from_slice(payload));
+    (0..)
+        .map_while(|index| dispersal.get_shard(ValidatorIndex(index)))
+        .map(|shard| shard.data)
+        .collect()
+}
+
+fn select_shards(
+    shards: &[Bytes],
+    indexes: impl IntoIterator<Item = usize>,
+) -> BTreeMap<ValidatorIndex, Bytes> {
+    indexes
+        .into_iter()
+        .map(|index| (ValidatorIndex(index as u16), shards[index].clone()))
+        .collect()
+}
+
+/// Generates a validator count and a quorum of its indexes.
+fn generate_quorum(min_validator_count: usize) -> impl Strategy<Value = (usize, Vec<usize>)> {
+    prop_oneof![
+        min_validator_count..=20,
+        min_validator_count..=MAX_VALIDATORS
+    ]
+    .prop_flat_map(|count| {
+        (
+            Just(count),
+            subsequence(Vec::from_iter(0..count), get_quorum(count)),
+        )
+    })
+}
+
+fn generate_payload() -> impl Strategy<Value = Vec<u8>> {
+    let sizes = prop_oneof![1..64usize, 1..100_000usize];
+    (vec(any::<u8>(), 251), sizes)
+        .prop_map(|(pattern, size)| pattern.into_iter().cycle().take(size).collect())
+}
+
+proptest! {
+    #![proptest_config(build_property_config(256))]
+
+    #[test]
+    fn any_quorum_decodes_and_fewer_shards_do_not((count, indexes) in generate_quorum(1), payloads in vec(generate_payload(), 2)) {
+        // The second payload reuses the work buffers of the first.
+        let mut coder = Coder::new(count);
+        for payload in payloads {
+            let shards = encode_shards(count, &payload);
+            let header = build_header(payload.len(), &shards);
+            let mut selected = select_shards(&shards, indexes.clone());
+            prop_assert_eq!(coder.decode_payload(&header, &selected), Some(payload.into()));
+            selected.pop_first();
+            prop_assert_eq!(coder.decode_payload(&header, &selected), None);
+        }
+    }
+
+    #[test]
+    fn shards_equal_those_of_the_default_library_engine((count, indexes) in generate_quorum(4), payload in generate_payload()) {
+        let (shards, quorum) = (encode_shards(count, &payload), get_quorum(count));
+        let parity_shards = reed_solomon_simd::encode(quorum, count - quorum, &shards[..quorum]).unwrap();
+        prop_assert_eq!(&shards[quorum..], &parity_shards[..]);
+        let (data_indexes, parity_indexes): (Vec<usize>, Vec<usize>) = indexes.iter().partition(|&&index| index < quorum);
+        let data = data_indexes.iter().map(|&index| (index, &shards[index]));
+        let parity = parity_indexes.iter().map(|&index| (index - quorum, &shards[index]));
+        for (index, restored) in reed_solomon_simd::decode(quorum, count - quorum, data, parity).unwrap() {
+            prop_assert_eq!(&shards[index], &restored);
+        }
+    }
+
+    #[test]
+    fn root_over_a_changed_shard_decodes_from_no_quorum((count, indexes) in generate_quorum(4), payload in generate_payload(), shard_index: Index, offset: Index) {
+        let mut shards = encode_shards(count, &payload);
+        let shard = shard_index.get_mut(&mut shards);
+        let mut changed = shard.to_vec();
+        *offset.get_mut(&mut changed) ^= 1;
+        *shard = changed.into();
+        let header = build_header(payload.len(), &shards);
+        prop_assert_eq!(Coder::new(count).decode_payload(&header, &select_shards(&shards, indexes)), None);
+    }
+}
+
+#[test]
+fn every_validator_count_decodes_from_its_highest_indexes() {
+    let payload: Vec<u8> = (0..=250).cycle().take(3001).collect();
+    for count in 1..=MAX_VALIDATORS {
+        let shards = encode_shards(count, &payload);
+        assert_eq!(shards.len(), count);
+        let selected = select_shards(&shards, count - get_quorum(count)..count);
+        let decoded =
+            Coder::new(count).decode_payload(&build_header(payload.len(), &shards), &selected);
+        assert_eq!(
+            decoded.as_deref(),
+            Some(&payload[..]),
+            "validator count {count}"
+        );
+    }
+}
+
+#[test]
+fn every_subset_of_a_small_set_gives_the_same_verdict() {
+    for count in 4..=10 {
+        let codeword = encode_shards(count, &[7; 99]);
+        let nonzero_padding = encode_shards(count, &[7; 100]);
+        let mut cases = vec![(codeword.clone(), true), (nonzero_padding, false)];
+        for index in 0..count {
+            let mut shards = codeword.clone();
+            shards[index] = shards[index].iter().map(|byte| !byte).collect();
+            cases.push((shards, false));
+        }
+        let mut coder = Coder::new(count);
+        for (shards, expected) in cases {
+            let header = build_header(99, &shards);
+            for subset in (0u32..1 << count)
+                .filter(|subset| subset.count_ones() as usize >= get_quorum(count))
+            {
+                let selected =
+                    select_shards(&shards, (0..count).filter(|index| subset >> index & 1 == 1));
+                assert_eq!(
+                    coder.decode_payload(&header, &selected).is_some(),
+                    expected,
+                    "subset {subset:b} of {count}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn empty_payload_needs_no_shard_and_a_zero_root() {
+    let mut coder = Coder::new(4);
+    let mut header = build_header(0, &encode_shards(4, &[]));
+    assert_eq!(header.shard_root, Digest::ZERO);
+    assert_eq!(
+        coder.decode_payload(&header, &BTreeMap::new()),
+        Some(Bytes::new())
+    );
+    header.shard_root = Digest([1; 32]);
+    assert_eq!(coder.decode_payload(&header, &BTreeMap::new()), None);
+}

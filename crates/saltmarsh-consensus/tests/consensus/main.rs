@@ -1,0 +1,12 @@
+//! Tests of one state machine whose peers are scripted. `saltmarsh-sim` tests whole networks.
+
+mod admission;
+mod arbitrary_input;
+mod dispersal;
+mod fixture;
+mod leaders;
+mod recovery;
+mod repair;
+mod shard_format;
+mod shards;
+mod voting;

@@ -1,0 +1,90 @@
+//! Proposals and votes with wrong or missing shards.
+
+use bytes::Bytes;
+use saltmarsh_consensus::{Body, Dispersal, Offense};
+use saltmarsh_types::{Decode, Encode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES};
+
+use crate::fixture::{Fixture, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status};
+
+#[test]
+fn shard_under_another_index_is_rejected_and_the_real_one_is_accepted() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(PAYLOAD);
+    let [byzantine, honest] = fixture.list_voters(1)[..] else {
+        unreachable!()
+    };
+    fixture.deliver_proposal(&block);
+    let correct = fixture.build_vote_with_shard(byzantine, &block);
+    let mut mislabeled = correct.clone();
+    mislabeled.shard = block.dispersal.get_shard(honest);
+    mislabeled.shard.as_mut().unwrap().index = byzantine;
+    fixture.deliver_body(byzantine, Body::Vote(mislabeled));
+    assert_eq!(
+        fixture.take_offenses(),
+        [(byzantine, Offense::InvalidShard)]
+    );
+    assert_eq!(fixture.application.validation_count, 0);
+    fixture.advance_time(LONG_DELAY);
+    fixture.deliver_body(byzantine, Body::Vote(correct));
+    assert_eq!(fixture.application.validation_count, 1);
+}
+
+#[test]
+fn committed_shards_of_the_wrong_size_get_no_vote() {
+    for shard_size in [0, 1, 13, 15, 16] {
+        let mut fixture = Fixture::start_voter();
+        let mut block = fixture.build_first_block(PAYLOAD);
+        block.dispersal = Dispersal::new(vec![Bytes::from(vec![1; shard_size]); 4]);
+        block.header.shard_root = block.dispersal.root();
+        fixture.deliver_proposal(&block);
+        assert_eq!(
+            fixture.take_offenses(),
+            [(fixture.get_leader(1), Offense::InvalidShard)]
+        );
+        assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
+    }
+}
+
+#[test]
+fn non_codeword_is_nullified_without_suspending_its_voters() {
+    let mut fixture = Fixture::start_voter();
+    let mut block = fixture.build_first_block(&[0; 6]);
+    block.dispersal = Dispersal::new([0, 0, 0, 1].map(|byte| Bytes::from(vec![byte; 2])).into());
+    block.header.shard_root = block.dispersal.root();
+    fixture.deliver_notarized_block(&block);
+    assert_eq!(
+        fixture.own_votes,
+        [block.get_notarize_vote(), build_nullify_vote(1)]
+    );
+    assert_eq!(fixture.application.validation_count, 0);
+}
+
+#[test]
+fn proposal_with_any_changed_header_byte_gets_no_vote() {
+    let mut fixture = Fixture::start_voter();
+    let mut proposal = fixture.build_proposal(&fixture.build_first_block(PAYLOAD));
+    let header_bytes = proposal.header.to_bytes();
+    // Byte 0 is the version, which the decoder checks.
+    for offset in 1..HEADER_BYTES {
+        let mut changed = header_bytes.clone();
+        changed[offset] ^= 1;
+        proposal.header = Header::from_bytes(changed).unwrap();
+        fixture.restart_and_recover();
+        fixture.deliver_body(fixture.get_leader(1), Body::Proposal(proposal.clone()));
+        assert_eq!(
+            fixture.take_offenses(),
+            [(fixture.get_leader(1), Offense::MalformedMessage)]
+        );
+    }
+    assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
+}
+
+#[test]
+fn validator_without_a_proposal_completes_the_block_without_a_notarize_vote() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(PAYLOAD);
+    fixture.peer_status = build_status(2);
+    fixture.deliver_notarize_votes(&block);
+    fixture.serve_block(&block);
+    assert_eq!(fixture.own_votes, [block.get_finalize_vote()]);
+}

@@ -1,0 +1,193 @@
+//! The voting rules, within one process and across restarts.
+
+use std::time::Duration;
+
+use saltmarsh_consensus::{Body, MAX_UNFINALIZED_DEPTH, Record};
+use saltmarsh_types::{Digest, View, Vote, VoteKind};
+
+use crate::fixture::{
+    Fixture, INVALID_PAYLOAD, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status,
+};
+
+#[test]
+fn block_is_finalized_after_two_quorums_of_verifications() {
+    let mut fixture = Fixture::start_leader(151, 0);
+    let block = fixture.build_first_block(PAYLOAD);
+    fixture.deliver_notarized_block(&block);
+    fixture.deliver_quorum(block.get_finalize_vote());
+    assert_eq!(
+        fixture.own_votes,
+        [block.get_notarize_vote(), block.get_finalize_vote()]
+    );
+    assert_eq!(
+        fixture.effects.finalized[0].digests,
+        [block.header.compute_digest()]
+    );
+    fixture.effects.finalized[0]
+        .finalization
+        .verify(fixture.validators())
+        .unwrap();
+    assert_eq!(fixture.get_verification_count(), 2 * 100);
+}
+
+#[test]
+fn nullify_vote_prevents_finalize_through_retries_pruning_and_restart() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(PAYLOAD);
+    fixture.advance_time(LONG_DELAY);
+    fixture.deliver_notarized_block(&block);
+    assert_eq!(fixture.consensus.view(), View(2));
+    for view in 2..30 {
+        fixture.advance_time(LONG_DELAY);
+        fixture.consensus.handle_connected(fixture.peers[0]);
+        fixture.deliver_quorum(build_nullify_vote(view));
+    }
+    fixture.restart_and_recover();
+    fixture.advance_time(LONG_DELAY);
+    assert!(fixture.own_votes.contains(&build_nullify_vote(1)));
+    assert!(!fixture.own_votes.contains(&block.get_finalize_vote()));
+}
+
+#[test]
+fn proposal_gets_no_vote_until_its_skipped_view_is_nullified() {
+    let mut fixture = Fixture::start_voter();
+    fixture.deliver_notarized_block(&fixture.build_first_block(PAYLOAD));
+    let sibling = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
+    fixture.deliver_proposal(&sibling);
+    fixture.advance_time(LONG_DELAY);
+    assert!(!fixture.own_votes.contains(&sibling.get_notarize_vote()));
+    fixture.deliver_quorum(build_nullify_vote(1));
+    assert!(fixture.own_votes.contains(&sibling.get_notarize_vote()));
+}
+
+#[test]
+fn certificate_for_another_block_permits_no_second_notarize_vote() {
+    let mut fixture = Fixture::start_voter();
+    let [voted, certified, third] =
+        [b"1", b"2", b"3"].map(|payload| fixture.build_first_block(payload));
+    fixture.deliver_proposal(&voted);
+    fixture.restart_and_recover();
+    fixture.deliver_quorum(certified.get_notarize_vote());
+    assert!(fixture.has_certificate(certified.get_notarize_vote()));
+    fixture.restart_and_recover();
+    fixture.deliver_proposal(&third);
+    assert_eq!(fixture.own_votes, [voted.get_notarize_vote()]);
+}
+
+#[test]
+fn replayed_finalize_vote_prevents_nullify_on_timeout() {
+    let mut fixture = Fixture::start_voter();
+    fixture.deliver_notarized_block(&fixture.build_first_block(PAYLOAD));
+    // Without its block the validator stays in view 1, as it does while validation is pending.
+    fixture
+        .wal
+        .retain(|record| !matches!(record, Record::Block(_)));
+    fixture.restart_and_recover();
+    fixture.advance_time(LONG_DELAY);
+    assert!(fixture.consensus.is_voting());
+    assert!(!fixture.own_votes.contains(&build_nullify_vote(1)));
+}
+
+#[test]
+fn replayed_own_vote_and_each_peer_count_exactly_once() {
+    for kind in VoteKind::ALL {
+        let mut fixture = Fixture::start_leader(151, 0);
+        let block = fixture.build_first_block(b"");
+        match kind {
+            VoteKind::Notarize => fixture.deliver_proposal(&block),
+            VoteKind::Nullify => fixture.advance_time(LONG_DELAY),
+            VoteKind::Finalize => fixture.deliver_notarized_block(&block),
+        }
+        let vote = *fixture.own_votes.last().unwrap();
+        assert_eq!(vote.kind, kind);
+        fixture.wal.extend(fixture.wal.clone());
+        fixture.restart_and_recover();
+        fixture.deliver_vote(fixture.config.own_index, vote);
+        for index in (0..99).chain(0..99) {
+            fixture.deliver_vote(fixture.peers[index], vote);
+        }
+        assert!(!fixture.has_certificate(vote));
+        fixture.deliver_vote(fixture.peers[99], vote);
+        assert!(fixture.has_certificate(vote));
+    }
+}
+
+#[test]
+fn certified_block_is_extended_despite_a_replayed_vote_for_another() {
+    let mut fixture = Fixture::start_leader(4, 2);
+    let [voted, certified] = [b"1", b"2"].map(|payload| fixture.build_first_block(payload));
+    fixture.deliver_proposal(&voted);
+    fixture.restart_and_recover();
+    fixture.deliver_notarized_block(&certified);
+    fixture.advance_time(Duration::from_millis(400));
+    assert_eq!(
+        fixture.take_proposal().unwrap().header.parent,
+        certified.header.compute_digest()
+    );
+}
+
+#[test]
+fn restarted_leader_nullifies_instead_of_building_a_second_block() {
+    let mut fixture = Fixture::start_leader(4, 1);
+    fixture.advance_time(Duration::from_millis(400));
+    let vote = fixture.take_proposal().unwrap().leader_vote.signed.vote;
+    fixture.restart_and_recover();
+    fixture.advance_time(LONG_DELAY);
+    assert_eq!(fixture.own_votes, [vote, build_nullify_vote(1)]);
+    assert_eq!(fixture.application.built_block_count, 1);
+}
+
+#[test]
+fn invalid_notarized_block_is_nullified_at_once() {
+    let mut fixture = Fixture::start_voter();
+    let block = fixture.build_first_block(INVALID_PAYLOAD);
+    fixture.deliver_notarized_block(&block);
+    assert_eq!(
+        fixture.own_votes,
+        [block.get_notarize_vote(), build_nullify_vote(1)]
+    );
+}
+
+#[test]
+fn only_empty_blocks_get_votes_beyond_the_unfinalized_depth() {
+    for (payload, expected) in [(PAYLOAD, false), (b"", true)] {
+        let mut fixture = Fixture::start_leader(10, 0);
+        let mut parent = fixture.genesis.clone();
+        for view in 1..=MAX_UNFINALIZED_DEPTH {
+            let block = fixture.build_block(&parent, view, PAYLOAD);
+            fixture.deliver_notarized_block(&block);
+            assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+            parent = block.header;
+        }
+        let block = fixture.build_block(&parent, MAX_UNFINALIZED_DEPTH + 1, payload);
+        fixture.deliver_proposal(&block);
+        assert_eq!(
+            fixture.own_votes.contains(&block.get_notarize_vote()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn last_block_of_an_epoch_is_accepted_again_but_its_child_is_not() {
+    for is_proposed_again in [false, true] {
+        let mut fixture = Fixture::start_voter();
+        let mut boundary = fixture.build_first_block(b"");
+        boundary.header.next_validator_set = Digest([1; 32]);
+        fixture.deliver_notarized_block(&boundary);
+        let mut proposal = fixture.build_proposal(&fixture.build_block(&boundary.header, 2, b""));
+        if is_proposed_again {
+            proposal.leader_vote = fixture.build_vote(
+                fixture.get_leader(2),
+                Vote {
+                    view: View(2),
+                    ..boundary.get_notarize_vote()
+                },
+            );
+            proposal.header = boundary.header;
+        }
+        let vote = proposal.leader_vote.signed.vote;
+        fixture.deliver_body(fixture.get_leader(2), Body::Proposal(proposal));
+        assert_eq!(fixture.own_votes.contains(&vote), is_proposed_again);
+    }
+}
