@@ -23,7 +23,8 @@ pub struct Status {
     pub complete_view: View,
     /// Every view from this one up to, but excluding, `view` is nullified.
     pub nullified_from: View,
-    /// Whether the sender would propose if it were the leader.
+    /// Whether the sender would propose if it were the leader. It implies that the sender's
+    /// recovery query has ended (R4).
     pub can_lead: bool,
 }
 

@@ -51,7 +51,7 @@ impl Consensus {
                 self.handle_response(sender, |consensus| consensus.handle_shards(*header, shards))
             }
             Body::RecoveryResponse { nonce, latest_vote } => {
-                self.handle_recovery_response(sender, message.status.view, nonce, latest_vote)
+                self.handle_recovery_response(sender, message.status, nonce, latest_vote)
             }
         };
         if let Err(offense) = result {

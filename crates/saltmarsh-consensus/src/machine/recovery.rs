@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltmarsh_types::{SignedVote, ValidatorIndex, View, Vote};
 
 use super::Consensus;
-use crate::{Body, Offense, Record, VoteHistory};
+use crate::{Body, Offense, Record, Status, VoteHistory};
 
 /// Peers that have not answered are asked again at this interval.
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,8 +31,8 @@ struct Query {
     /// The durable finalized view at the start. The WAL has every own vote above it, unless lost.
     finalized_view: View,
     journaled_votes: BTreeSet<Vote>,
-    /// The view that each answering peer was in.
-    answers: BTreeMap<ValidatorIndex, View>,
+    /// The status with which each peer answered.
+    answers: BTreeMap<ValidatorIndex, Status>,
     next_query_at: Duration,
 }
 
@@ -103,12 +103,16 @@ impl Consensus {
         let Phase::Querying(query) = &mut self.recovery.phase else {
             return;
         };
+        if is_lost {
+            // A peer whose own query has not ended may be rolled back to a lower view.
+            query.answers.retain(|_, status| status.can_lead);
+        }
         // An answer counts once certificates have taken this validator to the view that it claims,
         // so a false claim has the effect of no answer.
         if query
             .answers
             .values()
-            .filter(|&&claimed_view| claimed_view <= view)
+            .filter(|status| status.view <= view)
             .count()
             >= required_count
         {
@@ -145,7 +149,7 @@ impl Consensus {
     pub(super) fn handle_recovery_response(
         &mut self,
         sender: ValidatorIndex,
-        claimed_view: View,
+        status: Status,
         nonce: u128,
         latest_vote: Option<SignedVote>,
     ) -> Result<(), Offense> {
@@ -155,7 +159,7 @@ impl Consensus {
         if nonce != self.config.recovery_nonce || query.answers.contains_key(&sender) {
             return Ok(());
         }
-        query.answers.insert(sender, claimed_view);
+        query.answers.insert(sender, status);
         let forgotten_vote = latest_vote.filter(|signed| {
             signed.vote.view > query.finalized_view && !query.journaled_votes.contains(&signed.vote)
         });

@@ -186,45 +186,44 @@ fn generate_message() -> impl Strategy<Value = Message> {
             nullified_from: View(numbers[4]),
             can_lead,
         });
-    let bodies =
-        prop_oneof![
-            Just(Body::Status),
-            (
-                generate_vote_message(),
-                generate_header(),
-                generate_number(),
-                option::weighted(0.2, generate_shard())
-            )
-                .prop_map(|(leader_vote, header, parent_view, recipient_shard)| {
-                    Body::Proposal(Box::new(Proposal {
-                        leader_vote,
-                        header,
-                        parent_view: View(parent_view),
-                        recipient_shard,
-                    }))
-                }),
-            generate_vote_message().prop_map(Body::Vote),
-            (generate_vote(), generate_bitmap())
-                .prop_map(|(vote, held_signers)| Body::CertificateRequest { vote, held_signers }),
-            generate_certificate().prop_map(Body::Signatures),
-            (generate_digest(), generate_bitmap()).prop_map(|(digest, held_shards)| {
-                Body::BlockRequest {
-                    digest,
-                    held_shards,
-                }
+    let bodies = prop_oneof![
+        Just(Body::Status),
+        (
+            generate_vote_message(),
+            generate_header(),
+            generate_number(),
+            option::weighted(0.2, generate_shard())
+        )
+            .prop_map(|(leader_vote, header, parent_view, recipient_shard)| {
+                Body::Proposal(Box::new(Proposal {
+                    leader_vote,
+                    header,
+                    parent_view: View(parent_view),
+                    recipient_shard,
+                }))
             }),
-            (
-                generate_header().prop_map(Box::new),
-                vec(generate_shard(), 0..5)
-            )
-                .prop_map(|(header, shards)| Body::Shards { header, shards }),
-            any::<u128>().prop_map(|nonce| Body::RecoveryRequest { nonce }),
-            (
-                0..3u128,
-                option::of(generate_vote_message().prop_map(|message| message.signed))
-            )
-                .prop_map(|(nonce, latest_vote)| Body::RecoveryResponse { nonce, latest_vote }),
-        ];
+        generate_vote_message().prop_map(Body::Vote),
+        (generate_vote(), generate_bitmap())
+            .prop_map(|(vote, held_signers)| Body::CertificateRequest { vote, held_signers }),
+        generate_certificate().prop_map(Body::Signatures),
+        (generate_digest(), generate_bitmap()).prop_map(|(digest, held_shards)| {
+            Body::BlockRequest {
+                digest,
+                held_shards,
+            }
+        }),
+        (
+            generate_header().prop_map(Box::new),
+            vec(generate_shard(), 0..5)
+        )
+            .prop_map(|(header, shards)| Body::Shards { header, shards }),
+        any::<u128>().prop_map(|nonce| Body::RecoveryRequest { nonce }),
+        (
+            0..3u128,
+            option::of(generate_vote_message().prop_map(|message| message.signed))
+        )
+            .prop_map(|(nonce, latest_vote)| Body::RecoveryResponse { nonce, latest_vote }),
+    ];
     (statuses, bodies).prop_map(|(status, body)| Message { status, body })
 }
 

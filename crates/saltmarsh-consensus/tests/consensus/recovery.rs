@@ -103,3 +103,41 @@ fn journaled_votes_are_sent_again_before_the_query_ends() {
     );
     assert!(!fixture.consensus.is_voting());
 }
+
+/// The peers are a Byzantine one, an honest one that lags in view 1, and the other signer of views
+/// 1 to 4, whose disk was rolled back to view 1 and whose own query has not ended.
+#[test]
+fn lost_validator_ignores_the_answer_of_a_peer_that_may_be_rolled_back() {
+    for vote_history in [VoteHistory::Lost, VoteHistory::Unconfirmed] {
+        let mut fixture = Fixture::start_voter();
+        fixture.restart_process(VoteHistory::Unconfirmed);
+        let unconfirmed_status = request_answer(&mut fixture).unwrap();
+        fixture.answer_query();
+        let nullify_four_views = |fixture: &mut Fixture| {
+            for view in 1..=4 {
+                fixture.advance_time(LONG_DELAY);
+                fixture.deliver_quorum(build_nullify_vote(view));
+            }
+        };
+        nullify_four_views(&mut fixture);
+
+        fixture.wal.clear();
+        fixture.restart_process(vote_history);
+        fixture.deliver_message(fixture.peers[2], unconfirmed_status, fixture.build_answer());
+        let forgotten_vote = fixture
+            .build_vote(fixture.config.own_index, build_nullify_vote(4))
+            .signed;
+        deliver_latest_vote(&mut fixture, forgotten_vote);
+        fixture.deliver_body(fixture.peers[1], fixture.build_answer());
+        fixture.take_unicasts();
+        nullify_four_views(&mut fixture);
+        assert!(!fixture.consensus.is_voting());
+        let repeated_query = (
+            fixture.peers[2],
+            Body::RecoveryRequest {
+                nonce: fixture.config.recovery_nonce,
+            },
+        );
+        assert!(fixture.take_unicasts().contains(&repeated_query));
+    }
+}
