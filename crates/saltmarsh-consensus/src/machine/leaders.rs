@@ -33,8 +33,14 @@ impl Consensus {
             .is_some_and(|status| status.can_lead && status.view >= lowest_live_view)
     }
 
+    /// One missing block is repaired in time, and the previous leader alone can cause it.
     pub(super) fn can_lead(&self) -> bool {
-        self.recovery.permits_vote(self.view) && self.get_finalization_view() <= self.complete_view
+        let lacks_several_blocks = self.get_finalization_view() > self.complete_view
+            && self
+                .list_unproven_skips(self.complete_view)
+                .nth(1)
+                .is_some();
+        self.recovery.permits_vote(self.view) && !lacks_several_blocks
     }
 
     /// Whether the current leader is not live although a quorum is.

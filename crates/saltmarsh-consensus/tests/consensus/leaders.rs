@@ -208,3 +208,19 @@ fn timestamp_beyond_the_skew_gets_a_vote_only_if_it_equals_the_parents() {
         .retain(|vote| vote.kind == VoteKind::Notarize);
     assert_eq!(fixture.own_votes, [child.get_notarize_vote()]);
 }
+
+#[test]
+fn leader_keeps_its_view_when_its_predecessor_withholds_the_proposal() {
+    let mut fixture = Fixture::start_leader(4, 2);
+    let parent = fixture.build_first_block(PAYLOAD);
+    fixture.deliver_notarize_votes(&parent);
+    fixture.peer_status = build_status(2);
+    fixture.deliver_quorum(parent.get_finalize_vote());
+    assert!(fixture.consensus.get_status().can_lead);
+    fixture.serve_block(&parent);
+    fixture.advance_time(BLOCK_INTERVAL);
+    assert_eq!(
+        fixture.take_proposal().unwrap().header.parent,
+        parent.header.compute_digest()
+    );
+}
