@@ -71,6 +71,8 @@ impl Consensus {
             self.last_proposed_at = self.estimate_proposal_time(header);
         }
         self.enter_view(view.next());
+        // A block that completes after its view has ended must not restart the current timer.
+        self.last_proposed_at = self.last_proposed_at.min(self.view_entered_at);
     }
 
     /// Makes `certificate` the highest finalization, unless a higher one is held.

@@ -224,3 +224,24 @@ fn leader_keeps_its_view_when_its_predecessor_withholds_the_proposal() {
         parent.header.compute_digest()
     );
 }
+
+#[test]
+fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
+    let measure_timeout = |has_late_notarization: bool| {
+        let mut fixture = Fixture::start_leader(4, 2);
+        fixture.deliver_quorum(build_nullify_vote(1));
+        fixture.advance_time(VIEW_TIMEOUT + BLOCK_INTERVAL / 2);
+        if has_late_notarization {
+            let block = fixture.build_first_block(PAYLOAD);
+            fixture.deliver_notarized_block(&block);
+            assert!(fixture.has_certificate(block.get_notarize_vote()));
+        }
+        let elapsed_ms = (0..LONG_DELAY.as_millis()).find(|_| {
+            fixture.advance_time(Duration::from_millis(1));
+            fixture.own_votes.contains(&build_nullify_vote(2))
+        });
+        assert_eq!(fixture.application.built_block_count, 1);
+        elapsed_ms.unwrap()
+    };
+    assert_eq!(measure_timeout(true), measure_timeout(false));
+}
