@@ -6,7 +6,7 @@ use saltmarsh_types::{
 
 use super::{Consensus, VIEW_WINDOW};
 use crate::round::StoredProposal;
-use crate::{Body, Message, Now, Offense, Proposal, Suspension, VoteMessage};
+use crate::{Body, Message, Now, Offense, Proposal, Shard, Suspension, VoteMessage};
 
 /// An honest peer may answer a few requests that were sent before this process started.
 const MAX_UNSOLICITED_RESPONSES: u32 = 64;
@@ -105,17 +105,20 @@ impl Consensus {
         view > self.finalized.view && view.0.abs_diff(self.view.0) <= VIEW_WINDOW
     }
 
+    fn is_oversized(&self, shard: &Shard) -> bool {
+        shard.data.len() > self.coder.get_shard_size(MAX_PAYLOAD_BYTES)
+    }
+
     fn handle_vote(&mut self, sender: ValidatorIndex, message: VoteMessage) -> Result<(), Offense> {
         let VoteMessage { signed, shard } = message;
         let vote = signed.vote;
-        let max_shard_size = self.coder.get_shard_size(MAX_PAYLOAD_BYTES);
         let is_well_formed = signed.signer == sender
             && vote.epoch == self.epoch()
             && signed.signature.len() == self.config.validators.scheme().signature_size()
             && shard.as_ref().is_none_or(|shard| {
                 vote.kind == VoteKind::Notarize
                     && shard.index == sender
-                    && shard.data.len() <= max_shard_size
+                    && !self.is_oversized(shard)
             });
         if !is_well_formed {
             return Err(Offense::MalformedMessage);
@@ -188,6 +191,10 @@ impl Consensus {
             parent_view,
             recipient_shard,
         } = proposal;
+        // A stored signature keeps the allocation of its whole message, so this check comes first.
+        if recipient_shard.iter().any(|shard| self.is_oversized(shard)) {
+            return Err(Offense::MalformedMessage);
+        }
         let vote = leader_vote.signed.vote;
         self.handle_vote(sender, leader_vote)?;
         if !self.is_in_window(vote.view) || self.get_proposal(vote.view).is_some() {

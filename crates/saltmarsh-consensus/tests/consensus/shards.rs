@@ -88,3 +88,26 @@ fn validator_without_a_proposal_completes_the_block_without_a_notarize_vote() {
     fixture.serve_block(&block);
     assert_eq!(fixture.own_votes, [block.get_finalize_vote()]);
 }
+
+/// A stored signature keeps the allocation of its whole message.
+#[test]
+fn vote_of_an_oversized_proposal_is_not_stored() {
+    let mut fixture = Fixture::start_leader(13, 0);
+    let leader = fixture.get_leader(12);
+    let mut proposal = fixture.build_proposal(&fixture.build_block(&fixture.genesis, 12, PAYLOAD));
+    proposal.recipient_shard.as_mut().unwrap().data = vec![0; MAX_PAYLOAD_BYTES].into();
+    fixture.deliver_body(leader, Body::Proposal(proposal));
+    assert_eq!(
+        fixture
+            .consensus
+            .list_peers()
+            .nth(leader.as_usize())
+            .unwrap()
+            .latest_vote_view,
+        None
+    );
+    assert_eq!(
+        fixture.take_offenses(),
+        [(leader, Offense::MalformedMessage)]
+    );
+}
