@@ -3,7 +3,7 @@
 use saltmarsh_types::{Certificate, Digest, Finalization, Header, View, VoteKind};
 
 use super::{Consensus, VIEW_WINDOW};
-use crate::FinalizedChain;
+use crate::{FinalizedChain, Verdict};
 
 /// Finalized blocks kept for repair. Older ones are served by catch-up.
 const RECENT_BLOCK_COUNT: usize = 4;
@@ -135,6 +135,12 @@ impl Consensus {
         );
         self.now = now;
         self.set_finalized(header);
+        // A snapshot replaces the application's speculative state, so validation is repeated.
+        for candidate in self.candidates.values_mut() {
+            candidate
+                .verdict
+                .take_if(|verdict| *verdict == Verdict::Valid);
+        }
         if let Some(certificate) = finalization {
             self.adopt_finalization(certificate);
         }

@@ -191,3 +191,24 @@ fn last_block_of_an_epoch_is_accepted_again_but_its_child_is_not() {
         assert_eq!(fixture.own_votes.contains(&vote), is_proposed_again);
     }
 }
+
+#[test]
+fn descendants_of_an_imported_block_are_validated_again_before_finalization() {
+    let mut fixture = Fixture::start_voter();
+    let parent = fixture.build_first_block(PAYLOAD);
+    let child = fixture.build_block(&parent.header, 2, PAYLOAD);
+    fixture.deliver_notarized_block(&parent);
+    fixture.deliver_notarized_block(&child);
+    // A snapshot replaces the application's state, speculative blocks included.
+    fixture.application.validation_count = 0;
+    fixture
+        .consensus
+        .handle_imported_block(fixture.now, parent.header, None);
+    fixture.peer_status = build_status(3);
+    fixture.deliver_quorum(child.get_finalize_vote());
+    assert_eq!(
+        fixture.effects.finalized[0].digests,
+        [child.header.compute_digest()]
+    );
+    assert_eq!(fixture.application.validation_count, 1);
+}
