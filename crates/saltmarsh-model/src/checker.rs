@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::hash::Hash;
+use std::num::NonZeroUsize;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
@@ -22,8 +23,15 @@ const PERMUTATIONS: [Permutation; 6] = [
 /// A model whose actions and properties treat all honest validators alike.
 pub trait SymmetricModel: Model {
     fn permute_validators(state: &Self::State, permutation: Permutation) -> Self::State;
+}
 
-    fn has_removed_rule(&self) -> bool;
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct SearchOptions {
+    #[arg(long, global = true, default_value = "2")]
+    pub thread_count: NonZeroUsize,
+    /// Search breadth first and without symmetry reduction: slower, but counterexamples are short.
+    #[arg(long = "breadth-first", global = true)]
+    pub is_breadth_first: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -41,21 +49,17 @@ pub struct Report {
 }
 
 /// Checks every reachable state of `model`, up to a permutation of the validators.
-///
-/// A model with a removed rule is searched breadth first and without that reduction, which gives a
-/// short counterexample.
-pub fn check_model<M>(model: M, thread_count: usize) -> Report
+pub fn check_model<M>(model: M, options: SearchOptions) -> Report
 where
     M: SymmetricModel + Send + Sync + 'static,
     M::State: Clone + Debug + Hash + Ord + Send + Sync,
     M::Action: Clone + Debug + PartialEq + Send + Sync,
 {
-    let has_removed_rule = model.has_removed_rule();
     let builder = model
         .checker()
-        .threads(thread_count)
+        .threads(options.thread_count.get())
         .finish_when(HasDiscoveries::AnyFailures);
-    if has_removed_rule {
+    if options.is_breadth_first {
         build_report(&builder.spawn_bfs().join())
     } else {
         build_report(

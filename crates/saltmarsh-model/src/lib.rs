@@ -13,7 +13,7 @@ mod repair;
 mod rule;
 mod voting;
 
-pub use checker::{Counterexample, Report, SymmetricModel, check_model};
+pub use checker::{Counterexample, Report, SearchOptions, SymmetricModel, check_model};
 pub use recovery::RecoveryModel;
 pub use repair::RepairModel;
 pub use rule::Rule;

@@ -4,15 +4,15 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use saltmarsh_model::{RecoveryModel, RepairModel, VotingModel, check_model};
+use saltmarsh_model::{RecoveryModel, RepairModel, SearchOptions, VotingModel, check_model};
 
 /// Checks a model of the consensus protocol. Exits with 1 if it finds a counterexample.
 #[derive(Parser)]
 struct Arguments {
     #[command(subcommand)]
     model: SelectedModel,
-    #[arg(long, global = true, default_value = "2")]
-    thread_count: std::num::NonZeroUsize,
+    #[command(flatten)]
+    options: SearchOptions,
 }
 
 #[derive(Subcommand)]
@@ -27,11 +27,11 @@ enum SelectedModel {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let (thread_count, started_at) = (arguments.thread_count.get(), Instant::now());
+    let started_at = Instant::now();
     let report = match arguments.model {
-        SelectedModel::Voting(model) => check_model(model, thread_count),
-        SelectedModel::Repair(model) => check_model(model, thread_count),
-        SelectedModel::Recovery(model) => check_model(model, thread_count),
+        SelectedModel::Voting(model) => check_model(model, arguments.options),
+        SelectedModel::Repair(model) => check_model(model, arguments.options),
+        SelectedModel::Recovery(model) => check_model(model, arguments.options),
     };
     println!(
         "{} states in {:.1?}",

@@ -237,8 +237,4 @@ impl SymmetricModel for VotingModel {
         };
         state.iter().map(permute_signers).collect()
     }
-
-    fn has_removed_rule(&self) -> bool {
-        self.removed_rule.is_some()
-    }
 }

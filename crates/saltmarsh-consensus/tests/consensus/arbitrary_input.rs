@@ -247,7 +247,7 @@ enum Input {
     Valid(Index),
     Generated {
         sender: Index,
-        message: Message,
+        message: Box<Message>,
         is_signed: bool,
     },
     Delay(Duration),
@@ -258,7 +258,7 @@ enum Input {
 fn generate_input() -> impl Strategy<Value = Input> {
     let generated = (
         any::<Index>(),
-        generate_message(),
+        generate_message().prop_map(Box::new),
         proptest::bool::weighted(0.8),
     );
     prop_oneof![

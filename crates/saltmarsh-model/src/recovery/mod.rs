@@ -307,8 +307,4 @@ impl SymmetricModel for RecoveryModel {
             ..*state
         }
     }
-
-    fn has_removed_rule(&self) -> bool {
-        self.removed_rule.is_some()
-    }
 }

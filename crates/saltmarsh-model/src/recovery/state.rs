@@ -32,7 +32,7 @@ impl Phase {
 pub enum Wal {
     /// The validator has no reason to distrust it, and no peer can give it one.
     Trusted,
-    /// It lacks a vote, and the validator does not know that yet.
+    /// It is an earlier copy, and the validator does not know that yet.
     RolledBack,
     Lost,
 }

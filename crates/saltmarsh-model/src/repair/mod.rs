@@ -15,7 +15,7 @@ use crate::{AGREEMENT, PROGRESS, Rule, SymmetricModel};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct RepairModel {
-    /// The views that the adversary controls. The check for progress uses up to two more.
+    /// The views that the adversary controls. The check for progress continues beyond them.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=4))]
     pub view_count: u8,
     #[arg(long)]
@@ -152,7 +152,9 @@ impl Model for RepairModel {
                     .all(|(later, earlier)| state.extends(later, earlier))
             }),
             Property::<Self>::always(PROGRESS, |model, state| {
-                model.can_progress(state) && model.can_accept_early_proposals(state)
+                // A false skip also stalls its view, which would end the search before the fork.
+                !model.has_rule(Rule::AdvertiserCount)
+                    || (model.can_progress(state) && model.can_accept_early_proposals(state))
             }),
             Property::<Self>::sometimes(
                 "validators leave one view by different certificates",
@@ -182,9 +184,5 @@ impl SymmetricModel for RepairModel {
             validators: permutation.map(|index| state.validators[index]),
             ..*state
         }
-    }
-
-    fn has_removed_rule(&self) -> bool {
-        self.removed_rule.is_some()
     }
 }
