@@ -118,6 +118,9 @@ impl Checker {
             match record {
                 // A vote that was journaled but not sent can still enter a certificate.
                 Record::Vote(message) => {
+                    if !self.nodes[node].votes.contains(&message.signed.vote) {
+                        self.record_voting(node);
+                    }
                     self.check_vote(node, message.signed.vote);
                     self.nodes[node]
                         .recovery
@@ -256,10 +259,17 @@ impl Checker {
         } else if validator.get_activity() == Activity::Voting
             || validator.counters().signed_votes > 0
         {
-            recovery.is_rollback_pending = false;
-            recovery.faulty_position = recovery.process.earlier_position;
-            self.nodes[node].served_height = Height(0);
-            self.rolled_back_ids.insert(self.nodes[node].config.own_id);
+            self.record_voting(node);
+        }
+    }
+
+    /// Notes that `node` has resumed voting, which makes it faulty if its rollback is undetected.
+    fn record_voting(&mut self, node: NodeIndex) {
+        let model = &mut self.nodes[node];
+        if std::mem::take(&mut model.recovery.is_rollback_pending) && !model.is_byzantine {
+            model.recovery.faulty_position = model.votes.last().map(get_position);
+            model.served_height = Height(0);
+            self.rolled_back_ids.insert(model.config.own_id);
             self.coverage.record_event(CodePath::UndetectedRollback);
         }
     }
