@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
-use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Payload};
 use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
 use saltmarsh_types::{Height, ValidatorId, VoteKind};
 
@@ -128,4 +128,28 @@ fn removed_validator_supplies_the_finalization_that_only_it_holds() {
         &[0, 1, added_node],
         cluster.chain().get_height().next(),
     );
+}
+
+#[test]
+fn peer_that_claims_a_low_height_does_not_block_backfill() {
+    let mut config = build_pruning_config(8, 2);
+    let enable_pruning = config.configure_engine.clone();
+    config.configure_engine = Rc::new(move |engine| {
+        if engine.own_id != ValidatorId(3) {
+            enable_pruning(engine);
+        }
+    });
+    let mut cluster = run_without_last_node(config, 30);
+    cluster.mark_byzantine(2);
+    cluster.add_filter(|envelope| match envelope.payload.message.clone() {
+        Some(mut message) if envelope.sender == 2 => {
+            message.status.finalized_height = Height(0);
+            FilterAction::Replace(Payload::from_message(message))
+        }
+        _ => FilterAction::Deliver,
+    });
+    cluster.start_node(3);
+    cluster.wait_for_height(TIMEOUT, &[3], Height(30));
+    let store = cluster.get_services(3).unwrap().block_store.clone();
+    cluster.wait_until(TIMEOUT, |_| store.list_missing_ranges().is_empty());
 }

@@ -148,7 +148,7 @@ impl Backfill {
             self.request_range(step, requester, Purpose::BackfillBlocks, newest.clone())?;
         }
         if let Some(heights) = step.missing.heights.first().cloned() {
-            let purpose = self.select_purpose(step, requester, *heights.start())?;
+            let purpose = self.select_purpose(step, requester, &heights)?;
             return self.request_range(step, requester, purpose, heights);
         }
         self.retry_pruned_payloads(step, requester)?;
@@ -158,14 +158,15 @@ impl Backfill {
         Ok(())
     }
 
-    /// Decides whether the gap at `height` is filled with blocks or with headers.
+    /// Decides whether the gap at `heights` is filled with blocks or with headers.
     fn select_purpose(
         &mut self,
         step: &Step,
         requester: &Requester,
-        height: Height,
+        heights: &RangeInclusive<Height>,
     ) -> Result<Purpose> {
-        self.unobtainable_heights = find_unobtainable_heights(step, requester, height);
+        let height = *heights.start();
+        self.unobtainable_heights = find_unobtainable_heights(step, requester, heights);
         let parent = step
             .services
             .block_store
@@ -304,15 +305,17 @@ fn get_max_prunable_height(services: &Services) -> Height {
         .unwrap_or_default()
 }
 
-/// Returns the heights from `height` on that more than f peers claim to have pruned, provided that
-/// every other connected peer has failed to supply them.
+/// Returns the first heights of `gap` that more than f peers claim to have pruned, provided that
+/// every other connected peer has failed to supply them or is too far behind to be asked.
 fn find_unobtainable_heights(
     step: &Step,
     requester: &Requester,
-    height: Height,
+    gap: &RangeInclusive<Height>,
 ) -> Option<RangeInclusive<Height>> {
+    let height = *gap.start();
     let pruned_claims = requester.list_pruned_claims(Purpose::BackfillBlocks, height);
-    let have_all_failed = step.claims.keys().all(|&peer| {
+    let mut eligible_peers = step.claims.iter().filter(|claim| claim.1 >= gap.end());
+    let have_all_failed = eligible_peers.all(|(&peer, _)| {
         requester
             .get_record(peer, Purpose::BackfillBlocks)
             .is_some_and(|record| {
