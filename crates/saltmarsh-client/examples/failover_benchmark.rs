@@ -61,8 +61,9 @@ impl Observer for SubmissionCounter {
 
 fn main() -> std::io::Result<()> {
     let arguments = Arguments::parse();
-    let build_runtime = || {
+    let build_runtime = |name: &str| {
         Builder::new_multi_thread()
+            .thread_name(name)
             .worker_threads(3)
             .enable_all()
             .build()
@@ -79,9 +80,9 @@ fn main() -> std::io::Result<()> {
         max_forwarding_delay: Duration::from_millis(110),
         finality_delay: Duration::from_millis(170),
     };
-    let mock_runtime = build_runtime()?;
+    let mock_runtime = build_runtime("mock")?;
     let network = mock_runtime.block_on(MockNetwork::start(&round_trips, timing));
-    build_runtime()?.block_on(measure_latency(&network, &arguments));
+    build_runtime("client")?.block_on(measure_latency(&network, &arguments));
     Ok(())
 }
 

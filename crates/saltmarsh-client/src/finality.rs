@@ -165,9 +165,11 @@ impl Client {
                 }
                 client.verify_finalization(&finalization, &response).await
             };
-            client
-                .execute_read(&request, ReadPolicy::for_source(source), check_response)
-                .await
+            let policy = ReadPolicy {
+                is_shared: true,
+                ..ReadPolicy::for_source(source)
+            };
+            client.execute_read(&request, policy, check_response).await
         }
         .boxed()
     }

@@ -27,6 +27,9 @@ pub(crate) struct ReadPolicy {
     pub error_confirmations: usize,
     /// No attempt starts after this many have failed.
     pub max_failures: usize,
+    /// Whether other requests wait for this read. It then fails without waiting for overdue
+    /// attempts, so that a validator that never answers cannot block those requests.
+    pub is_shared: bool,
 }
 
 impl Default for ReadPolicy {
@@ -36,6 +39,7 @@ impl Default for ReadPolicy {
             response_count: 1,
             error_confirmations: DEFAULT_ERROR_CONFIRMATIONS,
             max_failures: usize::MAX,
+            is_shared: false,
         }
     }
 }
@@ -138,7 +142,14 @@ impl Client {
         let mut definitive_errors: Vec<ClientError> = Vec::new();
         let (mut hedge_count, mut failure_count) = (0, 0);
         let mut next_attempt_at = Instant::now();
+        let is_idle = |attempt_count, timely_count| {
+            attempt_count == 0 || (policy.is_shared && timely_count == 0)
+        };
+        let mut final_error = None;
         loop {
+            if let Some(error) = final_error.take_if(|_| is_idle(attempts.len(), timely.len())) {
+                return Err(error);
+            }
             // Parallelism doubles while an error awaits confirmation.
             let missing_confirmations = error_confirmations.saturating_sub(definitive_errors.len());
             let parallelism = (policy.response_count - results.len())
@@ -154,8 +165,13 @@ impl Client {
                         .list_endpoints()
                         .len()
                         .saturating_sub(policy.response_count);
-                    if definitive_errors.len() >= self.get_confirmation_count().min(spare_count + 1)
-                        && attempts.is_empty()
+                    let required_count = if policy.is_shared {
+                        1
+                    } else {
+                        self.get_confirmation_count().min(spare_count + 1)
+                    };
+                    if definitive_errors.len() >= required_count
+                        && is_idle(attempts.len(), timely.len())
                         && let Some(error) = find_most_common(&definitive_errors)
                     {
                         return Err(error.clone());
@@ -220,8 +236,8 @@ impl Client {
                     }
                 }
             }
-            if failure_count >= policy.max_failures && attempts.is_empty() {
-                return Err(error);
+            if failure_count >= policy.max_failures {
+                final_error = Some(error);
             }
         }
     }

@@ -1,17 +1,7 @@
 //! The client SDK: signs batches, retries across validators and verifies acknowledgements.
 //!
 //! ```no_run
-//! use saltmarsh_client::{AccountId, Participant, Transfer};
-//!
-//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
-//! let bank = Participant::from_config_file("devnet/client.toml")?;
-//! let (payer, payee) = (AccountId(0), AccountId(700));
-//! let transfer = Transfer { payer, payee, amount: 12_50, reference: None };
-//! let receipt = bank.send_transfer(transfer).await?;
-//! println!("{} at height {}", receipt.outcome, receipt.cursor.height);
-//! println!("balance {}", bank.client().get_account(payee).await?.balance);
-//! # Ok(())
-//! # }
+#![doc = include_str!("../examples/first_payment.rs")]
 //! ```
 //!
 //! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping

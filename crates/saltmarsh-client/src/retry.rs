@@ -109,7 +109,7 @@ impl<'a> RetryState<'a> {
 
     /// Prefers validators through which a batch submitted after `time` became final.
     pub fn prefer_deliveries_since(&mut self, time: Instant) {
-        self.min_delivery_at.get_or_insert(time);
+        self.min_delivery_at = Some(time);
     }
 
     /// Records that no endpoint is available, and returns when to look again.

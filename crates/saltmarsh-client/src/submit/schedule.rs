@@ -325,7 +325,12 @@ impl<'a> Submission<'a> {
         } else {
             &budgets.speculation
         };
-        self.retry.prefer_deliveries_since(attempt.started_at);
+        let last_delivery_at = *self.target.client.shared.last_delivery_at.lock();
+        if let Some(time) =
+            last_delivery_at.and_then(|time| time.checked_sub(self.get_block_interval()))
+        {
+            self.retry.prefer_deliveries_since(time);
+        }
         let deadline = now + self.get_finality_timeout();
         let attempt = &mut self.attempts[index];
         // Without a token, the attempt stays active until the next deadline.

@@ -49,6 +49,25 @@ async fn accepts_no_unproven_status_even_if_all_validators_state_it() {
 }
 
 #[tokio::test]
+async fn withheld_certificate_does_not_block_other_validators_acknowledgements() {
+    let fixture = Fixture::start_with(&[0; 4], |options| {
+        options.endpoints.truncate(2);
+        options.read_timeout *= 100;
+    })
+    .await;
+    fixture.network.ledger.set_stalled(true);
+    fixture
+        .network
+        .set_behavior([0], Behavior::AnnounceNextBlock);
+    let mut submission = pin!(fixture.settle_amounts(&[1]));
+    fixture
+        .assert_retrying(&mut submission, paths::BATCHES, 2)
+        .await;
+    fixture.network.ledger.set_stalled(false);
+    submission.await;
+}
+
+#[tokio::test]
 async fn returns_the_original_result_for_a_repeat_and_a_conflict_for_other_content() {
     let fixture = Fixture::start(4).await;
     let (batch, execution) = fixture.settle_amounts(&[1]).await;

@@ -7,7 +7,9 @@ mod routes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_client::{EndpointOptions, ValidatorId};
@@ -38,6 +40,8 @@ pub enum Behavior {
     SubstituteBatch,
     /// Drops batches and reports them as expired.
     FalseExpiry,
+    /// Reports batches as final in the next block, and never answers a request for a finalization.
+    AnnounceNextBlock,
     /// Serves finalizations with an invalid signature.
     ForgeCertificate,
     /// Reports this finalized height and a false balance, whatever `min_height` is.
@@ -65,6 +69,25 @@ pub struct MockNetwork {
     _tasks: JoinSet<()>,
 }
 
+async fn serve_connections(listener: TcpListener, router: axum::Router) {
+    const MAX_STREAMS: u32 = 16_384;
+    loop {
+        let (stream, _) = listener.accept().await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder
+            .http2()
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize);
+        let service = TowerToHyperService::new(router.clone());
+        tokio::spawn(
+            builder
+                .serve_connection(TokioIo::new(stream), service)
+                .into_owned(),
+        );
+    }
+}
+
 impl MockNetwork {
     /// Starts one validator per element of `round_trips`, which delays its responses.
     pub async fn start(round_trips: &[Duration], timing: Timing) -> Self {
@@ -86,8 +109,7 @@ impl MockNetwork {
                 authorizations: Mutex::default(),
             });
             let router = routes::build_router(validator.clone());
-            let listener = listener.tap_io(|stream| stream.set_nodelay(true).unwrap());
-            tasks.spawn(async move { axum::serve(listener, router).await.unwrap() });
+            tasks.spawn(serve_connections(listener, router));
             validators.push(validator);
         }
         Self {

@@ -91,6 +91,21 @@ impl MockValidator {
         let (key, behavior) = (self.select_key(key), self.get_behavior());
         let mut execution = match behavior {
             Behavior::FalseExpiry => None,
+            Behavior::AnnounceNextBlock => {
+                let height = self.ledger.state().get_height().next();
+                let execution = Execution {
+                    digest: Default::default(),
+                    height,
+                    timestamp_ms: 0,
+                    first_index: 0,
+                    outcomes: Vec::new(),
+                };
+                return BatchResponse {
+                    status: BatchStatus::Final(execution),
+                    claims: Bytes::new(),
+                    finalized_height: height,
+                };
+            }
             _ => self.ledger.wait_for_batch(key).await,
         };
         let state = self.ledger.state();
@@ -291,6 +306,9 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>) -> Json<FeedPag
 }
 
 async fn get_finalization(validator: Validator, Path(height): Path<Height>) -> Response {
+    if validator.get_behavior() == Behavior::AnnounceNextBlock {
+        return pending().await;
+    }
     let (state, behavior) = (validator.ledger.state(), validator.get_behavior());
     let height = if behavior == Behavior::PruneFinalizations {
         state.get_height()
