@@ -1,0 +1,79 @@
+//! Participants, accounts and the money supply on a running network.
+
+use std::fs;
+
+use crate::support::{INITIAL_BALANCE, Network};
+
+#[test]
+fn onboards_a_participant_and_rotates_its_key() {
+    let network = Network::start(1);
+    let run_as = |signer: &str, arguments: &str| {
+        network.run_command(&format!("{arguments} --config {signer}.toml"))
+    };
+    for (name, scheme) in [("old", "falcon-512"), ("new", "ml-dsa-44")] {
+        network
+            .run_command(&format!(
+                "key generate --output {name}.key --scheme {scheme}"
+            ))
+            .assert_result(0, ".key.pub");
+        let config =
+            format!("genesis_file = 'genesis.json'\nparticipant = 4\nkey_file = '{name}.key'");
+        fs::write(
+            network.directory.path().join(format!("{name}.toml")),
+            config,
+        )
+        .unwrap();
+    }
+    network
+        .run_command("key generate --output old.key")
+        .assert_result(1, "File exists");
+    let transfer = "transfer --from 1001 --to 0 --amount 100";
+    run_as("old", transfer).assert_result(1, "unknown_signer");
+
+    run_as(
+        "authority",
+        "participant register --name Harbour --public-key old.key.pub",
+    )
+    .assert_result(0, "Registered participant 4");
+    run_as("authority", "open-accounts --owner 4 --count 3")
+        .assert_result(0, "accounts 1000 to 1002");
+    run_as("authority", "issue --account 1001 --amount 5000")
+        .assert_result(0, "50.00 EUR issued to account 1001");
+    run_as("old", transfer).assert_result(0, "SETTLED");
+    run_as("old", "participant rotate-key --public-key new.key.pub")
+        .assert_result(0, "Replaced the key of participant 4");
+    run_as("old", transfer).assert_result(1, "invalid_signature");
+    run_as("new", transfer).assert_result(0, "SETTLED");
+    run_as("authority", "redeem --account 1001 --amount 800").assert_result(0, "SETTLED");
+
+    assert_eq!(network.get_balance(1001), 4000);
+    assert_eq!(
+        network.get_json("supply")["total"],
+        (1000 * INITIAL_BALANCE + 4200).to_string()
+    );
+    assert_eq!(
+        network.get_json("participant show 4")["public_key"],
+        network.run_command("key public new.key").stdout.trim()
+    );
+}
+
+#[test]
+fn rejects_administration_by_a_participant() {
+    let network = Network::start(1);
+    network
+        .run_command("key generate --output other.key")
+        .assert_result(0, "");
+    for arguments in [
+        "issue --account 0 --amount 1",
+        "redeem --account 0 --amount 1",
+        "open-accounts --owner 0",
+        "participant register --name Other --public-key other.key.pub",
+        "participant rotate-key --participant 1 --public-key other.key.pub",
+    ] {
+        network.run_command(arguments).assert_result(3, "");
+    }
+    network
+        .run_command("participant register --name Other --public-key other.key")
+        .assert_result(1, "not a public key file");
+    assert_eq!(network.get_balance(0), INITIAL_BALANCE);
+}

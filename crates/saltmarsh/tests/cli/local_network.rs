@@ -1,0 +1,86 @@
+//! `demo` and `devnet`.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use tempfile::TempDir;
+
+use crate::support::{build_command, run_command, wait_until};
+
+#[test]
+fn demo_leaves_a_proof_that_verifies_offline() {
+    let directory = TempDir::new().unwrap();
+    run_command(directory.path(), "demo --output-directory results")
+        .assert_result(0, "Settled 10000 transfers");
+    let output_directory = directory.path().join("results");
+    run_command(
+        &output_directory,
+        "verify proof.bin --validators validators.json --require-settled",
+    )
+    .assert_result(0, "SETTLED");
+    assert_eq!(fs::read_dir(output_directory).unwrap().count(), 2);
+}
+
+struct Devnet {
+    process: Child,
+    validator_process_ids: Vec<Pid>,
+}
+
+impl Devnet {
+    fn start(directory: &Path, arguments: &str) -> Self {
+        let output_file = directory.join("devnet.txt");
+        let process = build_command(directory, arguments)
+            .stdout(File::create(&output_file).unwrap())
+            .spawn()
+            .unwrap();
+        let mut devnet = Self {
+            process,
+            validator_process_ids: Vec::new(),
+        };
+        let read_output = || fs::read_to_string(&output_file).unwrap();
+        wait_until(|| {
+            assert_eq!(devnet.process.try_wait().unwrap(), None);
+            read_output().contains("The network is ready")
+        });
+        let parse_id = |text: &str| Pid::from_raw(text.split(' ').next()?.parse().ok()?);
+        devnet.validator_process_ids = read_output()
+            .split("process ")
+            .filter_map(parse_id)
+            .collect();
+        devnet
+    }
+
+    fn assert_clean_shutdown(mut self, signal: Signal) {
+        assert_eq!(self.validator_process_ids.len(), 2);
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        assert!(self.process.wait().unwrap().success());
+        assert!(
+            self.validator_process_ids
+                .iter()
+                .all(|&id| test_kill_process(id).is_err())
+        );
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).ok();
+    }
+}
+
+#[test]
+fn devnet_stops_its_validators_and_resumes_with_its_ledger() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    let devnet = Devnet::start(path, "devnet --validators 2");
+    run_command(path, "transfer --from 0 --to 999 --amount 1250").assert_result(0, "12.50 EUR");
+    devnet.assert_clean_shutdown(Signal::INT);
+
+    run_command(path, "devnet --validators 3")
+        .assert_result(1, "the existing network in devnet has 2");
+    let devnet = Devnet::start(path, "devnet");
+    run_command(path, "balance 999").assert_result(0, "1000012.50 EUR");
+    devnet.assert_clean_shutdown(Signal::TERM);
+}

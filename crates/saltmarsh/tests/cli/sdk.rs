@@ -1,0 +1,189 @@
+//! The SDK while validator processes are killed, paused, restarted and reconfigured.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_api::{ClaimRequest, ErrorCode};
+use saltmarsh_client::*;
+use saltmarsh_node::{KeyDirectory, NodeConfig, PortReservation};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{DescriptorContext, DescriptorFields, ValidatorChange, ValidatorDescriptor};
+use tokio::task::JoinSet;
+
+use crate::support::{INITIAL_BALANCE, Network};
+
+const PAYEE: AccountId = AccountId(300);
+
+fn load_participant(network: &Network, id: u32) -> Participant {
+    Participant::from_config_file(
+        network
+            .generated
+            .layout
+            .get_participant_config_file(ParticipantId(id)),
+    )
+    .unwrap()
+}
+
+#[tokio::test]
+async fn pays_exactly_once_through_a_crash_a_pause_and_a_restart_of_all_validators() {
+    const TRANSFER_COUNT: u64 = 200;
+    let mut network = Network::start(4);
+    let participant = load_participant(&network, 0);
+    let client = participant.client();
+    let mut submissions = JoinSet::new();
+    for amount in 1..=TRANSFER_COUNT {
+        let cluster = &mut network.cluster;
+        match amount {
+            20 => cluster.pause_validator(0),
+            70 => cluster.resume_validator(0),
+            100 => cluster.kill_validator(1),
+            150 => cluster.kill_validators(&[0, 2, 3]),
+            160 => cluster.start_all().unwrap(),
+            _ => {}
+        }
+        let batch = participant
+            .sign_transfers(generate_batch_id(), &[build_transfer(0, PAYEE.0, amount)])
+            .unwrap();
+        let client = client.pin_validator(ValidatorId(amount as u32 % 2));
+        submissions.spawn(async move {
+            let execution = client.submit_batch(&batch).await.unwrap();
+            assert_eq!(execution.outcomes, [Outcome::Settled]);
+            (
+                Cursor {
+                    height: execution.height,
+                    index: execution.first_index,
+                },
+                amount,
+            )
+        });
+        tokio::time::sleep(Duration::from_millis(15)).await;
+    }
+    let mut acknowledged = submissions.join_all().await;
+    acknowledged.sort();
+    assert_eq!(
+        client.get_account(PAYEE).await.unwrap().balance,
+        INITIAL_BALANCE + (1..=TRANSFER_COUNT).sum::<u64>()
+    );
+    let mut feed = client.open_feed(FeedOptions {
+        account: Some(PAYEE),
+        confirm_completeness: true,
+        ..FeedOptions::default()
+    });
+    for expected in acknowledged {
+        let entry = feed.next_entry().await.unwrap();
+        assert_eq!((entry.cursor, entry.amount), expected);
+    }
+    assert_eq!(feed.next_page(false).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn verifies_acknowledgements_and_exports_the_chain_after_a_validator_key_rotation() {
+    let network = Network::start(4);
+    let client = load_participant(&network, 0).client().clone();
+    let validators = client.validator_set();
+    let member = &validators.members()[0];
+    let administration_key = &network.generated.validator_keys[0].administration_key;
+    let key_directory = KeyDirectory::new(network.generated.layout.get_key_directory(0));
+    let keys = key_directory
+        .generate_next_keys(validators.scheme())
+        .unwrap()
+        .with_administration_key(administration_key.clone());
+    let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
+    let descriptor = ValidatorDescriptor::sign(
+        DescriptorContext::for_update(&validators, member),
+        fields,
+        &keys,
+    );
+    let change = ValidatorChange::sign_update(descriptor, administration_key);
+    client
+        .submit_batch(&change.build_batch(generate_batch_id()).unwrap())
+        .await
+        .unwrap();
+
+    let participant = load_participant(&network, 0);
+    let receipt = participant
+        .send_transfer(build_transfer(0, 1, 1))
+        .await
+        .unwrap();
+    assert_eq!(participant.client().validator_set().epoch().0, 1);
+    let proof = participant
+        .client()
+        .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, 0)])
+        .await
+        .unwrap();
+    fs::write(network.directory.path().join("proof.bin"), proof.file).unwrap();
+    network
+        .run_command("verify proof.bin --genesis genesis.json")
+        .assert_result(1, "no validator set for epoch 1");
+    network
+        .run_command(&format!(
+            "export chain --min-height {}",
+            receipt.cursor.height
+        ))
+        .assert_result(0, "epochs 0 to 1");
+    network
+        .run_command(&format!(
+            "verify proof.bin --chain chain.bin --network-id {}",
+            validators.network_id()
+        ))
+        .assert_result(0, "SETTLED");
+}
+
+#[tokio::test]
+async fn pays_and_receives_over_tls_with_participant_tokens() {
+    let reservation = PortReservation::new(2).unwrap();
+    let mut endpoints = reservation.list_endpoints();
+    let loopback_address = endpoints[0].api_listen_address;
+    // This address makes the generator issue credentials; the validator still listens on loopback.
+    endpoints[0]
+        .api_listen_address
+        .set_ip(Ipv4Addr::UNSPECIFIED.into());
+    let mut network = Network::generate(1, |spec| spec.endpoints = Some(endpoints.clone()));
+    let layout = network.generated.layout.clone();
+    let mut config = NodeConfig::load(&layout.get_node_config_file(0)).unwrap();
+    config.api.listen_address = loopback_address;
+    config.save(&layout.get_node_config_file(0)).unwrap();
+    network.start_validators();
+
+    let receipt = load_participant(&network, 0)
+        .send_transfer(build_transfer(0, PAYEE.0, 5))
+        .await
+        .unwrap();
+    let payee = load_participant(&network, 1);
+    let mut feed = payee.client().open_feed(FeedOptions {
+        participant: Some(payee.id()),
+        ..FeedOptions::default()
+    });
+    assert_eq!(feed.next_entry().await.unwrap().cursor, receipt.cursor);
+    payee.client().sync_transitions().await.unwrap();
+    assert_eq!(
+        payee
+            .client()
+            .get_account(AccountId(0))
+            .await
+            .unwrap_err()
+            .code(),
+        Some(ErrorCode::Forbidden)
+    );
+
+    let mut file = ClientFile::read(&layout.get_client_config_file()).unwrap();
+    let get_error = async |file: &ClientFile| {
+        Client::from_config(file)
+            .unwrap()
+            .pin_validator(ValidatorId(0))
+            .get_supply()
+            .await
+            .unwrap_err()
+    };
+    file.endpoints[0].token_file = None;
+    assert_eq!(
+        get_error(&file).await.code(),
+        Some(ErrorCode::Unauthenticated)
+    );
+    let other_network = Network::generate(1, |spec| spec.endpoints = Some(endpoints));
+    file.ca_file = Some(other_network.generated.layout.get_tls_ca_file());
+    let message = get_error(&file).await.to_string();
+    assert!(message.contains("invalid peer certificate"), "{message}");
+}

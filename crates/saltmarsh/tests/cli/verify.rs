@@ -1,0 +1,67 @@
+//! `verify` on the permanent test vectors.
+
+use std::path::Path;
+
+use saltmarsh_node::read_json;
+use serde_json::Value;
+
+use crate::support::run_command;
+
+/// Whether `actual` equals `expected`, apart from additional or absent `null` object members.
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => fields
+            .iter()
+            .all(|(name, value)| contains_fields(&actual[name], value)),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual
+                    .iter()
+                    .zip(expected)
+                    .all(|(actual, expected)| contains_fields(actual, expected))
+        }
+        _ => actual == expected,
+    }
+}
+
+#[test]
+fn gives_the_expected_verdict_on_every_test_vector() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors");
+    let manifest: Value = read_json(&directory.join("manifest.json")).unwrap();
+    let vectors = manifest["vectors"].as_array().unwrap();
+    assert!(vectors.len() > 100);
+    for vector in vectors {
+        let anchor = vector["anchor"]
+            .as_object()
+            .unwrap()
+            .iter()
+            .map(|(name, value)| (name.as_str(), value));
+        let links = vector["links"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(|link| ("link", link));
+        let mut arguments = format!("verify {}", vector["file"].as_str().unwrap());
+        for (name, value) in anchor
+            .chain(links)
+            .chain(vector.get("pin").map(|pin| ("pin", pin)))
+        {
+            arguments += &format!(" --{} {}", name.replace('_', "-"), value.as_str().unwrap());
+        }
+        let expected = vector.get("expected");
+        let expected_code = i32::from(expected.is_none());
+        let report =
+            run_command(&directory, &format!("{arguments} --json")).parse_json(expected_code);
+        assert_eq!(report["valid"], expected.is_some());
+        assert!(
+            expected.is_none_or(|expected| contains_fields(&report, expected)),
+            "{arguments}: {report}"
+        );
+        let text = run_command(&directory, &arguments);
+        assert_eq!(
+            (text.exit_code, text.stdout.is_empty()),
+            (expected_code, expected.is_none()),
+            "{arguments}"
+        );
+    }
+}
