@@ -6,9 +6,12 @@ mod record;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -17,16 +20,16 @@ pub use record::*;
 
 const FILE_SUFFIX: &str = ".jsonl.zst";
 const COMPRESSION_LEVEL: i32 = 5;
-const WRITE_BUFFER_BYTES: usize = 1 << 16;
+/// Beyond this many unwritten records, appending blocks.
+const MAX_QUEUED_RECORDS: usize = 1 << 18;
+/// The writer sleeps this long between bursts, so that appending rarely has to wake it.
+const WRITE_INTERVAL: Duration = Duration::from_millis(50);
 
-type Encoder = BufWriter<zstd::Encoder<'static, File>>;
-
-/// Appends records to a history file. Clones share the file.
+/// Appends records to a history file, which a background thread writes. Clones share the file.
 #[derive(Clone)]
 pub struct Recorder {
-    path: Arc<Path>,
-    /// The open file, or the first error.
-    encoder: Arc<Mutex<Result<Encoder>>>,
+    sender: SyncSender<Record>,
+    writer: Arc<Mutex<Option<JoinHandle<Result<PathBuf>>>>>,
 }
 
 impl Recorder {
@@ -40,46 +43,51 @@ impl Recorder {
         let file = fs::create_dir_all(output_directory)
             .and_then(|()| File::create(&path))
             .with_context(|| format!("cannot create {}", path.display()))?;
-        let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
-        // A background thread compresses, so that no request waits for it.
-        encoder.multithread(1)?;
-        let encoder = BufWriter::with_capacity(WRITE_BUFFER_BYTES, encoder);
+        let (sender, receiver) = sync_channel(MAX_QUEUED_RECORDS);
+        let writer = thread::spawn(move || {
+            write_records(file, &receiver)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+            Ok(path)
+        });
         let recorder = Self {
-            path: path.into(),
-            encoder: Arc::new(Mutex::new(Ok(encoder))),
+            sender,
+            writer: Arc::new(Mutex::new(Some(writer))),
         };
         recorder.append_record(Record::Start(start));
         Ok(recorder)
     }
 
-    /// A write error is returned by [`Self::finish`].
     pub fn append_record(&self, record: Record) {
-        let mut line = serde_json::to_vec(&record).expect("records have only string keys");
-        line.push(b'\n');
-        let mut state = self.encoder.lock();
-        if let Ok(encoder) = &mut *state
-            && let Err(error) = encoder.write_all(&line)
-        {
-            *state = Err(error.into());
-        }
+        // The writer is gone only after `finish`, or after an error that `finish` returns.
+        let _ = self.sender.send(record);
     }
 
     /// Completes the file and returns its path. Later records are discarded.
     pub fn finish(&self) -> Result<PathBuf> {
-        let encoder = std::mem::replace(
-            &mut *self.encoder.lock(),
-            Err(anyhow::anyhow!("it is closed")),
-        );
-        let close_file = || -> Result<File> {
-            let mut encoder = encoder?;
-            writeln!(encoder, "{}", serde_json::to_string(&Record::End)?)?;
-            Ok(encoder
-                .into_inner()
-                .map_err(|error| error.into_error())?
-                .finish()?)
-        };
-        close_file().with_context(|| format!("cannot write {}", self.path.display()))?;
-        Ok(self.path.to_path_buf())
+        self.append_record(Record::End);
+        let writer = self
+            .writer
+            .lock()
+            .take()
+            .context("the history is already complete")?;
+        writer
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn write_records(file: File, receiver: &Receiver<Record>) -> Result<()> {
+    let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
+    loop {
+        let first_record = receiver.recv()?;
+        thread::sleep(WRITE_INTERVAL);
+        for record in std::iter::once(first_record).chain(receiver.try_iter()) {
+            writeln!(encoder, "{}", serde_json::to_string(&record)?)?;
+            if record == Record::End {
+                encoder.finish()?;
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -73,6 +73,7 @@ impl<'a> LoadGenerator<'a> {
         );
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(count_worker_threads(workload))
+            .thread_name("load")
             .enable_all()
             .build()?;
         let recorder = self.network.create_recorder(
