@@ -92,6 +92,13 @@ impl KeyDirectory {
         Ok(keys)
     }
 
+    /// Adds a generation that has only a voting key.
+    pub fn generate_voting_key(&self, scheme: Scheme) -> Result<SecretKey> {
+        let key = SecretKey::generate(scheme);
+        self.add_generation(&[(VOTING_PREFIX, &key)])?;
+        Ok(key)
+    }
+
     /// Returns the keys of the highest generation.
     pub fn read_latest_keys(&self) -> Result<NodeKeys> {
         let take_latest_key = |mut keys: Vec<SecretKey>| keys.pop().expect("keys is not empty");
@@ -176,11 +183,15 @@ impl KeyDirectory {
     }
 
     fn add_keys(&self, keys: &NodeKeys) -> Result<()> {
-        let generation = self.get_next_generation()?;
-        for (prefix, key) in [
+        self.add_generation(&[
             (VOTING_PREFIX, &keys.voting_key),
             (TRANSPORT_PREFIX, &keys.transport_key),
-        ] {
+        ])
+    }
+
+    fn add_generation(&self, keys_by_prefix: &[(&str, &SecretKey)]) -> Result<()> {
+        let generation = self.get_next_generation()?;
+        for (prefix, key) in keys_by_prefix {
             // A running node must never read a partly written key.
             let temporary_file = self.0.join(format!("{:016x}.tmp", rand::random::<u64>()));
             write_secret_key(&temporary_file, key)?;

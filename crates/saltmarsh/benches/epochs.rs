@@ -1,7 +1,7 @@
 //! Measures what a client observes during each kind of validator set change, with default parameters.
 //!
-//! Arguments: `[VALIDATOR_COUNT [TRANSFERS_PER_S]]`. The finality gap is the longest time between
-//! two consecutive verified acknowledgements.
+//! Arguments: `[VALIDATOR_COUNT [ROTATION_COUNT [TRANSFERS_PER_S]]]`. The finality gap is the
+//! longest time between two consecutive verified acknowledgements.
 
 #![expect(dead_code, reason = "the tests use the other methods")]
 
@@ -21,8 +21,8 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(5);
 
 fn main() {
     let mut arguments = std::env::args().filter_map(|argument| argument.parse::<u32>().ok());
-    let [validator_count, transfers_per_s] =
-        [4, 10_000].map(|default| arguments.next().unwrap_or(default));
+    let [validator_count, rotation_count, transfers_per_s] =
+        [4, 3, 10_000].map(|default| arguments.next().unwrap_or(default));
     let mut network = Network::run_ceremony(validator_count as usize, Default::default());
     network.start_validators();
     let load = load::Load::start(&network, transfers_per_s);
@@ -34,7 +34,7 @@ fn main() {
         phases.push((name, started_at..Instant::now()));
     };
     run_phase("no change", &|_| {});
-    for index in 0..3 {
+    for index in 0..rotation_count as usize {
         run_phase("key rotation", &|network| _ = network.rotate_keys(index));
     }
     run_phase("addition", &Network::add_validator);

@@ -1,6 +1,7 @@
 //! Changes that need approvals, and validators that start several epochs behind.
 
 use saltmarsh_crypto::Scheme;
+use saltmarsh_node::NodeConfig;
 use saltmarsh_types::get_max_proof_bytes;
 
 use crate::load::Load;
@@ -120,4 +121,40 @@ fn requires_a_quorum_of_approvals_for_the_same_proposal() {
         "governance show other-proposal.json",
         "membership_revision 0",
     );
+}
+
+#[test]
+fn transfers_the_chain_to_a_set_without_any_previous_member() {
+    let mut network = start_network(16);
+    network.prove_new_transfer("old.bin");
+    network.prepend_config(4, "validator_id = 4");
+    network.cluster.start_validator(4).unwrap();
+    let mut client_config = network.workspace.read_file("client.toml");
+    for index in 0..5 {
+        let config =
+            NodeConfig::load(&network.cluster.layout().get_node_config_file(index)).unwrap();
+        let address = config.api.listen_address;
+        client_config.extend(
+            format!("[[endpoint]]\nvalidator = {index}\nurl = 'http://{address}'\n").bytes(),
+        );
+    }
+    network.workspace.write_file("client.toml", client_config);
+    network.change_membership(&format!(
+        "--remove 0 1 2 3 --add {}",
+        network.sign_entry(4, "join")
+    ));
+    assert_eq!(network.prove_new_transfer("new.bin")["epoch"], 1);
+    wait_until_auditable(&network, 4, 1);
+}
+
+#[test]
+fn catches_up_across_a_scheme_change() {
+    let mut network = start_network(16);
+    network.cluster.kill_validator(2);
+    network.migrate_scheme("ml-dsa-44");
+    network.prove_new_transfer("proof.bin");
+    network.cluster.start_validator(2).unwrap();
+    network.wait_until_voting(2, 1);
+    network.cluster.kill_validator(0);
+    network.prove_new_transfer("proof.bin");
 }

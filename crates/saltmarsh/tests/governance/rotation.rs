@@ -175,3 +175,22 @@ fn refuses_unauthorized_and_premature_updates() {
         &format!("valid from height {}", height + (1 << 20)),
     );
 }
+
+#[test]
+fn resumes_after_all_validators_are_killed_at_a_boundary() {
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    for index in 0..3 {
+        let update = network.sign_request(index, "update --new-keys");
+        network
+            .workspace
+            .run_command(&format!("governance submit {update}"));
+        network.cluster.kill_validators(&[0, 1, 2, 3]);
+        for index in 0..4 {
+            network.cluster.start_validator(index).unwrap();
+        }
+        network.wait_until_voting(index, index as u64 + 1);
+    }
+    load.finish();
+    wait_until_auditable(&network, 3, 3);
+}

@@ -159,6 +159,12 @@ fn print_proposal(
     print_field("required approvals", current.quorum())?;
     print_field("proposal digest", proposal.compute_digest())?;
     let remaining_count = next.validator_count() - proposal.add.len();
+    if remaining_count == 0 {
+        print_field(
+            "WARNING",
+            "no current validator remains, so every client must be configured with the endpoint of an added one",
+        )?;
+    }
     if remaining_count < next.quorum() {
         let required_count = next.quorum() - remaining_count;
         print_field(

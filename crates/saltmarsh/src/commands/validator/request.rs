@@ -53,7 +53,7 @@ enum Purpose {
     Update(EntryChange),
     /// Be replaced by a membership change: for a new scheme or name, or a lost administration key
     Replace {
-        /// Generate keys of this scheme, to which the network will migrate
+        /// Generate a voting key of this scheme, to which the network will migrate
         #[arg(long, value_parser = parse_scheme, group = "change")]
         scheme: Option<Scheme>,
         /// The new name
@@ -148,7 +148,7 @@ impl EntryChange {
             .as_deref()
             .map(read_public_key)
             .transpose()?;
-        let keys = if self.new_keys || new_scheme.is_some() {
+        let keys = if self.new_keys {
             let keys = directory.generate_next_keys(new_scheme.unwrap_or(validators.scheme()))?;
             print_line!(
                 "Generated the next voting and transport keys in {}",
@@ -156,13 +156,22 @@ impl EntryChange {
             )?;
             keys
         } else {
-            directory.find_keys(&member)?.with_context(|| {
+            let mut keys = directory.find_keys(&member)?.with_context(|| {
                 format!(
                     "{} lacks the current keys of validator {}; pass --new-keys",
                     directory.path().display(),
                     member.id
                 )
-            })?
+            })?;
+            // If all transport keys changed at once, a stopped validator would recognize no peer.
+            if let Some(scheme) = new_scheme {
+                keys.voting_key = directory.generate_voting_key(scheme)?;
+                print_line!(
+                    "Generated the next voting key in {}",
+                    directory.path().display()
+                )?;
+            }
+            keys
         };
         let fields = DescriptorFields {
             name: new_name.unwrap_or(member.name),
