@@ -128,7 +128,9 @@ async fn accepts_concurrent_json_batches_on_one_cleartext_http2_connection() {
 
 #[tokio::test]
 async fn full_block_is_forwarded_and_proposed_before_the_interval_ends() {
-    let cluster = TestCluster::start(4, |spec| {
+    // All three form the quorum. One that started after a skipped view would not be ready until a
+    // block is final (R3).
+    let cluster = TestCluster::start(3, |spec| {
         spec.parameters.block_interval_ms = 60_000;
         spec.parameters.batch_ttl_ms = 600_000;
     })
