@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Payload};
-use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
-use saltmarsh_types::{Height, ValidatorId, VoteKind};
+use saltmarsh_storage::FileSystem;
+use saltmarsh_types::testing::{
+    build_batch_id, build_key_rotation, build_membership_change, build_transfer,
+};
+use saltmarsh_types::{Height, ValidatorChange, ValidatorId, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -32,6 +35,17 @@ fn run_without_last_node(config: ClusterConfig, height: u64) -> Cluster {
         cluster.submit_batch(0, &batch).unwrap().unwrap();
     }
     cluster
+}
+
+/// Submits `change` to node 0, and runs until the first node has finalized it.
+fn finalize_change(cluster: &mut Cluster, change: &ValidatorChange) {
+    let batch = change
+        .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
+        .unwrap();
+    cluster.submit_batch(0, &batch).unwrap().unwrap();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.chain().find_batch(&batch.key()).is_some()
+    });
 }
 
 #[test]
@@ -113,13 +127,7 @@ fn removed_validator_supplies_the_finalization_that_only_it_holds() {
         1,
         None,
     );
-    let batch = change
-        .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
-        .unwrap();
-    cluster.submit_batch(0, &batch).unwrap().unwrap();
-    cluster.wait_until(TIMEOUT, |cluster| {
-        cluster.chain().find_batch(&batch.key()).is_some()
-    });
+    finalize_change(&mut cluster, &change);
     cluster.remove_filter(filter);
     let added_node = cluster.add_node(ValidatorId(4));
     cluster.start_node(added_node);
@@ -152,4 +160,28 @@ fn peer_that_claims_a_low_height_does_not_block_backfill() {
     cluster.wait_for_height(TIMEOUT, &[3], Height(30));
     let store = cluster.get_services(3).unwrap().block_store.clone();
     cluster.wait_until(TIMEOUT, |_| store.list_missing_ranges().is_empty());
+}
+
+#[test]
+fn votes_of_a_later_epoch_are_replayed_after_the_loss_of_the_block_store() {
+    let mut config = ClusterConfig::new(1);
+    config.configure_engine = Rc::new(|engine| engine.wal.file_size_bytes = 1 << 20);
+    let mut cluster = Cluster::new(config);
+    cluster.start_node(0);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(1));
+    let change = build_key_rotation(cluster.test_network().validators(), ValidatorId(0), 1);
+    finalize_change(&mut cluster, &change);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(4));
+    cluster.kill_node(0);
+    cluster.damage_disk(0, |disk| {
+        for (path, _) in disk
+            .list_files()
+            .iter()
+            .filter(|file| !file.0.starts_with("wal/"))
+        {
+            disk.remove_file(path).unwrap();
+        }
+    });
+    cluster.start_node(0);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(5));
 }

@@ -1,6 +1,5 @@
 //! Starting the state machine of the current epoch (E2).
 
-use std::mem;
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, Config, Consensus, InitialState, Message, Status};
@@ -77,7 +76,13 @@ impl Validator {
         let initial = InitialState {
             header,
             finalization: finalization.map(|finalization| finalization.certificate.clone()),
-            records: mem::take(&mut self.unreplayed_records),
+            // The WAL has records of later epochs if the block store has lost its tip.
+            records: self
+                .unreplayed_records
+                .extract_if(.., |record| {
+                    record.get_position().0 <= self.validators.epoch()
+                })
+                .collect(),
             vote_history: self.vote_history,
         };
         Ok(Consensus::new(config, initial, self.counters, now))

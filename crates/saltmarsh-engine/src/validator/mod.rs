@@ -80,7 +80,7 @@ pub struct Validator {
     /// The current epoch's state machine, or the reason why there is none.
     consensus: Result<Consensus, Activity>,
     next_start_attempt_at: Duration,
-    /// The WAL's records at startup, until a state machine has replayed them.
+    /// The WAL's records at startup, until the state machine of their epoch has replayed them.
     unreplayed_records: Vec<saltmarsh_consensus::Record>,
     vote_history: VoteHistory,
     counters: Counters,
