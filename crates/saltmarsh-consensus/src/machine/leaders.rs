@@ -40,7 +40,7 @@ impl Consensus {
                 .list_unproven_skips(self.complete_view)
                 .nth(1)
                 .is_some();
-        self.recovery.permits_vote(self.view) && !lacks_several_blocks
+        self.permits_vote(self.view) && !lacks_several_blocks
     }
 
     /// Whether the current leader is not live although a quorum is.

@@ -24,6 +24,8 @@ enum Phase {
         first_voting_view: View,
         /// Clients are served once a block of this view or a later one is final.
         first_serving_view: View,
+        /// Nothing is signed until catch-up has reached the finalized block of this view.
+        catch_up_view: View,
     },
 }
 
@@ -46,6 +48,7 @@ impl Recovery {
             VoteHistory::Complete => Phase::Ended {
                 first_voting_view: View(0),
                 first_serving_view: View(0),
+                catch_up_view: View(0),
             },
             VoteHistory::Unconfirmed | VoteHistory::Lost => Phase::Querying(Query {
                 finalized_view,
@@ -58,10 +61,6 @@ impl Recovery {
             is_lost: vote_history == VoteHistory::Lost,
             phase,
         }
-    }
-
-    pub fn permits_vote(&self, view: View) -> bool {
-        matches!(self.phase, Phase::Ended { first_voting_view, .. } if view >= first_voting_view)
     }
 }
 
@@ -79,9 +78,22 @@ impl Consensus {
         }
     }
 
+    /// Whether recovery permits a vote in `view` (S3).
+    pub(super) fn permits_vote(&self, view: View) -> bool {
+        let Phase::Ended {
+            first_voting_view,
+            catch_up_view,
+            ..
+        } = self.recovery.phase
+        else {
+            return false;
+        };
+        view >= first_voting_view && self.finalized.view >= catch_up_view
+    }
+
     /// Whether this validator may vote in the current view.
     pub fn is_voting(&self) -> bool {
-        self.recovery.permits_vote(self.view)
+        self.permits_vote(self.view)
     }
 
     /// Returns the query for `peer`, if its answer is still needed.
@@ -116,17 +128,19 @@ impl Consensus {
             .count()
             >= required_count
         {
-            let certified_view = view.previous();
+            let (certified_view, catch_up_view) = (view.previous(), self.get_finalization_view());
             self.recovery.phase = if is_lost {
                 let first_unused_view = View(certified_view.0 + 3);
                 Phase::Ended {
                     first_voting_view: first_unused_view,
                     first_serving_view: first_unused_view,
+                    catch_up_view,
                 }
             } else {
                 Phase::Ended {
                     first_voting_view: View(0),
                     first_serving_view: certified_view,
+                    catch_up_view,
                 }
             };
             self.view_entered_at = now;

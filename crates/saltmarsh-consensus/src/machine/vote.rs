@@ -18,7 +18,7 @@ impl Consensus {
             && !self.has_voted(kind, view)
             && view > self.get_finalization_view()
             && view <= self.view
-            && self.recovery.permits_vote(view)
+            && self.permits_vote(view)
     }
 
     /// Signs and journals `vote`, for which [`Self::may_vote`] holds.

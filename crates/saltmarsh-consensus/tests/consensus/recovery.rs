@@ -141,3 +141,22 @@ fn lost_validator_ignores_the_answer_of_a_peer_that_may_be_rolled_back() {
         assert!(fixture.take_unicasts().contains(&repeated_query));
     }
 }
+
+#[test]
+fn restarted_validator_catches_up_before_it_votes() {
+    for vote_history in [VoteHistory::Lost, VoteHistory::Unconfirmed] {
+        let mut fixture = Fixture::start_voter();
+        let block = fixture.build_first_block(PAYLOAD);
+        fixture.restart_process(vote_history);
+        fixture.deliver_quorum(block.get_finalize_vote());
+        fixture.answer_query();
+        fixture.deliver_quorum(build_nullify_vote(5));
+        fixture.advance_time(LONG_DELAY);
+        assert_eq!(fixture.own_votes, []);
+        fixture
+            .consensus
+            .handle_imported_block(fixture.now, block.header, None);
+        fixture.advance_time(LONG_DELAY);
+        assert_eq!(fixture.own_votes, [build_nullify_vote(6)]);
+    }
+}
