@@ -277,7 +277,10 @@ impl Model for RecoveryModel {
                         || validator.view != validator.forgotten_views[usize::from(validator.epoch)]
                 })
             }),
-            Property::<Self>::always(PROGRESS, Self::can_progress),
+            // Every removable rule here is a safety rule, so its counterexample must not be a stall.
+            Property::<Self>::always(PROGRESS, |model, state| {
+                model.removed_rule.is_some() || model.can_progress(state)
+            }),
             Property::<Self>::sometimes(
                 "two validators vote again after forgetting votes",
                 |model, state| {

@@ -96,7 +96,7 @@ impl Model for RepairModel {
                 // arbitrarily old, so any view that some validator could have skipped qualifies.
                 let has_honest_advertiser = state.validators.iter().any(|peer| {
                     peer.skippable_views.contains(view)
-                        || (peer.finalized_view > view
+                        || (peer.finalization_view > view
                             && state.is_certified(view, |signer| signer.nullify_votes))
                 });
                 add_action(
@@ -124,13 +124,6 @@ impl Model for RepairModel {
             Action::VoteNotarize { parent_view } => {
                 validator.notarize_votes.insert(current_view);
                 state.parent_views[usize::from(current_view)] = Some(parent_view);
-                // Nothing depends on who signed a notarization, so all signer sets are one state.
-                if state.is_certified(current_view, |signer| signer.notarize_votes) {
-                    state
-                        .validators
-                        .iter_mut()
-                        .for_each(|signer| signer.notarize_votes.insert(current_view));
-                }
             }
             Action::VoteNullify => validator.nullify_votes.insert(current_view),
             Action::CompleteView(view) => self.complete_view(validator, view),
@@ -140,6 +133,7 @@ impl Model for RepairModel {
             Action::AcceptAdvertisedSkip(view) => validator.skippable_views.insert(view),
             Action::Restart => validator.skippable_views = validator.nullifications,
         }
+        (1..=self.view_count).for_each(|view| state.normalize_votes(view));
         (state != *previous).then_some(state)
     }
 

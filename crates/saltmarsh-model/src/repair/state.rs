@@ -13,6 +13,10 @@ impl ViewSet {
         self.0 |= 1 << view;
     }
 
+    fn set_member(&mut self, view: u8, is_member: bool) {
+        self.0 = self.0 & !(1 << view) | u8::from(is_member) << view;
+    }
+
     pub fn contains(self, view: u8) -> bool {
         self.0 >> view & 1 == 1
     }
@@ -89,16 +93,10 @@ impl Validator {
         self.complete_views.insert(view);
     }
 
-    /// Finalizes the block of the highest finalization, and discards the certificates below it.
+    /// Finalizes the block of the highest finalization.
     pub fn commit_block(&mut self) {
         self.finalized_view = self.finalization_view;
-        for views in [
-            &mut self.complete_views,
-            &mut self.nullifications,
-            &mut self.skippable_views,
-        ] {
-            views.remove_through(self.finalized_view);
-        }
+        self.complete_views.remove_through(self.finalized_view);
     }
 }
 
@@ -119,6 +117,23 @@ impl State {
             >= HONEST_SIGNER_COUNT
     }
 
+    /// Merges states that differ only in who signed a certificate of `view`, or in a vote that S2
+    /// keeps from ever joining one. No rule depends on either.
+    pub fn normalize_votes(&mut self, view: u8) {
+        let is_notarized = self.is_certified(view, |signer| signer.notarize_votes);
+        let is_nullified = self.is_certified(view, |signer| signer.nullify_votes);
+        let is_finalized = self.is_certified(view, |signer| signer.finalize_votes);
+        for validator in &mut self.validators {
+            if is_notarized {
+                validator.notarize_votes.insert(view);
+            }
+            if is_nullified || is_finalized {
+                validator.nullify_votes.set_member(view, is_nullified);
+                validator.finalize_votes.set_member(view, is_finalized);
+            }
+        }
+    }
+
     /// Whether the block of `view` is that of `ancestor_view` or descends from it.
     pub fn extends(&self, view: u8, ancestor_view: u8) -> bool {
         std::iter::successors(Some(view), |&view| self.parent_views[usize::from(view)])
@@ -135,8 +150,11 @@ impl State {
 
     /// V6 and V7.
     pub fn add_finalization(&mut self, index: usize, view: u8) {
-        if view > self.validators[index].finalization_view {
-            self.validators[index].finalization_view = view;
+        let validator = &mut self.validators[index];
+        if view > validator.finalization_view {
+            validator.finalization_view = view;
+            validator.nullifications.remove_through(view);
+            validator.skippable_views.remove_through(view);
             if self.holds_block(index, view) {
                 self.validators[index].commit_block();
             }
