@@ -1,7 +1,7 @@
 //! Proposals and votes with wrong or missing shards.
 
 use bytes::Bytes;
-use saltmarsh_consensus::{Body, Dispersal, Offense};
+use saltmarsh_consensus::{Body, Dispersal, MAX_MESSAGE_BYTES, Offense};
 use saltmarsh_types::{Decode, Encode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES};
 
 use crate::fixture::{Fixture, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status};
@@ -110,4 +110,22 @@ fn vote_of_an_oversized_proposal_is_not_stored() {
         fixture.take_offenses(),
         [(leader, Offense::MalformedMessage)]
     );
+}
+
+#[test]
+fn largest_proposal_and_response_fit_the_message_limit() {
+    for validator_count in [2, 4, 151] {
+        let mut fixture = Fixture::start_leader(validator_count, 0);
+        let block = fixture.build_first_block(&vec![1; MAX_PAYLOAD_BYTES]);
+        fixture.deliver_notarized_block(&block);
+        let request = Body::BlockRequest {
+            digest: block.header.compute_digest(),
+            held_shards: Default::default(),
+        };
+        fixture.deliver_body(fixture.peers[0], request);
+        let (_, mut message) = fixture.effects.messages.pop().unwrap();
+        assert!((MAX_PAYLOAD_BYTES..=MAX_MESSAGE_BYTES).contains(&message.to_bytes().len()));
+        message.body = Body::Proposal(fixture.build_proposal(&block));
+        assert!(message.to_bytes().len() <= MAX_MESSAGE_BYTES);
+    }
 }
