@@ -227,7 +227,11 @@ impl Validator {
     /// Copies what outlasts the epoch, and makes a detected rollback durable (R4).
     fn read_consensus_state(&mut self) -> Result<(), EngineError> {
         if let Ok(consensus) = &self.consensus {
-            self.vote_history = consensus.get_vote_history();
+            let vote_history = consensus.get_vote_history();
+            // Records of a later epoch may cover heights that clients have already seen.
+            if vote_history != VoteHistory::Complete || self.unreplayed_records.is_empty() {
+                self.vote_history = vote_history;
+            }
             self.counters = consensus.counters();
         }
         if self.vote_history == VoteHistory::Lost && !self.wal.is_lost() {
