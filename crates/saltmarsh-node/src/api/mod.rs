@@ -6,6 +6,7 @@
 mod balance_history;
 mod batch_status;
 mod batches;
+mod block_filters;
 mod blocks;
 mod body;
 mod context;

@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, yield_now};
 
+use super::block_filters::BlockFilters;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, check_range};
 use super::history::ChainReader;
@@ -33,12 +34,14 @@ const READ_COST_BYTES: u64 = 8 << 10;
 pub(super) struct ScanExecutor {
     runtime: OnceLock<Handle>,
     long_scans: Semaphore,
+    block_filters: BlockFilters,
 }
 
 impl ScanExecutor {
     pub fn new() -> Self {
         Self {
             runtime: OnceLock::new(),
+            block_filters: BlockFilters::default(),
             long_scans: Semaphore::new(MAX_RUNNING_LONG_SCANS),
         }
     }
@@ -171,7 +174,14 @@ impl<'a> BlockScan<'a> {
                 self.candidates
                     .retain(|height| (start..end).contains(height));
             }
-            None => self.candidates.extend((start.0..end.0).map(Height)),
+            None => {
+                let filters = &self.reader.context.api.scan_executor.block_filters;
+                let heights = (start.0..end.0).map(Height);
+                self.candidates.extend(heights.filter(|&height| {
+                    self.account
+                        .is_none_or(|account| filters.may_contain(height, account))
+                }));
+            }
         }
     }
 
@@ -186,6 +196,10 @@ impl<'a> BlockScan<'a> {
             .reader
             .require_available(lookup, format_args!("block {height}"))?;
         self.scanned_bytes += READ_COST_BYTES + block.payload.len() as u64;
+        if self.account.is_some() {
+            let filters = &self.reader.context.api.scan_executor.block_filters;
+            filters.add_block(&block, self.reader.height());
+        }
         Ok(block)
     }
 }
