@@ -22,7 +22,7 @@ def fetch_json(url: str) -> tuple[Any, float]:
 
 
 def list_queries(base_url: str) -> dict[str, str]:
-    """Takes the most and least frequent accounts from the first 10,000 transfers."""
+    """Takes accounts of three frequencies from the first 10,000 transfers."""
     page, _ = fetch_json(f"{base_url}/v1/feed?limit=10000")
     counts = Counter(entry["payee"] for entry in page["entries"]).most_common()
     height = page["finalized_height"]
@@ -30,7 +30,13 @@ def list_queries(base_url: str) -> dict[str, str]:
         "feed, no filter": "feed?limit=10000",
         "feed, participant 100": "feed?participant=100&limit=10000",
     }
-    for name, (account, _) in {"hot": counts[0], "cold": counts[-1]}.items():
+
+    def count_entries(account: int) -> int:
+        url = f"{base_url}/v1/accounts/{account}/statement?to_height={min(height, 1023)}"
+        return len(fetch_json(url)[0]["entries"])
+
+    cold_account = min((account for account, _ in counts[-20:]), key=count_entries)
+    for name, account in {"hot": counts[0][0], "warm": counts[-1][0], "cold": cold_account}.items():
         statement = f"accounts/{account}/statement?limit=10000"
         queries |= {
             f"statement, {name}, from the middle": f"{statement}&from_height={height * 3 // 5}",

@@ -139,6 +139,14 @@ impl Batch {
         Self::from_bytes(encoding)
     }
 
+    /// Reads an encoded batch and returns only its content, without the cost of its digest.
+    pub fn read_content(reader: &mut Reader) -> Result<BatchContent, DecodeError> {
+        reader.read::<BatchKey>()?;
+        let content = reader.read()?;
+        reader.read_signature()?;
+        Ok(content)
+    }
+
     pub fn key(&self) -> BatchKey {
         self.0.key
     }

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltmarsh_api::Cursor;
-use saltmarsh_client::FeedOptions;
+use saltmarsh_client::{Client, FeedOptions};
 use saltmarsh_crypto::Hasher;
 use saltmarsh_types::{Height, ParticipantId};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -27,22 +28,28 @@ struct StopCondition {
 
 impl Session {
     /// Runs the consumers until `load` has ended and they have reached the highest height it saw.
-    pub(super) async fn consume_feeds_during(self: &Arc<Self>, load: impl Future<Output = ()>) {
+    pub(super) async fn consume_feeds_during(
+        self: &Arc<Self>,
+        load: impl Future<Output = ()>,
+        client: &Client,
+        runtime: &Handle,
+    ) {
         let network = &self.workload.network;
         let (stop_sender, stop_receiver) = watch::channel(None);
-        let consumers: JoinSet<_> = (0..self.workload.traffic.feed_consumers)
-            .filter(|&index| {
-                self.signer
-                    .validators
-                    .contains(&(index as usize % network.validators))
-            })
-            .map(|index| {
-                self.clone().consume_feed(
-                    ParticipantId(index % network.participants),
-                    stop_receiver.clone(),
-                )
-            })
-            .collect();
+        let mut consumers = JoinSet::new();
+        for index in 0..self.workload.traffic.feed_consumers {
+            if self
+                .signer
+                .validators
+                .contains(&(index as usize % network.validators))
+            {
+                let participant = ParticipantId(index % network.participants);
+                let consumer =
+                    self.clone()
+                        .consume_feed(client.clone(), participant, stop_receiver.clone());
+                consumers.spawn_on(consumer, runtime);
+            }
+        }
         load.await;
         stop_sender.send_replace(Some(StopCondition {
             height: self.max_height.load(Ordering::Relaxed),
@@ -53,10 +60,11 @@ impl Session {
 
     async fn consume_feed(
         self: Arc<Self>,
+        client: Client,
         participant: ParticipantId,
         stop_receiver: watch::Receiver<Option<StopCondition>>,
     ) {
-        let mut feed = self.client.open_feed(FeedOptions {
+        let mut feed = client.open_feed(FeedOptions {
             cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
             participant: Some(participant),
             ..FeedOptions::default()

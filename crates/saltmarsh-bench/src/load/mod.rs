@@ -76,6 +76,13 @@ impl<'a> LoadGenerator<'a> {
             .thread_name("load")
             .enable_all()
             .build()?;
+        // Pages arrive with the acknowledgements, whose measured latency must not include parsing them.
+        let feed_runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("feed")
+            .enable_all()
+            .build()?;
+        let feed_client = self.network.create_client(None)?;
         let recorder = self.network.create_recorder(
             output_directory,
             Role::Load,
@@ -105,7 +112,7 @@ impl<'a> LoadGenerator<'a> {
             });
             runtime.block_on(async {
                 tokio::select! {
-                    () = session.run_requests() => check_interrupt(),
+                    () = session.run_requests(&feed_client, feed_runtime.handle()) => check_interrupt(),
                     error = wait_for_interrupt() => error,
                 }
             })
@@ -142,8 +149,9 @@ impl Session {
         Ok(())
     }
 
-    async fn run_requests(self: &Arc<Self>) {
-        self.consume_feeds_during(self.send_load()).await;
+    async fn run_requests(self: &Arc<Self>, feed_client: &Client, feed_runtime: &Handle) {
+        self.consume_feeds_during(self.send_load(), feed_client, feed_runtime)
+            .await;
         self.audit_ledger().await;
     }
 

@@ -164,6 +164,11 @@ impl Consumer {
         let deadline = Instant::now() + self.max_wait;
         let mut changes = self.context.node().snapshot.subscribe();
         loop {
+            let is_past_tip = self.cursor.height > self.context.get_reader()?.height();
+            if is_past_tip && Instant::now() < deadline && !self.context.node().is_stopping() {
+                // After a timeout, the scan returns an empty page.
+                let _ = timeout_at(deadline, changes.changed()).await;
+            }
             if self.context.node().is_stopping() {
                 return Err(ApiError::new(
                     ErrorCode::NotReady,
@@ -188,10 +193,7 @@ impl Consumer {
             });
             let (bytes, next_cursor, is_idle) = scan.await?;
             self.cursor = next_cursor;
-            if !is_idle
-                || Instant::now() >= deadline
-                || timeout_at(deadline, changes.changed()).await.is_err()
-            {
+            if !is_idle || Instant::now() >= deadline {
                 return Ok(bytes);
             }
         }

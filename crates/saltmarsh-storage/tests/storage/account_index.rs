@@ -43,13 +43,13 @@ fn generate_store(
             id: build_batch_id(header.timestamp_ms, height),
             participant: ParticipantId(0),
         };
-        let batches = vec![
-            Batch::assemble(key, &BatchContent::Transfers(transfers.collect()), |_| {
-                Bytes::new()
-            })
-            .unwrap(),
-        ];
-        let outcomes = (0..transfers_per_block)
+        let operation =
+            BatchContent::Operation(Box::new(Operation::ChangeValidators(Bytes::new())));
+        let contents = [operation, BatchContent::Transfers(transfers.collect())];
+        let batches = contents
+            .map(|content| Batch::assemble(key, &content, |_| Bytes::new()).unwrap())
+            .to_vec();
+        let outcomes = (0..=transfers_per_block)
             .map(|_| Outcome::ALL[usize::from(generator.random_ratio(1, 5))])
             .collect();
         let (payload, parent) = (encode_payload(&batches), header.compute_digest());
@@ -58,7 +58,7 @@ fn generate_store(
             height: Height(height),
             parent,
             payload_size: payload.len() as u32,
-            receipt_count: transfers_per_block as u32,
+            receipt_count: transfers_per_block as u32 + 1,
             total_transfer_count: height * transfers_per_block as u64,
             history_root: frontier.root(),
             ..header
@@ -86,7 +86,11 @@ fn scan_activity(
         .iter()
         .filter(|block| window.heights().contains(&block.header.height))
     {
-        for (transfer, outcome) in block.batches[0].transfers().iter().zip(&block.outcomes) {
+        for (transfer, outcome) in block.batches[1]
+            .transfers()
+            .iter()
+            .zip(&block.outcomes[1..])
+        {
             let amount = transfer.amount * u64::from(outcome.is_settled());
             for (side, change) in [
                 (transfer.payer, amount.wrapping_neg()),

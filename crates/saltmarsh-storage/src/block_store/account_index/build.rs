@@ -1,23 +1,30 @@
-//! Builds one index file with an external bucket sort, in about 3 MB of memory.
+//! Builds one index file with an external bucket sort, in 2 MB plus 0.6 bytes per account.
 //!
 //! Each side of a transfer becomes a posting in the bucket `key % bucket_count`. Full buckets spill
 //! to a temporary file. Each bucket is then aggregated into its pages, `key % page_count`.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use saltmarsh_types::codec::{write_bytes, write_varint};
-use saltmarsh_types::{AccountId, DecodeError, ExecutedBlock, Height, Reader};
+use saltmarsh_types::{
+    AccountId, Batch, BatchContent, Block, DecodeError, Height, MAX_ACCOUNTS, Outcome, Reader,
+    read_outcomes,
+};
 
 use super::{
-    HEADER_BYTES, HEADER_PAGE_INDEX, INDEX_DIRECTORY, IndexWindow, PAGE_ENTRY_BYTES, decode_zigzag,
-    encode_zigzag, get_key,
+    HEADER_BYTES, HEADER_PAGE_INDEX, INDEX_DIRECTORY, IndexWindow, PAGE_ENTRY_BYTES, encode_zigzag,
+    get_key,
 };
 use crate::{BlockStore, File, Result};
 
 const MAX_BUCKET_COUNT: u32 = 256;
 const BUCKET_BUFFER_BYTES: usize = 8 << 10;
-/// Three varints: slot, block offset and balance change.
-const MAX_POSTING_BYTES: usize = 5 + 2 + 10;
+/// Keeps the records of one bucket in the processor's cache.
+const SLOTS_PER_BUCKET: u32 = 8192;
+const SLOT_BITS: u32 = 21;
+const BLOCK_OFFSET_BITS: u32 = IndexWindow::BLOCK_COUNT.ilog2();
+const _: () = assert!(MAX_ACCOUNTS as u32 / MAX_BUCKET_COUNT < 1 << SLOT_BITS);
 /// Gives pages of 3 to 6 KB.
 const TRANSFERS_PER_PAGE: u64 = 1024;
 const MAX_PAGE_COUNT: u64 = 4096;
@@ -30,12 +37,36 @@ struct Bucket {
     checksum: crc32fast::Hasher,
 }
 
-#[derive(Default)]
+/// From the highest bit: a signed 32-bit balance change, whether its unit is 2^32, the block's
+/// offset in the window, and the slot, which is `key / bucket_count`.
+#[derive(Clone, Copy)]
+struct Posting(u64);
+
+impl Posting {
+    fn new(slot: u32, block_offset: u32, change: i32, is_high_half: bool) -> Self {
+        let position = u32::from(is_high_half) << 31 | block_offset << SLOT_BITS | slot;
+        Self((change as u64) << 32 | u64::from(position))
+    }
+
+    fn slot(self) -> usize {
+        self.0 as usize % (1 << SLOT_BITS)
+    }
+
+    fn block_offset(self) -> usize {
+        (self.0 >> SLOT_BITS) as usize % (1 << BLOCK_OFFSET_BITS)
+    }
+
+    fn change(self) -> u64 {
+        ((self.0 as i64 >> 32) as u64) << (32 * (self.0 >> 31 & 1))
+    }
+}
+
+#[derive(Clone, Default)]
 struct Record {
     net_change: u64,
-    last_block_offset: u64,
-    /// Varint differences between block offsets; empty for an unused slot.
-    height_gaps: Vec<u8>,
+    /// Has a bit for each nonzero element of `block_bitmap`.
+    word_bitmap: u64,
+    block_bitmap: [u64; IndexWindow::BLOCK_COUNT as usize / 64],
 }
 
 struct AccountIndexBuilder<'a> {
@@ -79,8 +110,11 @@ impl BlockStore {
         let transfer_count = last.total_transfer_count - first.total_transfer_count;
         let mut builder = AccountIndexBuilder::new(self, window, account_count, transfer_count)?;
         for height in start.0..end.0 {
-            match self.get_uncached_block(Height(height))?.into_option() {
-                Some(block) if should_continue() => builder.add_block(&block)?,
+            let encoding = self.get_encoded_block(Height(height))?.into_option();
+            match encoding.map(decode_contents) {
+                Some(Ok((contents, outcomes))) if should_continue() => {
+                    builder.add_block((height - start.0) as u32, &contents, &outcomes)?;
+                }
                 _ => return Ok(false),
             }
         }
@@ -97,8 +131,9 @@ impl<'a> AccountIndexBuilder<'a> {
     ) -> Result<Self> {
         let file_system = &store.0.directory.file_system;
         file_system.create_directory(INDEX_DIRECTORY)?;
+        let min_page_count = (account_count / SLOTS_PER_BUCKET).min(MAX_BUCKET_COUNT);
         let page_count = (transfer_count / TRANSFERS_PER_PAGE)
-            .min(MAX_PAGE_COUNT)
+            .clamp(min_page_count.into(), MAX_PAGE_COUNT)
             .next_power_of_two() as u32;
         let buckets = (0..page_count.min(MAX_BUCKET_COUNT)).map(|_| Bucket {
             buffer: Vec::with_capacity(BUCKET_BUFFER_BYTES),
@@ -116,58 +151,77 @@ impl<'a> AccountIndexBuilder<'a> {
         })
     }
 
-    fn add_block(&mut self, block: &ExecutedBlock) -> Result<()> {
-        let block_offset = block.header.height.0 % IndexWindow::BLOCK_COUNT;
-        for executed in block.list_batches() {
-            for (transfer, outcome) in executed.batch.transfers().iter().zip(executed.outcomes) {
-                let amount = if outcome.is_settled() {
-                    transfer.amount
-                } else {
-                    0
-                };
-                self.add_posting(transfer.payer, block_offset, amount.wrapping_neg())?;
-                self.add_posting(transfer.payee, block_offset, amount)?;
+    fn add_block(
+        &mut self,
+        block_offset: u32,
+        contents: &[BatchContent],
+        outcomes: &[Outcome],
+    ) -> Result<()> {
+        let mut outcomes = outcomes.iter();
+        for content in contents {
+            let BatchContent::Transfers(transfers) = content else {
+                outcomes.next();
+                continue;
+            };
+            for (transfer, outcome) in transfers.iter().zip(&mut outcomes) {
+                let amount = transfer.amount * u64::from(outcome.is_settled());
+                self.add_change(transfer.payer, block_offset, amount.wrapping_neg())?;
+                self.add_change(transfer.payee, block_offset, amount)?;
             }
         }
         Ok(())
     }
 
-    #[inline]
-    fn add_posting(&mut self, account: AccountId, block_offset: u64, change: u64) -> Result<()> {
+    #[inline(always)]
+    fn add_change(&mut self, account: AccountId, block_offset: u32, change: u64) -> Result<()> {
         let key = get_key(account, self.account_count);
         let change = if key == self.account_count { 0 } else { change };
-        let bucket_count = self.buckets.len();
-        let bucket = &mut self.buckets[key as usize & (bucket_count - 1)];
-        let slot = key >> bucket_count.trailing_zeros();
-        for value in [slot.into(), block_offset, encode_zigzag(change)] {
-            write_varint(&mut bucket.buffer, value);
+        let bucket_index = key as usize & (self.buckets.len() - 1);
+        let slot = key >> self.buckets.len().trailing_zeros();
+        let low_half = change as i32;
+        let high_half = (change.wrapping_sub(low_half as u64) >> 32) as i32;
+        let buffer = &mut self.buckets[bucket_index].buffer;
+        buffer.extend(
+            Posting::new(slot, block_offset, low_half, false)
+                .0
+                .to_le_bytes(),
+        );
+        if high_half != 0 {
+            buffer.extend(
+                Posting::new(slot, block_offset, high_half, true)
+                    .0
+                    .to_le_bytes(),
+            );
         }
-        if bucket.buffer.len() + MAX_POSTING_BYTES > BUCKET_BUFFER_BYTES {
-            let start = self.spill_bytes;
-            self.spill_file.write_at(start, &bucket.buffer)?;
-            self.spill_bytes += bucket.buffer.len() as u64;
-            bucket.spilled_ranges.push(start..self.spill_bytes);
-            bucket.checksum.update(&bucket.buffer);
-            bucket.buffer.clear();
+        if buffer.len() + 2 * size_of::<Posting>() > BUCKET_BUFFER_BYTES {
+            self.spill_bucket(bucket_index)?;
         }
         Ok(())
     }
 
+    #[cold]
+    fn spill_bucket(&mut self, bucket_index: usize) -> Result<()> {
+        let (bucket, start) = (&mut self.buckets[bucket_index], self.spill_bytes);
+        self.spill_file.write_at(start, &bucket.buffer)?;
+        self.spill_bytes += bucket.buffer.len() as u64;
+        bucket.spilled_ranges.push(start..self.spill_bytes);
+        bucket.checksum.update(&bucket.buffer);
+        bucket.buffer.clear();
+        Ok(())
+    }
+
     /// Adds the postings of `bucket` to `records`. Returns whether the spill file was intact.
-    fn aggregate_bucket(&self, bucket: Bucket, records: &mut Vec<Record>) -> Result<bool> {
-        let max_slot = (self.account_count / self.page_count.min(MAX_BUCKET_COUNT)) as usize;
+    fn aggregate_bucket(&self, bucket: Bucket, records: &mut [Record]) -> Result<bool> {
         let mut checksum = crc32fast::Hasher::new();
         for range in bucket.spilled_ranges {
             let postings = self
                 .spill_file
                 .read_at(range.start, (range.end - range.start) as usize)?;
             checksum.update(&postings);
-            if aggregate_postings(postings, max_slot, records).is_err() {
-                return Ok(false);
-            }
+            aggregate_postings(&postings, records);
         }
-        Ok(checksum.finalize() == bucket.checksum.finalize()
-            && aggregate_postings(bucket.buffer, max_slot, records).is_ok())
+        aggregate_postings(&bucket.buffer, records);
+        Ok(checksum.finalize() == bucket.checksum.finalize())
     }
 
     fn write_file(mut self, mut should_continue: impl FnMut() -> bool) -> Result<bool> {
@@ -177,7 +231,8 @@ impl<'a> AccountIndexBuilder<'a> {
         let pages_per_bucket = page_count / bucket_count;
         let mut page_offsets = vec![[0; 2]; page_count];
         let mut file_bytes = HEADER_BYTES + page_count * PAGE_ENTRY_BYTES;
-        let (mut records, mut output) = (Vec::new(), Vec::new());
+        let mut records = vec![Record::default(); self.account_count as usize / bucket_count + 1];
+        let mut output = Vec::new();
         for (bucket_index, bucket) in std::mem::take(&mut self.buckets).into_iter().enumerate() {
             if !should_continue() || !self.aggregate_bucket(bucket, &mut records)? {
                 return Ok(false);
@@ -231,43 +286,65 @@ impl Drop for AccountIndexBuilder<'_> {
     }
 }
 
-fn aggregate_postings(
-    postings: Vec<u8>,
-    max_slot: usize,
-    records: &mut Vec<Record>,
-) -> Result<(), DecodeError> {
-    let mut reader = Reader::new(postings.into());
-    while reader.remaining() > 0 {
-        let slot = reader.read_count("slot", max_slot)?;
-        let (block_offset, change) = (reader.read_varint()?, decode_zigzag(reader.read_varint()?));
-        if slot >= records.len() {
-            records.resize_with(slot + 1, Record::default);
-        }
-        let record = &mut records[slot];
-        record.net_change = record.net_change.wrapping_add(change);
-        if record.height_gaps.is_empty() || block_offset > record.last_block_offset {
-            write_varint(
-                &mut record.height_gaps,
-                block_offset - record.last_block_offset,
-            );
-            record.last_block_offset = block_offset;
+/// Returns the batch contents and the outcomes of an encoded `ExecutedBlock`.
+fn decode_contents(encoding: Bytes) -> Result<(Vec<BatchContent>, Vec<Outcome>), DecodeError> {
+    let mut reader = Reader::new(encoding);
+    let Block { header, payload } = reader.read()?;
+    let (mut payload_reader, mut contents) = (Reader::new(payload), Vec::new());
+    while payload_reader.remaining() > 0 {
+        contents.push(Batch::read_content(&mut payload_reader)?);
+    }
+    Ok((
+        contents,
+        read_outcomes(&mut reader, header.receipt_count as usize)?,
+    ))
+}
+
+/// Ignores a slot outside `records`, which only damage causes and the caller's checksum detects.
+fn aggregate_postings(postings: &[u8], records: &mut [Record]) {
+    for &bytes in postings.as_chunks().0 {
+        let posting = Posting(u64::from_le_bytes(bytes));
+        if let Some(record) = records.get_mut(posting.slot()) {
+            let word_index = posting.block_offset() / 64;
+            record.net_change = record.net_change.wrapping_add(posting.change());
+            record.word_bitmap |= 1 << word_index;
+            record.block_bitmap[word_index] |= 1 << (posting.block_offset() % 64);
         }
     }
-    Ok(())
+}
+
+/// Clears `bitmap` and returns the indexes of its set bits in ascending order.
+fn drain_bits(bitmap: &mut u64) -> impl Iterator<Item = u64> + use<> {
+    let mut bits = std::mem::take(bitmap);
+    std::iter::from_fn(move || {
+        let index = bits.trailing_zeros();
+        bits &= bits.checked_sub(1)?;
+        Some(index.into())
+    })
 }
 
 /// Appends the used elements of `records` as one page, and resets them.
 fn drain_records<'a>(records: impl Iterator<Item = &'a mut Record>, output: &mut Vec<u8>) {
-    let mut previous_slot = 0;
+    let (mut previous_slot, mut height_gaps) = (0, Vec::new());
     for (slot, record) in (0..)
         .zip(records)
-        .filter(|(_, record)| !record.height_gaps.is_empty())
+        .filter(|(_, record)| record.word_bitmap != 0)
     {
+        let mut previous_offset = 0;
+        for word_index in drain_bits(&mut record.word_bitmap) {
+            for bit_index in drain_bits(&mut record.block_bitmap[word_index as usize]) {
+                let block_offset = 64 * word_index + bit_index;
+                write_varint(&mut height_gaps, block_offset - previous_offset);
+                previous_offset = block_offset;
+            }
+        }
         write_varint(output, slot - previous_slot);
-        write_varint(output, encode_zigzag(record.net_change));
-        write_bytes(output, &record.height_gaps);
+        write_varint(
+            output,
+            encode_zigzag(std::mem::take(&mut record.net_change)),
+        );
+        write_bytes(output, &height_gaps);
         previous_slot = slot;
-        record.height_gaps.clear();
-        (record.net_change, record.last_block_offset) = (0, 0);
+        height_gaps.clear();
     }
 }
