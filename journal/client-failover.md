@@ -58,3 +58,8 @@ every validator appeared silent, and leaving a silent validator was exempt from 
 as were reads. Every hedge now takes a token. Five-second runs then sent 1.6 to 2.1, which includes
 the initial burst. Part of the first result was the mock's own limit of 200 streams per connection.
 The client used 50 µs of CPU per operation in one such run, with a flat profile.
+
+The same load on four real validators that were starved of CPU failed 16,000 streams: a probe queued
+for more than 5 s closed a connection that was still delivering responses. A probe now closes it only
+after complete silence, and no stream failed in the repeated run. Both runs acknowledged all 59,685
+batches, with a p99 of 7.3 to 7.4 s. This rate has not been measured on an idle machine.

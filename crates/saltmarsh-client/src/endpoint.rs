@@ -20,7 +20,7 @@ use crate::observer::Observation;
 use crate::retry::get_retry_delay;
 use crate::{ClientError, Observer, Request, Response, TransportError};
 
-/// A probe that takes longer closes the connections, which may be open only on our side.
+/// Silence for this long during a probe closes the connections, which may be open only on our side.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Endpoint {
@@ -223,12 +223,16 @@ impl Endpoint {
 
     pub async fn probe_readiness(&self) {
         let request = Request::new(paths::READINESS, &[], ());
+        let started_at = Instant::now();
         let exchange = async { self.start_request(&request).await?.read_body().await };
         let result = tokio::time::timeout(PROBE_TIMEOUT, exchange)
             .await
             .unwrap_or_else(|_| {
-                self.interactive.close_connection();
-                self.bulk.close_connection();
+                // A busy validator still answers the requests ahead of the probe.
+                if !self.health().has_responded_since(started_at) {
+                    self.interactive.close_connection();
+                    self.bulk.close_connection();
+                }
                 let cause = TransportError::Connect {
                     url: self.url.clone(),
                     reason: format!("no response within {PROBE_TIMEOUT:?}"),
