@@ -8,7 +8,7 @@ use saltmarsh_engine::{Activity, Services, Validator};
 use saltmarsh_storage::{BlockStore, Lookup, MemoryFileSystem, Wal};
 use saltmarsh_types::{Decode, Encode, Epoch, Header, Height, View, Vote, VoteKind};
 
-use super::{Checker, NodeModel};
+use super::{Checker, NodeModel, compute_quorum};
 use crate::coverage::CodePath;
 use crate::payload::describe_vote;
 use crate::{NodeIndex, Payload};
@@ -219,11 +219,18 @@ impl Checker {
         let is_sender_honest = !self.is_byzantine(sender);
         let model = &mut self.nodes[node];
         let process = &mut model.recovery.process;
-        if is_sender_honest
-            && *nonce == process.nonce
+        let answers = process
+            .answering_peers
+            .iter()
+            .filter(|answer| answer.0 == status.epoch);
+        let may_have_ended =
+            answers.count() + 1 >= compute_quorum(validator.validators().validator_count());
+        if *nonce == process.nonce
             && status.epoch == validator.validators().epoch()
             && validator.get_activity() == Activity::Recovering
             && process.answering_peers.insert((status.epoch, sender))
+            && is_sender_honest
+            && !may_have_ended
             && let Some((signed, (height, _))) = latest_vote.as_ref().zip(model.checked_state)
         {
             process.has_received_forgotten_vote |= signed.vote.view

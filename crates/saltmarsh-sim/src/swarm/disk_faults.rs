@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use saltmarsh_consensus::Body;
 use saltmarsh_storage::{FileSystem, MemoryFileSystem};
 
 use super::Run;
 use super::faults::Fault;
-use crate::NodeIndex;
 use crate::trace::trace;
+use crate::{Envelope, FilterAction, NodeIndex};
 
 const MAX_BACKUP_GAP: Duration = Duration::from_secs(3);
+
+/// The length of each phase of a compound fault: enough for a view to time out.
+const PHASE_DURATION: Duration = Duration::from_millis(1500);
 
 /// Each node's earlier disks, oldest first.
 pub(super) type Backups = BTreeMap<NodeIndex, Vec<MemoryFileSystem>>;
@@ -54,6 +58,68 @@ impl Run {
             (_, None) => return false,
         }
         true
+    }
+
+    /// After one phase, wipes and restarts `node`, and drops the messages that match `is_dropped` for another.
+    fn schedule_wipe(&mut self, node: NodeIndex, is_dropped: impl Fn(&Envelope) -> bool + 'static) {
+        self.schedule_action(PHASE_DURATION, move |run| {
+            if run.inject_disk_loss(Fault::Wipe, node) {
+                run.schedule_start(node, Duration::ZERO);
+                run.drop_messages_for_phase(is_dropped);
+            }
+        });
+    }
+
+    fn drop_messages_for_phase(&mut self, is_dropped: impl Fn(&Envelope) -> bool + 'static) {
+        self.add_temporary_filter(PHASE_DURATION, move |_, envelope| {
+            if is_dropped(envelope) {
+                FilterAction::Drop
+            } else {
+                FilterAction::Deliver
+            }
+        });
+    }
+
+    /// Reaches the state that needs the full abstention of R4.
+    pub(super) fn inject_wipe_while_ahead(&mut self, node: NodeIndex) {
+        let has_signatures = |envelope: &Envelope| {
+            matches!(
+                envelope.payload.get_body(),
+                Some(Body::Vote(_) | Body::Signatures(_))
+            )
+        };
+        self.drop_messages_for_phase(move |envelope| {
+            envelope.recipient != node && has_signatures(envelope)
+        });
+        self.schedule_wipe(node, |envelope| envelope.payload.get_vote().is_some());
+    }
+
+    /// Reaches the state that needs all q answers of R4.
+    pub(super) fn inject_wipe_among_lagging_peers(&mut self, node: NodeIndex) {
+        let peers = self
+            .cluster
+            .list_nodes()
+            .filter(|&peer| peer != node && !self.cluster.checker.is_byzantine(peer));
+        let lagging_peers = peers
+            .clone()
+            .choose_multiple(&mut self.random, self.fault_budget);
+        let current_peers: Vec<_> = peers.filter(|peer| !lagging_peers.contains(peer)).collect();
+        let build_predicate = |nodes: Vec<NodeIndex>| {
+            move |envelope: &Envelope| {
+                nodes.contains(&envelope.sender) != nodes.contains(&envelope.recipient)
+            }
+        };
+        self.drop_messages_for_phase(build_predicate(lagging_peers));
+        let is_crossing = build_predicate(current_peers);
+        let scripted_nodes = self.plan.scripted_nodes.clone();
+        self.schedule_wipe(node, move |envelope| {
+            // Byzantine peers answer the query, and reveal no certificate.
+            let is_answer = matches!(
+                envelope.payload.get_body(),
+                Some(Body::Status | Body::RecoveryResponse { .. })
+            );
+            is_crossing(envelope) || (scripted_nodes.contains(&envelope.sender) && !is_answer)
+        });
     }
 
     /// Inverts bits while `node` may be running, or stops it and truncates or removes files.

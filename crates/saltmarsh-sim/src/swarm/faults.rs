@@ -35,6 +35,10 @@ pub(super) enum Fault {
     FailedSync,
     FullDisk,
     Wipe,
+    /// A node is wiped when it alone has entered the latest view.
+    WipeWhileAhead,
+    /// A wiped node reaches only Byzantine peers, and honest ones that lag by several views.
+    WipeAmongLaggingPeers,
     Corruption,
     Rollback,
     FullBlock,
@@ -52,6 +56,8 @@ impl Fault {
             Self::ValidatorAddition
             | Self::ValidatorRemoval
             | Self::SchemeChange
+            | Self::WipeWhileAhead
+            | Self::WipeAmongLaggingPeers
             | Self::ClusterPowerLoss => 0.5,
             Self::VotePartition => 1.6,
             _ => 1.0,
@@ -190,6 +196,8 @@ impl Run {
             Fault::Wipe | Fault::Corruption | Fault::Rollback => {
                 is_applied = self.inject_disk_loss(fault, node)
             }
+            Fault::WipeWhileAhead => self.inject_wipe_while_ahead(node),
+            Fault::WipeAmongLaggingPeers => self.inject_wipe_among_lagging_peers(node),
             Fault::FullBlock => self.submit_full_block(node),
             Fault::KeyRotation
             | Fault::ValidatorAddition
@@ -215,7 +223,7 @@ impl Run {
         self.schedule_start(node, delay);
     }
 
-    fn schedule_start(&mut self, node: NodeIndex, delay: Duration) {
+    pub(super) fn schedule_start(&mut self, node: NodeIndex, delay: Duration) {
         if self.restarting_nodes.insert(node) {
             self.schedule_action(delay, move |run| {
                 run.restarting_nodes.remove(&node);

@@ -13,7 +13,7 @@ use crate::trace::trace;
 use crate::{Envelope, FilterAction, LinkState, NodeIndex};
 
 impl Run {
-    fn add_temporary_filter(
+    pub(super) fn add_temporary_filter(
         &mut self,
         duration: Duration,
         mut filter: impl FnMut(&mut ChaCha8Rng, &Envelope) -> FilterAction + 'static,
