@@ -185,3 +185,25 @@ fn votes_of_a_later_epoch_are_replayed_after_the_loss_of_the_block_store() {
     cluster.start_node(0);
     cluster.wait_for_height(TIMEOUT, &[0], Height(5));
 }
+
+#[test]
+fn first_leader_of_an_epoch_is_not_skipped_for_entering_it_last() {
+    for slow_node in 0..4 {
+        let mut cluster = Cluster::start_default(4);
+        cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(2));
+        for peer in (0..4).filter(|&peer| peer != slow_node) {
+            cluster.set_link_delay(slow_node, peer, Duration::from_millis(50));
+        }
+        let change = build_key_rotation(cluster.test_network().validators(), ValidatorId(0), 1);
+        finalize_change(&mut cluster, &change);
+        cluster.run_for(Duration::from_secs(2));
+        for node in 0..4 {
+            let votes = cluster.list_votes(node).filter(|vote| vote.epoch.0 == 1);
+            let kinds: Vec<_> = votes.map(|vote| vote.kind).collect();
+            assert!(
+                kinds.contains(&VoteKind::Finalize) && !kinds.contains(&VoteKind::Nullify),
+                "{kinds:?}"
+            );
+        }
+    }
+}

@@ -44,10 +44,16 @@ impl Consensus {
     }
 
     /// Whether the current leader is not live although a quorum is.
-    pub(super) fn should_skip_leader(&self) -> bool {
+    pub(super) fn should_skip_leader(&mut self) -> bool {
         if self.get_proposal(self.view).is_some()
             || self.view.0 > self.get_finalization_view().0 + MAX_IMMEDIATE_SKIP_VIEWS
         {
+            return false;
+        }
+        // Validators enter an epoch at different times, and its first leader may be among the last.
+        let is_first_view =
+            self.finalized.epoch != self.epoch() && self.view == self.finalized.view.next();
+        if is_first_view && !self.poll_timer(self.get_proposal_time()) {
             return false;
         }
         let lowest_live_view = self.get_lowest_live_view();
