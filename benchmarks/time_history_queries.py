@@ -32,11 +32,17 @@ def list_queries(base_url: str) -> dict[str, str]:
     }
 
     def count_entries(account: int) -> int:
-        url = f"{base_url}/v1/accounts/{account}/statement?to_height={min(height, 1023)}"
+        url = (
+            f"{base_url}/v1/accounts/{account}/statement?to_height={min(height, 1023)}"
+        )
         return len(fetch_json(url)[0]["entries"])
 
     cold_account = min((account for account, _ in counts[-20:]), key=count_entries)
-    for name, account in {"hot": counts[0][0], "warm": counts[-1][0], "cold": cold_account}.items():
+    for name, account in {
+        "hot": counts[0][0],
+        "warm": counts[-1][0],
+        "cold": cold_account,
+    }.items():
         statement = f"accounts/{account}/statement?limit=10000"
         queries |= {
             f"statement, {name}, from the middle": f"{statement}&from_height={height * 3 // 5}",

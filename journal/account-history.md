@@ -1,0 +1,58 @@
+# Finding an account's entries and past balances
+
+A day is 216,000 blocks and 35 GB, and only two snapshots are kept. At 0.2 ms per block, a scan
+takes 43 s per day of history, once for the opening balance and once for the entries. The budget for
+anything better was 14% of the payload on disk, about 0.4 ms per block and a few MB.
+
+Measurements are on 9,000 reference blocks, on a 32-core machine with a load average of 150 to 230.
+
+## Rejected by calculation
+
+| Option | Why not |
+|---|---|
+| A key-value store with a row per entry | 8,000 rows per block leave 2.8 bytes per row |
+| Keep every snapshot | 10% of the payload, and it finds no entries |
+| Bloom filters alone | No balances, and each 1% of false positives reads 2,160 blocks per day |
+| Build on first use | The first statement after a month waits for an hour |
+| Sort a window in memory | 8.2 million postings are 66 MB |
+
+The choice is one file per 1,024 blocks with each account's net change and heights: 11.5 MB, 6.6% of
+the segments. Amounts stay in the blocks, so a warm account pays one block read per entry.
+
+## Building a file
+
+| Version | CPU per block | Of which user |
+|---|---|---|
+| Varint postings, a growing byte vector per account, full block decoding | about 0.95 ms | about 0.75 ms |
+| 8-byte postings, a 1,024-bit bitmap per account, no batch digests | 0.56 ms | 0.35 ms |
+
+The two versions wrote identical files. The three changes were not timed separately; the first
+version's profile had 17% in writing postings, 20% in aggregating them and 13% in SHA-256. It also
+had a bug: a sparse window used one bucket, and so one record per account in memory. The result still
+misses 0.4 ms. The 0.21 ms of kernel time reads the segments and passes the postings through a
+temporary file; indexing blocks while they are still decoded in memory would save the reading.
+
+## The blocks above the last file
+
+With 808 unindexed blocks, every account query read all of them. Per-block Bloom filters, built by
+the first scan and shared by all accounts, gave for a warm account:
+
+| Statement | Without, ms | With, ms |
+|---|---|---|
+| From the middle | 395, 205, 204 | 103, 63, 67 |
+| From genesis | 296, 293, 286 | 194, 172, 149 |
+
+The query that builds the filters pays: 463 ms against 378 ms.
+
+## Feed consumers
+
+Consumers pull from the block store on one low-priority thread. A broadcast queue was not built: it
+needs an overflow policy, and the storage path must exist for reconnections anyway.
+
+The first comparison of 0 and 200 consumers at 31 validators showed a p50 acknowledgement latency of
+280, 274, 312 against 333, 335, 348 ms, and a p99 of 533, 494, 572 against 576, 587, 590 ms. The scan
+thread had only 5% of the CPU samples, but the load generator parsed the pages on the threads that
+timed the acknowledgements. Two changes followed together: the consumers got their own thread and
+client, and a long poll past the tip no longer visits the scan thread before it waits. The difference
+then fell within the noise (`docs/feed.md`). The noise was as large as the first difference, so the
+cause is not proven.
