@@ -10,6 +10,7 @@
 
 pub mod files;
 pub mod paths;
+pub mod report;
 
 mod batch;
 mod block;

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
+use saltmarsh_api::report::ProofReport;
 use saltmarsh_node::read_json;
 use saltmarsh_types::{
     EvidenceFile, FileKind, Genesis, NetworkId, PinnedCheckpoint, TrustAnchor, ValidatorSet,
@@ -17,7 +18,7 @@ use serde_json::json;
 use crate::exit;
 use crate::files::{decode_contents, decode_file, read_file};
 use crate::output::{OutputArguments, print_json};
-use report::{EvidenceReport, ProofReport};
+use report::{EvidenceReport, print_proof};
 
 #[derive(clap::Args)]
 #[command(group = ArgGroup::new("anchor").args(["validators", "genesis", "chain"]).required(true).multiple(true))]
@@ -121,6 +122,6 @@ pub fn verify_file(path: &Path, anchor: &TrustAnchor, output: OutputArguments) -
         .verify_proof(&decode_contents(path, contents)?)
         .with_context(describe_failure)?;
     let report = ProofReport::new(&proof);
-    output.print_result(&report, || report.print_text())?;
+    output.print_result(&report, || print_proof(&report))?;
     Ok(report.settled_count > 0 && report.rejected_count == 0)
 }
