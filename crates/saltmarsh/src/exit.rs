@@ -9,7 +9,7 @@ use crate::output::OutputClosed;
 /// A transfer or operation is final, but was rejected and changed nothing.
 pub const REJECTED: u8 = 3;
 /// A batch may have executed or may still execute.
-const UNRESOLVED: u8 = 4;
+pub const UNRESOLVED: u8 = 4;
 /// A transfer settled, but its report or proof could not be written.
 pub const OUTPUT_INCOMPLETE: u8 = 5;
 /// What a shell reports for a process that SIGPIPE ended.

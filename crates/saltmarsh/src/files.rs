@@ -10,16 +10,17 @@ use saltmarsh_types::{Decode, MAX_PROOF_FILE_BYTES};
 
 /// Reads a binary file of at most [`MAX_PROOF_FILE_BYTES`].
 pub fn read_file(path: &Path) -> Result<Bytes> {
+    read_bounded_file(path, MAX_PROOF_FILE_BYTES)
+}
+
+pub fn read_bounded_file(path: &Path, max_bytes: usize) -> Result<Bytes> {
     let mut contents = Vec::new();
     File::open(path)
-        .and_then(|file| {
-            file.take(MAX_PROOF_FILE_BYTES as u64 + 1)
-                .read_to_end(&mut contents)
-        })
+        .and_then(|file| file.take(max_bytes as u64 + 1).read_to_end(&mut contents))
         .with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(
-        contents.len() <= MAX_PROOF_FILE_BYTES,
-        "{} exceeds the limit of {MAX_PROOF_FILE_BYTES} bytes",
+        contents.len() <= max_bytes,
+        "{} exceeds the limit of {max_bytes} bytes",
         path.display()
     );
     Ok(contents.into())
@@ -40,4 +41,11 @@ pub fn write_file(path: &Path, contents: &[u8]) -> Result<()> {
 
 pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> Result<()> {
+    File::open(path.with_file_name("."))
+        .and_then(|directory| directory.sync_all())
+        .with_context(|| format!("cannot sync the directory of {}", path.display()))
 }

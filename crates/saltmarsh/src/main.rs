@@ -9,6 +9,7 @@ mod exit;
 mod files;
 mod local_network;
 mod parsers;
+mod payment_file;
 
 use std::process::ExitCode;
 

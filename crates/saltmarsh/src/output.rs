@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
 use serde::Serialize;
 
@@ -113,4 +114,19 @@ pub fn format_route(transfer: &Transfer) -> String {
         Some(reference) => format!("{route}, reference {reference}"),
         None => route,
     }
+}
+
+/// Returns a bar on standard error, which is hidden unless that is a terminal.
+pub fn start_progress_bar(phase: &'static str, item_count: u64, unit: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(
+        "{prefix:8} {wide_bar} {human_pos}/{human_len} {msg}, {eta} left",
+    )
+    .expect("the template is valid");
+    let progress_bar = ProgressBar::new(item_count)
+        .with_style(style)
+        .with_prefix(phase)
+        .with_message(unit)
+        .with_finish(ProgressFinish::AndClear);
+    progress_bar.tick();
+    progress_bar
 }

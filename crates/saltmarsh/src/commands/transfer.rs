@@ -1,10 +1,10 @@
-//! `saltmarsh transfer`: signs and submits one transfer.
+//! `saltmarsh transfer`: signs and submits one transfer, or those of a payment file.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use saltmarsh_api::{ClaimRequest, TransferJson};
 use saltmarsh_client::generate_batch_id;
 use saltmarsh_types::{AccountId, BatchId, Reference, Transfer};
@@ -17,32 +17,59 @@ use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
 };
 use crate::parsers::parse_amount;
+use crate::payment_file::FileArguments;
 
 #[derive(clap::Args)]
+#[command(
+    mut_arg("amount", |amount| amount.required(false).required_unless_present("file")),
+    override_usage = "saltmarsh transfer [OPTIONS] --from <ACCOUNT> --to <ACCOUNT> --amount <MINOR_UNITS>\n       saltmarsh transfer [OPTIONS] --file <FILE>"
+)]
 pub struct Arguments {
     /// The payer account, which the configured participant must own
-    #[arg(long, alias = "payer", value_name = "ACCOUNT")]
-    from: AccountId,
+    #[arg(
+        long,
+        alias = "payer",
+        value_name = "ACCOUNT",
+        required_unless_present = "file"
+    )]
+    from: Option<AccountId>,
     /// The payee account
-    #[arg(long, alias = "payee", value_name = "ACCOUNT")]
-    to: AccountId,
+    #[arg(
+        long,
+        alias = "payee",
+        value_name = "ACCOUNT",
+        required_unless_present = "file"
+    )]
+    to: Option<AccountId>,
     #[command(flatten)]
     payment: PaymentArguments,
+    #[command(flatten)]
+    payment_file: FileArguments,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    arguments
-        .payment
-        .send_transfer(arguments.from, arguments.to)
-        .await
+    let Arguments {
+        from,
+        to,
+        payment,
+        payment_file,
+    } = arguments;
+    if let Some(path) = &payment_file.file {
+        let participant = payment.connection.build_participant()?;
+        return payment_file
+            .pay_file(path, &participant, payment.output)
+            .await;
+    }
+    let (payer, payee) = from.zip(to).context("--from and --to are required")?;
+    payment.send_transfer(payer, payee).await
 }
 
 /// The arguments that `transfer`, `issue` and `redeem` share.
 #[derive(clap::Args)]
 pub struct PaymentArguments {
     /// The amount in minor units, such as 1250 for 12.50
-    #[arg(long, value_parser = parse_amount, allow_negative_numbers = true, value_name = "MINOR_UNITS")]
-    amount: u64,
+    #[arg(long, required = true, value_parser = parse_amount, allow_negative_numbers = true, value_name = "MINOR_UNITS")]
+    amount: Option<u64>,
     /// A reference that the payee sees, such as an ISO 20022 UETR
     #[arg(long, value_name = "UUID")]
     reference: Option<Reference>,
@@ -65,7 +92,7 @@ impl PaymentArguments {
         let transfer = Transfer {
             payer,
             payee,
-            amount: self.amount,
+            amount: self.amount.context("--amount is required")?,
             reference: self.reference,
         };
         let batch_id = self.batch_id.unwrap_or_else(generate_batch_id);
@@ -91,7 +118,7 @@ impl PaymentArguments {
                     "transfer",
                     format!(
                         "{} {}",
-                        format_amount(client.genesis(), self.amount),
+                        format_amount(client.genesis(), transfer.amount),
                         format_route(&transfer)
                     ),
                 )?;

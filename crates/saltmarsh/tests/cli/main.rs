@@ -2,7 +2,9 @@
 
 mod administration;
 mod local_network;
+mod payment_files;
 mod payments;
+mod recovery;
 mod sdk;
 mod support;
 mod verify;

@@ -16,7 +16,7 @@ use crate::support::{INITIAL_BALANCE, Network};
 
 const PAYEE: AccountId = AccountId(300);
 
-fn load_participant(network: &Network, id: u32) -> Participant {
+pub fn load_participant(network: &Network, id: u32) -> Participant {
     Participant::from_config_file(
         network
             .generated

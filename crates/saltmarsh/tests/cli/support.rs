@@ -1,6 +1,6 @@
 //! Runs the program, and a network of validator processes in a temporary directory.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,10 @@ impl Network {
         let mut network = Self::generate(validator_count, |_| {});
         network.start_validators();
         network
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path().join(relative_path)
     }
 
     pub fn start_validators(&mut self) {

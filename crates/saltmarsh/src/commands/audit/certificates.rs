@@ -100,7 +100,7 @@ pub(super) fn collect_certified_digests(
         }
     };
     let interval_blocks = history.genesis.parameters().checkpoint_interval_blocks;
-    let progress_bar = start_progress_bar("votes", report.tip_height.0);
+    let progress_bar = start_progress_bar("votes", report.tip_height.0, "blocks");
     for height in (0..=report.tip_height.0)
         .step_by(interval_blocks as usize)
         .map(Height)

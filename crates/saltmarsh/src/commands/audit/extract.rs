@@ -143,7 +143,7 @@ impl Extractor<'_> {
     fn add_referenced_transfers(&mut self, references: &BTreeSet<Reference>) -> Result<()> {
         let mut unmatched = references.clone();
         let last_height = self.certified.height.0;
-        for height in start_progress_bar("search", last_height)
+        for height in start_progress_bar("search", last_height, "blocks")
             .wrap_iter(1..=last_height)
             .map(Height)
         {

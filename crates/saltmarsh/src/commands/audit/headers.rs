@@ -17,7 +17,7 @@ pub(super) fn check_headers(
     report: &mut Report,
 ) -> Result<()> {
     let certified_digests = collect_certified_digests(history, chain, report)?;
-    let progress_bar = start_progress_bar("headers", report.tip_height.0);
+    let progress_bar = start_progress_bar("headers", report.tip_height.0, "blocks");
     let mut previous_digest = Some(history.genesis.build_block().digest);
     // The headers from this height to the previous one are linked, but not yet certified.
     let mut first_linked_height = 1;

@@ -13,14 +13,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use saltmarsh_node::read_json;
 use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore};
 use saltmarsh_types::{Genesis, Header, Height, NetworkId, PinnedCheckpoint};
 
 use self::report::Report;
 use super::genesis::check_network_id;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, start_progress_bar};
 
 /// The sequential replay cannot supply more workers, and each may hold a copy of the balances.
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
@@ -115,16 +114,4 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .print_result(&report, || report.print_text(&history.genesis))?;
     ensure!(report.passed, "the audit failed: {}", report.findings[0]);
     Ok(())
-}
-
-/// Returns a bar on standard error, which is hidden unless that is a terminal.
-fn start_progress_bar(phase: &'static str, block_count: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template(
-        "{prefix:8} {wide_bar} {human_pos}/{human_len} blocks, {eta} left",
-    )
-    .expect("the template is valid");
-    ProgressBar::new(block_count)
-        .with_style(style)
-        .with_prefix(phase)
-        .with_finish(ProgressFinish::AndClear)
 }

@@ -95,7 +95,8 @@ struct Replay<'a, 'report> {
 
 impl Replay<'_, '_> {
     fn replay_ranges(self) -> Result<()> {
-        let progress_bar = start_progress_bar("replay", self.history.blocks.get_tip().height.0);
+        let progress_bar =
+            start_progress_bar("replay", self.history.blocks.get_tip().height.0, "blocks");
         for range in self.certified_ranges.iter() {
             let mut ledger = None;
             for height in range.clone().map(Height) {

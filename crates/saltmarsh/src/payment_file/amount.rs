@@ -1,0 +1,107 @@
+//! Amounts as spreadsheets format them. A value is accepted only if it has exactly one
+//! interpretation, whatever the other rows contain.
+
+use anyhow::{Context, Result, bail, ensure};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum AmountUnit {
+    /// 1250 is 1,250.00
+    Major,
+    /// 1250 is 12.50
+    Minor,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum DecimalSeparator {
+    /// 1,234.50
+    Point,
+    /// 1.234,50
+    Comma,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct AmountFormat<'a> {
+    pub currency: &'a str,
+    pub currency_scale: u8,
+    pub unit: Option<AmountUnit>,
+    pub decimal_separator: Option<DecimalSeparator>,
+}
+
+impl AmountFormat<'_> {
+    /// Returns the minor units of `text`. An error message continues the phrase `amount "TEXT"`.
+    pub fn parse_amount(&self, text: &str) -> Result<u64> {
+        let currency = self.currency;
+        let without_currency = self.strip_currency(text);
+        let number = without_currency.unwrap_or(text);
+        let candidates = [DecimalSeparator::Point, DecimalSeparator::Comma]
+            .map(|separator| split_decimal(number, self.decimal_separator.unwrap_or(separator)));
+        let (integer, fraction) = match candidates {
+            [Some(first), Some(second)] if first != second => bail!(
+                "is ambiguous: its separator can mark decimals or thousands; pass --decimal-separator point or comma"
+            ),
+            [Some(parts), _] | [_, Some(parts)] => parts,
+            _ => bail!("is not a non-negative decimal amount of {currency}"),
+        };
+        let is_major_notation = without_currency.is_some() || !fraction.is_empty();
+        let scale = match self.unit {
+            Some(AmountUnit::Minor) if is_major_notation => {
+                bail!("has decimals or a currency, but the column is in minor units")
+            }
+            Some(AmountUnit::Minor) => 0,
+            None if !is_major_notation && self.currency_scale > 0 => bail!(
+                "is ambiguous: it can be {currency} or minor units; name the column amount_{currency} or amount_minor_units, or pass --amount-unit major or minor"
+            ),
+            _ => usize::from(self.currency_scale),
+        };
+        ensure!(
+            fraction.trim_end_matches('0').len() <= scale,
+            "has more than the {scale} decimals of {currency}"
+        );
+        let padded_fraction = fraction.bytes().chain(std::iter::repeat(b'0')).take(scale);
+        integer
+            .bytes()
+            .filter(u8::is_ascii_digit)
+            .chain(padded_fraction)
+            .try_fold(0u64, |value, digit| {
+                value.checked_mul(10)?.checked_add((digit - b'0').into())
+            })
+            .with_context(|| format!("exceeds the limit of {} minor units", u64::MAX))
+    }
+
+    /// Returns the rest of `text` if it starts or ends with the currency's code or symbol.
+    pub fn strip_currency<'t>(&self, text: &'t str) -> Option<&'t str> {
+        let symbol = match self.currency {
+            "EUR" => "€",
+            "GBP" => "£",
+            "JPY" => "¥",
+            "USD" => "$",
+            code => code,
+        };
+        [self.currency, symbol]
+            .into_iter()
+            .find_map(|affix| text.strip_prefix(affix).or(text.strip_suffix(affix)))
+            .map(str::trim)
+    }
+}
+
+/// Returns the integer part, with its group separators, and the fraction's digits.
+fn split_decimal(number: &str, separator: DecimalSeparator) -> Option<(&str, &str)> {
+    let (decimal_mark, group_mark) = match separator {
+        DecimalSeparator::Point => ('.', ','),
+        DecimalSeparator::Comma => (',', '.'),
+    };
+    let (integer, fraction) = match number.split_once(decimal_mark) {
+        Some((_, fraction)) if !is_digits(fraction) => return None,
+        parts => parts.unwrap_or((number, "")),
+    };
+    let mut groups = integer.split([group_mark, ' ', '\u{a0}', '\u{202f}', '\'', '’']);
+    let is_grouped = groups
+        .next()
+        .is_some_and(|group| is_digits(group) && group.len() <= 3 && !group.starts_with('0'))
+        && groups.all(|group| is_digits(group) && group.len() == 3);
+    (is_grouped || is_digits(integer)).then_some((integer, fraction))
+}
+
+pub fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

@@ -1,0 +1,89 @@
+//! The records of a CSV file as spreadsheets save it, with their line numbers.
+
+use std::path::Path;
+
+use anyhow::Result;
+use csv::StringRecord;
+
+use crate::files::read_bounded_file;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header is among this many leading nonempty records.
+pub const MAX_HEADER_RECORDS: usize = 100;
+
+/// Reads UTF-8, or UTF-16 with a byte order mark. Invalid bytes become U+FFFD, which no account,
+/// amount or reference accepts.
+pub fn read_text(path: &Path, max_bytes: usize) -> Result<String> {
+    let contents = read_bounded_file(path, max_bytes)?;
+    Ok(encoding_rs::UTF_8.decode(&contents).0.into_owned())
+}
+
+pub struct Table<'a> {
+    pub delimiter: u8,
+    /// The record of the last [`Self::read_record`] call.
+    pub record: StringRecord,
+    /// The line on which `record` starts, from 1.
+    pub line_number: usize,
+    line_offset: usize,
+    text: &'a [u8],
+    reader: csv::Reader<&'a [u8]>,
+}
+
+impl<'a> Table<'a> {
+    /// Returns the table at the first record for which `is_header` holds under any delimiter.
+    pub fn find_header(text: &'a str, is_header: impl Fn(&StringRecord) -> bool) -> Option<Self> {
+        let find_with_delimiter = |delimiter| {
+            let mut table = Self {
+                delimiter,
+                record: StringRecord::new(),
+                line_number: 1,
+                line_offset: 0,
+                text: text.as_bytes(),
+                reader: csv::ReaderBuilder::new()
+                    .delimiter(delimiter)
+                    .has_headers(false)
+                    .flexible(true)
+                    .from_reader(text.as_bytes()),
+            };
+            (0..MAX_HEADER_RECORDS)
+                .any(|_| table.read_record() && is_header(&table.record))
+                .then_some(table)
+        };
+        DELIMITERS
+            .into_iter()
+            .filter_map(find_with_delimiter)
+            .min_by_key(|table| table.line_number)
+    }
+
+    /// Advances to the next record that has a nonempty field. Returns false at the end.
+    pub fn read_record(&mut self) -> bool {
+        loop {
+            let start_offset = self.reader.position().byte() as usize;
+            let result = self.reader.read_record(&mut self.record);
+            if !result.expect("a flexible reader accepts any UTF-8 text") {
+                return false;
+            }
+            if self.record.iter().any(|field| !field.trim().is_empty()) {
+                self.count_lines(start_offset);
+                return true;
+            }
+        }
+    }
+
+    /// The reader's own line number ignores CR, and the line breaks that precede a record.
+    fn count_lines(&mut self, start_offset: usize) {
+        while self.line_offset < start_offset || b"\r\n".contains(&self.text[self.line_offset]) {
+            self.line_number += match self.text[self.line_offset..] {
+                [b'\r', b'\n', ..] => 0,
+                [b'\r' | b'\n', ..] => 1,
+                _ => 0,
+            };
+            self.line_offset += 1;
+        }
+    }
+
+    /// Returns the trimmed field, which is empty beyond the end of the record.
+    pub fn get_field(&self, index: usize) -> &str {
+        self.record.get(index).unwrap_or_default().trim()
+    }
+}

@@ -1,0 +1,238 @@
+//! Parsing of amounts and files, and recovery of the journal.
+
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{BatchId, Digest, NetworkId};
+
+use super::journal::{BatchState, Record};
+use super::*;
+
+const FORMAT: AmountFormat = AmountFormat {
+    currency: "EUR",
+    currency_scale: 2,
+    unit: None,
+    decimal_separator: None,
+};
+
+/// Returns the file, or all error messages.
+fn parse_text(text: &str) -> Result<PaymentFile, String> {
+    let accounts = Accounts {
+        owned: std::iter::once(0..250).collect(),
+        account_count: 1000,
+    };
+    let mut messages = String::new();
+    parse_payments(text, FORMAT, &accounts, |line_number, error| {
+        messages += &format!("line {line_number}: {error}\n")
+    })
+    .map_err(|error| format!("{messages}{error:#}"))
+}
+
+#[test]
+fn parses_amounts_that_have_one_interpretation() {
+    for text in [
+        "1234.5",
+        "1234,50",
+        "1,234.50",
+        "1.234,50",
+        "1 234,50",
+        "1'234.50",
+        "€1,234.50",
+        "1234.5000 EUR",
+    ] {
+        assert_eq!(FORMAT.parse_amount(text).unwrap(), 123_450, "{text}");
+    }
+    assert_eq!(
+        FORMAT.parse_amount("184467440737095516.15").unwrap(),
+        u64::MAX
+    );
+    for (unit, separator, expected) in [
+        (AmountUnit::Major, DecimalSeparator::Point, 123_000),
+        (AmountUnit::Major, DecimalSeparator::Comma, 123),
+        (AmountUnit::Minor, DecimalSeparator::Point, 1230),
+    ] {
+        let format = AmountFormat {
+            unit: Some(unit),
+            decimal_separator: Some(separator),
+            ..FORMAT
+        };
+        assert_eq!(format.parse_amount("1,230").unwrap(), expected);
+    }
+}
+
+#[test]
+fn rejects_ambiguous_inexact_and_malformed_amounts() {
+    for (texts, expected) in [
+        (&["1,234", "1.230", "€1.000"][..], "--decimal-separator"),
+        (&["1250", "1,000,000"], "--amount-unit"),
+        (&["0.005", "1234.567"], "2 decimals"),
+        (&["184467440737095516.16"], "exceeds the limit"),
+        (
+            &[
+                "", "-1.00", "(1.00)", "1.2E+11", "$1.00", "1,2,3", "12 50", "1.", "NaN",
+            ],
+            "not a non-negative",
+        ),
+    ] {
+        for text in texts {
+            let message = FORMAT.parse_amount(text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}
+
+#[test]
+fn reads_spreadsheet_dialects_with_their_line_numbers() {
+    for (text, expected_lines) in [
+        ("payer,payee,amount\n0,700,12.50\n1,701,1000.00", [2, 3]),
+        (
+            "sep=;\r\nPayroll, May;;\r\n\r\nPAYER;Payee ;Amount (€)\r\n0;700;12,5\r\n;;\r\n\r\n1;701;1000\r\n",
+            [5, 8],
+        ),
+        (
+            "amount_minor_units\tTo account\tFrom\r1250\t700\t0\r\r100000\t701\t001\r",
+            [2, 4],
+        ),
+        (
+            "payer,payee,amount,note\n0,700,12.50,\"a\nb\"\npayer,payee,amount,note\n1,701,\"1,000.00\"\n",
+            [2, 5],
+        ),
+    ] {
+        let file = parse_text(text).unwrap();
+        assert_eq!(
+            file.transfers,
+            [
+                build_transfer(0, 700, 1250),
+                build_transfer(1, 701, 100_000)
+            ]
+        );
+        assert_eq!(file.line_numbers, expected_lines, "{text:?}");
+    }
+}
+
+#[test]
+fn names_the_cause_of_an_invalid_file() {
+    let row = "0,1,1.00,8a562c67-ca16-48ba-b074-65581be6f001\n";
+    for (text, expected) in [
+        ("0,700,12.50", "is a header"),
+        ("payer,payee,amount\n", "no rows"),
+        (
+            "payer,amount\n0,1.00",
+            "line 1: the header has no payee column",
+        ),
+        ("payer,payee,amount,amount_eur\n", "same meaning"),
+        (
+            "payer,payee,Amount (USD)\n0,1,1.00",
+            "is not amount, amount_EUR",
+        ),
+        (
+            "payer,payee,amount,currency\n0,1,1.00,USD",
+            "line 2: currency \"USD\"",
+        ),
+        (
+            "payer,payee,amount_eur\n0,1,12,50",
+            "line 2: the row has 4 fields",
+        ),
+        (
+            "payer,payee,amount_eur,note\n0,1,12,50,",
+            "line 2: the row has 5 fields",
+        ),
+        (
+            "payer,payee,amount,note\n0,1,1.00,\"a\n0,2,1.00,b\n",
+            "line 2: a quoted field",
+        ),
+        (
+            "payer,payee,amount\n0,1,1.00\nTotal,,1.00",
+            "line 3: payer \"Total\"",
+        ),
+        (
+            &format!("payer,payee,amount,uetr\n{row}{row}"),
+            "is also on line 2",
+        ),
+    ] {
+        let message = parse_text(text).unwrap_err();
+        assert!(message.contains(expected), "{text:?}: {message}");
+    }
+}
+
+#[test]
+fn random_rows_become_transfers_or_errors() {
+    let tokens = [
+        "0,1,2.50\n",
+        "0,1,2.50\r\n",
+        "\n",
+        "\r",
+        ",",
+        "\"",
+        "1",
+        ".",
+        "€",
+        " ",
+        "\u{feff}",
+    ];
+    let mut random = StdRng::seed_from_u64(1);
+    let mut accepted_count = 0;
+    for _ in 0..3000 {
+        let rows: String = (0..random.random_range(0..6))
+            .map(|_| *tokens.choose(&mut random).unwrap())
+            .collect();
+        if let Ok(file) = parse_text(&format!("payer,payee,amount\n{rows}")) {
+            assert_eq!(
+                file.transfers.len(),
+                rows.matches("2.50").count(),
+                "{rows:?}"
+            );
+            accepted_count += 1;
+        }
+    }
+    assert!(accepted_count > 100);
+}
+
+#[test]
+fn journal_ignores_an_interrupted_commit_and_detects_all_other_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("payments.csv.journal");
+    let identity = Identity {
+        network_id: NetworkId(Digest([1; 32])),
+        participant: ParticipantId(0),
+        payments_digest: Digest([2; 32]),
+    };
+    let batch_id = BatchId::new(1, [3; 10]);
+    let mut journal = Journal::open(&path, identity, 1).unwrap();
+    let mut commit_record = |record| {
+        journal.append_record(record).unwrap();
+        journal.commit_records().unwrap();
+        fs::read(&path).unwrap()
+    };
+    let signed = commit_record(Record::Signed {
+        batch_index: 0,
+        batch_id,
+        encoding: "batch".into(),
+    });
+    let expired = commit_record(Record::Expired { batch_index: 0 });
+    drop(journal);
+    let recover_state = |contents: &[u8]| {
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, contents).unwrap();
+        Journal::open(&path, identity, 1)
+            .ok()
+            .map(|journal| journal.states()[0].clone())
+    };
+    assert_eq!(recover_state(&expired), Some(BatchState::Unsent));
+    let tail = &expired[signed.len()..];
+    for uncommitted in [&[][..], &tail[..9], tail, &[0; 100]] {
+        assert_eq!(
+            recover_state(&[&signed, uncommitted].concat()),
+            Some(BatchState::Signed(batch_id))
+        );
+    }
+    for offset in 1..signed.len() {
+        assert_eq!(recover_state(&signed[..offset]), None, "length {offset}");
+        let mut damaged = signed.clone();
+        damaged[offset] ^= 1;
+        assert_eq!(recover_state(&damaged), None, "offset {offset}");
+    }
+}
