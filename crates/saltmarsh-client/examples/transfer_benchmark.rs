@@ -1,0 +1,48 @@
+//! Times `send_transfers` and the feed. Arguments: a devnet's `client.toml`, and a transfer count.
+
+use std::time::Instant;
+
+use saltmarsh_client::{AccountId, FeedOptions, Participant, Transfer};
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let get_argument = |index| {
+        std::env::args()
+            .nth(index)
+            .ok_or("expected CONFIG_FILE TRANSFER_COUNT")
+    };
+    let bank = Participant::from_config_file(get_argument(1)?)?;
+    let transfers: Vec<_> = (0..get_argument(2)?.parse()?)
+        .map(|index: u32| Transfer {
+            payer: AccountId(index % 250),
+            payee: AccountId(index % 1000),
+            amount: 1,
+            reference: None,
+        })
+        .collect();
+
+    let started_at = Instant::now();
+    let receipts: Vec<_> = bank
+        .send_transfers(&transfers)
+        .await
+        .into_iter()
+        .collect::<Result<_, _>>()?;
+    println!("send: {:.3} s", started_at.elapsed().as_secs_f64());
+    assert!(receipts.iter().all(|receipt| receipt.outcome.is_settled()));
+
+    let cursor = receipts
+        .iter()
+        .map(|receipt| receipt.cursor)
+        .min()
+        .unwrap_or_default();
+    let mut feed = bank.client().open_feed(FeedOptions {
+        cursor,
+        ..FeedOptions::default()
+    });
+    let started_at = Instant::now();
+    for _ in &receipts {
+        assert_eq!(feed.next_entry().await?.amount, 1);
+    }
+    println!("feed: {:.3} s", started_at.elapsed().as_secs_f64());
+    Ok(())
+}

@@ -1,0 +1,188 @@
+"""Reads, proofs, the feed, and submissions of signed batches."""
+
+import json
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from typing import TYPE_CHECKING, TypedDict
+from uuid import UUID
+
+from . import _native
+from ._decode import decode_json
+from .models import (
+    Account,
+    BatchStatus,
+    Execution,
+    FeedEntry,
+    FilePath,
+    ParticipantRecord,
+    Proof,
+    ProofContents,
+    Receipt,
+    Statement,
+    Supply,
+    ValidatorStatus,
+)
+from .offline import Batch
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+
+class StatementRange(TypedDict, total=False):
+    """Each end is a height or a Unix time. Only `to_time_ms` is exclusive."""
+
+    from_height: int
+    to_height: int
+    from_time_ms: int
+    to_time_ms: int
+
+
+class Feed(Iterator[FeedEntry]):
+    """An endless iterator of final transfers in ledger order, for use by one thread.
+
+    An exception loses no entry: iteration continues at `cursor`.
+    """
+
+    def __init__(self, cursor: str, fetch_page: Callable[[str, bool], tuple[str, str]]) -> None:
+        self._fetch_page = fetch_page
+        self._next_cursor = cursor
+        self._entries: deque[FeedEntry] = deque()
+
+    @property
+    def cursor(self) -> str:
+        """The position at which a new feed continues after the entries returned so far."""
+        return self._entries[0].cursor if self._entries else self._next_cursor
+
+    def __next__(self) -> FeedEntry:
+        while not self._entries:
+            self._fill_buffer(should_wait=True)
+        return self._entries.popleft()
+
+    def read_page(self, *, should_wait: bool = False) -> list[FeedEntry]:
+        """Return the next entries, possibly none. `should_wait` waits up to 2 s for new ones."""
+        if not self._entries:
+            self._fill_buffer(should_wait)
+        entries, self._entries = list(self._entries), deque()
+        return entries
+
+    def _fill_buffer(self, should_wait: bool) -> None:
+        entries, next_cursor = self._fetch_page(self._next_cursor, should_wait)
+        self._entries, self._next_cursor = deque(decode_json(list[FeedEntry], entries)), next_cursor
+
+
+class Client:
+    """A connection to a network that trusts only the genesis file. Threads can share it.
+
+    Calls block, release the GIL and retry across validators. Reads are monotonic.
+    """
+
+    def __init__(
+        self,
+        config_file: FilePath,
+        *,
+        verify_proofs: bool = True,
+        read_timeout_s: float = 15,
+        submit_timeout_s: float = 120,
+    ) -> None:
+        self.config_file = config_file
+        self._native = _native.Client(config_file, verify_proofs, read_timeout_s, submit_timeout_s)
+        self.network_id, self.currency, self.currency_scale = self._native.describe_network()
+
+    @property
+    def min_height(self) -> int:
+        """The height below which no later read is answered."""
+        return self._native.get_min_height()
+
+    def raise_min_height(self, height: int) -> None:
+        """Raise `min_height`, for example to the value saved before a restart."""
+        self._native.raise_min_height(height)
+
+    def get_account(self, account: int) -> Account:
+        return decode_json(Account, self._native.get_account(account))
+
+    def get_balance(self, account: int) -> int:
+        return self.get_account(account).balance
+
+    def get_participant(self, participant: int) -> ParticipantRecord:
+        return decode_json(ParticipantRecord, self._native.get_participant(participant))
+
+    def get_supply(self) -> Supply:
+        return decode_json(Supply, self._native.get_supply())
+
+    def get_status(self) -> ValidatorStatus:
+        """Return the status of the validator that answers."""
+        return decode_json(ValidatorStatus, self._native.get_status())
+
+    def get_statement(self, account: int, **bounds: "Unpack[StatementRange]") -> Statement:
+        """Return a reconciled statement, by default of the whole ledger."""
+        return decode_json(
+            Statement, self._native.get_statement(account, json.dumps(bounds), as_csv=False)
+        )
+
+    def get_statement_csv(self, account: int, **bounds: "Unpack[StatementRange]") -> str:
+        return self._native.get_statement(account, json.dumps(bounds), as_csv=True)
+
+    def submit_batch(self, batch: Batch) -> Execution:
+        """Submit `batch` and wait until it is final. A repeat returns the original result."""
+        return decode_json(Execution, self._native.submit_batch(bytes(batch)))
+
+    def wait_for_batch(self, participant: int, batch_id: UUID | str) -> Execution:
+        """Wait until the batch is final or raise `ExpiredError`, without submitting anything."""
+        return decode_json(Execution, self._native.wait_for_batch(participant, str(batch_id)))
+
+    def get_batch_status(self, participant: int, batch_id: UUID | str) -> BatchStatus:
+        return decode_json(BatchStatus, self._native.get_batch_status(participant, str(batch_id)))
+
+    def get_proof(
+        self,
+        *transfers: Receipt | FeedEntry,
+        batches: Iterable[tuple[int, UUID | str]] = (),
+        heights: Iterable[int] = (),
+        accounts: Iterable[int] = (),
+    ) -> Proof:
+        """Return one verified proof of up to 10,000 transfers, batches, blocks and balances.
+
+        A batch is `(participant, batch_id)`. Balances are those of the last certified checkpoint.
+        """
+        claims = [
+            *(
+                {
+                    "kind": "transfer",
+                    "participant": transfer.participant,
+                    "batch_id": transfer.batch_id,
+                    "index": transfer.transfer_index,
+                }
+                for transfer in transfers
+            ),
+            *(
+                {"kind": "batch", "participant": participant, "batch_id": batch_id}
+                for participant, batch_id in batches
+            ),
+            *({"kind": "block", "height": height} for height in heights),
+            *({"kind": "balance", "account": account} for account in accounts),
+        ]
+        encoding, contents = self._native.get_proof(json.dumps(claims, default=str))
+        return Proof(encoding, decode_json(ProofContents, contents))
+
+    def export_chain(self) -> bytes:
+        """Return the chain of validator set transitions, for `verify_proof`."""
+        return self._native.export_chain()
+
+    def open_feed(
+        self,
+        *,
+        cursor: str = "0:0",
+        participant: int | None = None,
+        account: int | None = None,
+        include_rejected: bool = False,
+        confirm_completeness: bool = False,
+    ) -> Feed:
+        """Return the transfers from `cursor` that match all the given filters.
+
+        `confirm_completeness` merges the feeds of f + 1 validators, so that none can omit an entry.
+        """
+        options = (participant, account, include_rejected, confirm_completeness)
+        return Feed(
+            cursor,
+            lambda cursor, should_wait: self._native.read_feed_page(cursor, options, should_wait),
+        )

@@ -1,0 +1,198 @@
+"""Arguments and results. Every amount is an `int` of minor units."""
+
+from dataclasses import dataclass
+from os import PathLike
+from typing import Final, Literal, NamedTuple, TypeAlias
+from uuid import UUID
+
+AUTHORITY: Final = 2**32 - 1
+"""The participant number with which the authority signs."""
+ISSUANCE_ACCOUNT: Final = 2**32 - 1
+"""The payer of an issuance, and the payee of a redemption."""
+
+FilePath: TypeAlias = str | PathLike[str]
+Outcome: TypeAlias = Literal[
+    "settled",
+    "payer_not_owned",
+    "unknown_account",
+    "insufficient_funds",
+    "overflow",
+    "not_authorized",
+    "unknown_participant",
+    "number_mismatch",
+]
+
+
+class Transfer(NamedTuple):
+    """An instruction to move `amount` minor units. The payee sees `reference`."""
+
+    payer: int
+    payee: int
+    amount: int
+    reference: UUID | str | None = None
+
+
+class Receipt(NamedTuple):
+    """The final result of one transfer. Funds moved only if `outcome` is "settled"."""
+
+    outcome: Outcome
+    participant: int
+    batch_id: UUID
+    transfer_index: int
+    height: int
+    timestamp_ms: int
+
+
+@dataclass(slots=True)
+class Execution:
+    """The final result of a batch, with one outcome per transfer."""
+
+    digest: str
+    height: int
+    timestamp_ms: int
+    outcomes: list[Outcome]
+
+
+@dataclass(slots=True)
+class BatchStatus:
+    """One validator's unverified statement. Only `wait_for_batch` confirms a result."""
+
+    status: Literal[
+        "final", "expired", "pending", "unknown", "history_pruned", "history_unavailable"
+    ]
+    height: int | None
+    outcomes: list[Outcome] | None
+    finalized_height: int
+
+
+@dataclass(slots=True)
+class Account:
+    account: int
+    owner: int
+    balance: int
+    finalized_height: int
+
+
+@dataclass(slots=True)
+class AccountRange:
+    first_account: int
+    account_count: int
+
+
+@dataclass(slots=True)
+class ParticipantRecord:
+    participant: int
+    name: str
+    public_key: str
+    accounts: list[AccountRange]
+    finalized_height: int
+
+
+@dataclass(slots=True)
+class Supply:
+    issued: int
+    redeemed: int
+    total: int
+    account_count: int
+    participant_count: int
+    finalized_height: int
+
+
+@dataclass(slots=True)
+class ValidatorStatus:
+    validator: int
+    readiness: str
+    reason: str | None
+    epoch: int
+    validator_count: int
+    finalized_height: int
+    finalized_timestamp_ms: int
+    first_available_height: int
+
+
+@dataclass(slots=True)
+class FeedEntry:
+    """A final transfer. `cursor` is its own position; to resume after it, save `Feed.cursor`."""
+
+    cursor: str
+    timestamp_ms: int
+    participant: int
+    batch_id: UUID
+    transfer_index: int
+    payer: int
+    payee: int
+    amount: int
+    reference: UUID | None
+    outcome: Outcome
+
+
+@dataclass(slots=True)
+class StatementEntry(FeedEntry):
+    """A settled transfer, and the account's balance after it."""
+
+    balance: int
+
+
+@dataclass(slots=True)
+class Statement:
+    """`opening_balance + total_credits - total_debits` equals `closing_balance`."""
+
+    account: int
+    from_height: int
+    to_height: int
+    opening_balance: int
+    closing_balance: int
+    total_credits: int
+    total_debits: int
+    entries: list[StatementEntry]
+
+
+@dataclass(slots=True)
+class ProvenBlock:
+    height: int
+    digest: str
+    timestamp_ms: int
+
+
+@dataclass(slots=True)
+class ProvenReceipt:
+    """`transfer` is None for an administrative operation."""
+
+    outcome: Outcome
+    height: int
+    participant: int
+    batch_id: UUID
+    batch_digest: str
+    index: int
+    transfer: Transfer | None
+
+
+@dataclass(slots=True)
+class ProvenBalance:
+    checkpoint_height: int
+    account: int
+    owner: int
+    balance: int
+
+
+@dataclass(slots=True)
+class ProofContents:
+    """What a valid proof authenticates. A receipt in it can show a rejection."""
+
+    network_id: str
+    epoch: int
+    certified_height: int
+    certified_digest: str
+    settled_count: int
+    rejected_count: int
+    blocks: list[ProvenBlock]
+    receipts: list[ProvenReceipt]
+    balances: list[ProvenBalance]
+
+
+@dataclass(slots=True)
+class Proof:
+    """`encoding` is the proof file, which `verify_proof` and `saltmarsh verify` accept."""
+
+    encoding: bytes
+    contents: ProofContents

@@ -1,0 +1,56 @@
+"""Signed batches, keys and proof verification. Nothing here uses the network."""
+
+from collections.abc import Sequence
+from typing import Literal
+from uuid import UUID
+
+from . import _native
+from ._decode import decode_json
+from .models import FilePath, ProofContents
+
+
+class Batch:
+    """A signed batch. Store `bytes(batch)`, and restore it with `Batch(encoding)`."""
+
+    def __init__(self, encoding: bytes | bytearray | memoryview) -> None:
+        self._encoding = bytes(encoding)
+        self.participant, batch_id, self.digest = _native.describe_batch(self._encoding)
+        self.batch_id = UUID(batch_id)
+
+    def __bytes__(self) -> bytes:
+        return self._encoding
+
+    def __repr__(self) -> str:
+        return f"<Batch {self.batch_id} of participant {self.participant}>"
+
+
+def generate_batch_id() -> UUID:
+    """Return a new UUIDv7. Its batch must execute within the network's `batch_ttl_ms`."""
+    return UUID(_native.generate_batch_id())
+
+
+def generate_key(
+    key_file: FilePath, scheme: Literal["falcon-512", "ml-dsa-44"] = "falcon-512"
+) -> str:
+    """Write a secret key to the new file `key_file`, and return the public key."""
+    return _native.generate_key(key_file, scheme)
+
+
+def verify_proof(
+    encoding: bytes,
+    *,
+    genesis_file: FilePath | None = None,
+    validators_file: FilePath | None = None,
+    network_id: str | None = None,
+    chain: bytes | None = None,
+    pin: str | None = None,
+    links: Sequence[bytes] = (),
+) -> ProofContents:
+    """Verify a proof file against one trust anchor, or raise `InvalidProofError`.
+
+    `validators_file` covers its own epoch and `genesis_file` epoch 0. With the untrusted `chain`
+    from `Client.export_chain`, `genesis_file` or `network_id` covers every epoch. `pin`
+    ("HEIGHT:DIGEST") rejects each history without that block; `links` connect the proof to it.
+    """
+    anchor = (genesis_file, validators_file, network_id, chain)
+    return decode_json(ProofContents, _native.verify_proof(encoding, anchor, pin, links))

@@ -1,0 +1,86 @@
+"""Payments and administration: the calls that sign."""
+
+from collections.abc import Iterable
+from typing import cast
+from uuid import UUID
+
+from . import _native
+from .client import Client
+from .errors import IncompleteError, SaltmarshError
+from .models import ISSUANCE_ACCOUNT, FilePath, Receipt, Transfer
+from .offline import Batch, generate_batch_id
+
+
+class Participant:
+    """A client with the signing key that its configuration file names.
+
+    Each method that submits uses new batch IDs, so calling it twice pays twice. To survive a crash
+    or Ctrl-C, call `sign_transfers`, store the batch, and then call `Client.submit_batch`.
+    """
+
+    def __init__(self, config: FilePath | Client) -> None:
+        self.client = config if isinstance(config, Client) else Client(config)
+        self._native = _native.Participant(self.client._native, self.client.config_file)
+        self.id = self._native.get_id()
+
+    def sign_transfers(
+        self, transfers: Iterable[Transfer], batch_id: UUID | str | None = None
+    ) -> Batch:
+        """Sign 1 to 4,000 transfers, which execute in order and at most once per `batch_id`."""
+        batch_id = generate_batch_id() if batch_id is None else batch_id
+        return Batch(self._native.sign_transfers(str(batch_id), transfers))
+
+    def send_transfer(self, transfer: Transfer) -> Receipt:
+        """Submit one transfer and wait until it is final. Check the receipt's outcome."""
+        try:
+            return self.send_transfers([transfer])[0]
+        except IncompleteError as error:
+            raise cast(SaltmarshError, error.results[0]) from None
+
+    def send_transfers(self, transfers: Iterable[Transfer]) -> list[Receipt]:
+        """Submit `transfers` in batches of 1,000, and return their receipts in the same order.
+
+        Batches execute in any order. If one is not final, raise `IncompleteError`.
+        """
+        results: list[Receipt | SaltmarshError] = []
+        first_error = None
+        for group in self._native.send_transfers(transfers):
+            if len(group) == 2:
+                error, transfer_count = group
+                first_error = first_error or error
+                results += [error] * transfer_count
+            else:
+                batch_id_text, height, timestamp_ms, outcomes = group
+                batch_id = UUID(batch_id_text)
+                results += [
+                    Receipt(outcome, self.id, batch_id, index, height, timestamp_ms)
+                    for index, outcome in enumerate(outcomes)
+                ]
+        if first_error:
+            incomplete = IncompleteError(
+                f"not all transfers are final; see `results`: {first_error}", "incomplete"
+            )
+            incomplete.results = results
+            raise incomplete from first_error
+        return cast(list[Receipt], results)
+
+    def issue_funds(self, account: int, amount: int, reference: UUID | None = None) -> Receipt:
+        """Create `amount` minor units in `account`. Only the authority may do this."""
+        return self.send_transfer(Transfer(ISSUANCE_ACCOUNT, account, amount, reference))
+
+    def redeem_funds(self, account: int, amount: int, reference: UUID | None = None) -> Receipt:
+        """Destroy `amount` minor units of `account`. Only the authority may do this."""
+        return self.send_transfer(Transfer(account, ISSUANCE_ACCOUNT, amount, reference))
+
+    def register_participant(self, name: str, public_key: str) -> int:
+        """Return the new participant's number. Only the authority may do this."""
+        return self._native.register_participant(name, public_key)
+
+    def open_accounts(self, owner: int, account_count: int) -> range:
+        """Return the new account numbers. Only the authority may do this."""
+        first_account = self._native.open_accounts(owner, account_count)
+        return range(first_account, first_account + account_count)
+
+    def rotate_key(self, participant: int, public_key: str) -> None:
+        """Replace the key of `participant`, which is this one unless the authority signs."""
+        self._native.rotate_key(participant, public_key)

@@ -1,0 +1,199 @@
+//! Reads, submissions of signed batches, and the feed.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use saltmarsh_client::api::files::ClientFile;
+use saltmarsh_client::api::report::ProofReport;
+use saltmarsh_client::api::{BatchQuery, ClaimRequest};
+use saltmarsh_client::types::Encode;
+use saltmarsh_client::{
+    AccountId, BatchKey, ClientOptions, FeedOptions, Height, ParticipantId, read_genesis,
+};
+
+use crate::convert::{build_value_error, decode_batch, format_json, parse_argument, parse_json};
+use crate::error::build_config_error;
+use crate::executor::Executor;
+
+const MAX_TIMEOUT_S: f64 = 1e9;
+
+#[pyclass(frozen, module = "saltmarsh._native")]
+pub struct Client {
+    pub inner: saltmarsh_client::Client,
+    pub executor: Arc<Executor>,
+}
+
+fn convert_timeout(name: &str, timeout_s: f64) -> PyResult<Duration> {
+    if timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT_S {
+        return Ok(Duration::from_secs_f64(timeout_s));
+    }
+    Err(build_value_error(
+        name,
+        format!("{timeout_s} is not above 0 and at most {MAX_TIMEOUT_S}"),
+    ))
+}
+
+fn parse_batch_key(participant: u32, batch_id: &str) -> PyResult<BatchKey> {
+    Ok(BatchKey {
+        id: parse_argument("batch_id", batch_id)?,
+        participant: ParticipantId(participant),
+    })
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        config_file: PathBuf,
+        verify_proofs: bool,
+        read_timeout_s: f64,
+        submit_timeout_s: f64,
+    ) -> PyResult<Self> {
+        py.detach(|| {
+            let file = ClientFile::read(&config_file).map_err(build_config_error)?;
+            let options = ClientOptions {
+                verify_proofs,
+                read_timeout: convert_timeout("read_timeout_s", read_timeout_s)?,
+                submit_timeout: convert_timeout("submit_timeout_s", submit_timeout_s)?,
+                ..ClientOptions::from_file(&file).map_err(build_config_error)?
+            };
+            let genesis = read_genesis(&file.genesis_file).map_err(build_config_error)?;
+            Ok(Self {
+                inner: saltmarsh_client::Client::new(genesis, options)
+                    .map_err(build_config_error)?,
+                executor: Arc::new(Executor::new()?),
+            })
+        })
+    }
+
+    /// Returns the network ID, currency and currency scale.
+    fn describe_network(&self) -> (String, &str, u8) {
+        let genesis = self.inner.genesis();
+        (
+            genesis.network_id().to_string(),
+            &genesis.fields().currency,
+            genesis.fields().currency_scale,
+        )
+    }
+
+    fn get_min_height(&self) -> u64 {
+        self.inner.min_height().0
+    }
+
+    fn raise_min_height(&self, height: u64) {
+        self.inner.raise_min_height(Height(height));
+    }
+
+    fn get_account(&self, py: Python<'_>, account: u32) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.get_account(AccountId(account)))
+            .map(format_json)
+    }
+
+    fn get_participant(&self, py: Python<'_>, participant: u32) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.get_participant(ParticipantId(participant)))
+            .map(format_json)
+    }
+
+    fn get_supply(&self, py: Python<'_>) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.get_supply())
+            .map(format_json)
+    }
+
+    fn get_status(&self, py: Python<'_>) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.get_status())
+            .map(format_json)
+    }
+
+    fn get_statement(
+        &self,
+        py: Python<'_>,
+        account: u32,
+        query: &str,
+        as_csv: bool,
+    ) -> PyResult<String> {
+        let request = self
+            .inner
+            .get_statement(AccountId(account), parse_json("range", query)?);
+        let statement = self.executor.block_on(py, request)?;
+        Ok(py.detach(|| {
+            if as_csv {
+                statement.format_csv()
+            } else {
+                format_json(statement)
+            }
+        }))
+    }
+
+    fn get_batch_status(
+        &self,
+        py: Python<'_>,
+        participant: u32,
+        batch_id: &str,
+    ) -> PyResult<String> {
+        let request = self.inner.get_batch_status(
+            parse_batch_key(participant, batch_id)?,
+            BatchQuery::default(),
+        );
+        self.executor.block_on(py, request).map(format_json)
+    }
+
+    fn wait_for_batch(&self, py: Python<'_>, participant: u32, batch_id: &str) -> PyResult<String> {
+        self.executor
+            .block_on(
+                py,
+                self.inner
+                    .wait_for_batch(parse_batch_key(participant, batch_id)?),
+            )
+            .map(format_json)
+    }
+
+    fn submit_batch(&self, py: Python<'_>, encoding: &[u8]) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.submit_batch(&decode_batch(encoding)?))
+            .map(format_json)
+    }
+
+    /// Returns the proof file and its report.
+    fn get_proof(&self, py: Python<'_>, claims: &str) -> PyResult<(Vec<u8>, String)> {
+        let claims: Vec<ClaimRequest> = parse_json("claims", claims)?;
+        let proof = self.executor.block_on(py, self.inner.get_proof(&claims))?;
+        Ok((
+            proof.file.into(),
+            format_json(ProofReport::new(&proof.contents)),
+        ))
+    }
+
+    fn export_chain(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+        Ok(self
+            .executor
+            .block_on(py, self.inner.sync_transitions())?
+            .to_bytes())
+    }
+
+    /// `filter` has the fields of `FeedOptions` after `cursor`. Returns the entries and the next cursor.
+    fn read_feed_page(
+        &self,
+        py: Python<'_>,
+        cursor: &str,
+        filter: (Option<u32>, Option<u32>, bool, bool),
+        should_wait: bool,
+    ) -> PyResult<(String, String)> {
+        let (participant, account, include_rejected, confirm_completeness) = filter;
+        let mut feed = self.inner.open_feed(FeedOptions {
+            cursor: parse_argument("cursor", cursor)?,
+            participant: participant.map(ParticipantId),
+            account: account.map(AccountId),
+            include_rejected,
+            confirm_completeness,
+        });
+        let entries = self.executor.block_on(py, feed.next_page(should_wait))?;
+        Ok((format_json(entries), feed.cursor().to_string()))
+    }
+}

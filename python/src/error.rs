@@ -1,0 +1,61 @@
+//! Maps errors to the classes and stable codes of `saltmarsh.errors`.
+
+use pyo3::prelude::*;
+use saltmarsh_client::{BatchKey, ClientError, SubmitError};
+
+pub trait IntoException {
+    fn into_exception(self) -> PyErr;
+}
+
+fn build_exception(
+    class_name: &str,
+    code: &str,
+    message: impl ToString,
+    key: Option<BatchKey>,
+) -> PyErr {
+    let arguments = (message.to_string(), code, key.map(|key| key.id.to_string()));
+    Python::attach(|py| {
+        py.import("saltmarsh.errors")
+            .and_then(|module| module.call_method1(class_name, arguments))
+            .map_or_else(|error| error, PyErr::from_value)
+    })
+}
+
+pub fn build_config_error(cause: impl ToString) -> PyErr {
+    build_exception("ConfigError", "invalid_config", cause, None)
+}
+
+pub fn build_proof_error(cause: impl ToString) -> PyErr {
+    build_exception("InvalidProofError", "invalid_proof", cause, None)
+}
+
+impl IntoException for ClientError {
+    fn into_exception(self) -> PyErr {
+        let code = match &self {
+            Self::Api { response, .. } => &response.code.to_string(),
+            Self::Transport { .. } => "transport",
+            Self::InvalidResponse { .. } => "invalid_response",
+            Self::UnknownValidator(_) => "unknown_validator",
+            Self::Timeout { .. } => "timeout",
+            Self::Unconfirmed { .. } => "unconfirmed",
+        };
+        build_exception("RequestError", code, &self, None)
+    }
+}
+
+impl IntoException for SubmitError {
+    fn into_exception(self) -> PyErr {
+        let (class_name, code, key) = match self {
+            Self::Expired(key) => ("ExpiredError", "expired".into(), key),
+            Self::Conflict { key, .. } => ("ConflictError", "conflict".into(), key),
+            Self::Refused { key, .. } => ("RefusedError", "refused".into(), key),
+            Self::Unresolved { key, .. } => ("UnresolvedError", "unresolved".into(), key),
+            Self::OperationRejected { key, outcome } => {
+                ("OperationRejectedError", outcome.to_string(), key)
+            }
+            Self::Malformed(_) => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
+            Self::NotSent(cause) => return cause.into_exception(),
+        };
+        build_exception(class_name, &code, self, Some(key))
+    }
+}

@@ -1,0 +1,19 @@
+//! `saltmarsh._native`: blocking bindings to `saltmarsh-client`. Results are the JSON of the HTTP
+//! API, which the Python package turns into typed values.
+
+mod client;
+mod convert;
+mod error;
+mod executor;
+mod offline;
+mod participant;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::client::Client;
+    #[pymodule_export]
+    use crate::offline::{describe_batch, generate_batch_id, generate_key, verify_proof};
+    #[pymodule_export]
+    use crate::participant::Participant;
+}

@@ -1,0 +1,107 @@
+//! Functions that need no network.
+
+use std::path::PathBuf;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use saltmarsh_client::api::files::{FileError, write_secret_key};
+use saltmarsh_client::api::report::ProofReport;
+use saltmarsh_client::types::{Decode, Proof, TransitionChain, TrustAnchor, json};
+use saltmarsh_client::{SecretKey, read_genesis};
+
+use crate::convert::{build_value_error, decode_batch, format_json, parse_argument};
+use crate::error::{build_config_error, build_proof_error};
+
+#[pyfunction]
+pub fn generate_batch_id() -> String {
+    saltmarsh_client::generate_batch_id().to_string()
+}
+
+/// Returns the participant, ID and digest.
+#[pyfunction]
+pub fn describe_batch(encoding: &[u8]) -> PyResult<(u32, String, String)> {
+    let batch = decode_batch(encoding)?;
+    Ok((
+        batch.key().participant.0,
+        batch.key().id.to_string(),
+        batch.digest().to_string(),
+    ))
+}
+
+#[pyfunction]
+pub fn generate_key(py: Python<'_>, path: PathBuf, scheme: &str) -> PyResult<String> {
+    let scheme = json::parse_scheme(scheme).map_err(|cause| build_value_error("scheme", cause))?;
+    py.detach(|| {
+        let secret_key = SecretKey::generate(scheme);
+        write_secret_key(&path, &secret_key).map_err(build_config_error)?;
+        Ok(json::format_public_key(secret_key.public_key()))
+    })
+}
+
+/// `genesis_file`, `validators_file`, `network_id` and `chain`.
+type AnchorArguments = (
+    Option<PathBuf>,
+    Option<PathBuf>,
+    Option<String>,
+    Option<Vec<u8>>,
+);
+
+fn build_anchor(arguments: AnchorArguments) -> PyResult<TrustAnchor> {
+    let (genesis_file, validators_file, network_id, chain) = arguments;
+    let genesis = genesis_file
+        .as_deref()
+        .map(read_genesis)
+        .transpose()
+        .map_err(build_config_error)?;
+    let (network_id, chain) = match (genesis, validators_file, network_id, chain) {
+        (Some(genesis), None, None, None) => return Ok(TrustAnchor::from_genesis(&genesis)),
+        (None, Some(path), None, None) => {
+            return std::fs::read(&path)
+                .map_err(|cause| FileError::io("read", &path, cause))
+                .and_then(|contents| {
+                    serde_json::from_slice(&contents)
+                        .map_err(|cause| FileError::invalid(&path, cause))
+                })
+                .map(TrustAnchor::from_validator_set)
+                .map_err(build_config_error);
+        }
+        (Some(genesis), None, None, Some(chain)) => (*genesis.network_id(), chain),
+        (None, None, Some(network_id), Some(chain)) => {
+            (parse_argument("network_id", &network_id)?, chain)
+        }
+        _ => {
+            return Err(PyValueError::new_err(
+                "expected one trust anchor: validators_file, genesis_file with an optional chain, or network_id with chain",
+            ));
+        }
+    };
+    let chain = TransitionChain::from_bytes(chain).map_err(build_proof_error)?;
+    TrustAnchor::from_chain(&network_id, chain).map_err(build_proof_error)
+}
+
+#[pyfunction]
+pub fn verify_proof(
+    py: Python<'_>,
+    encoding: &[u8],
+    anchor: AnchorArguments,
+    pin: Option<&str>,
+    links: Vec<Vec<u8>>,
+) -> PyResult<String> {
+    py.detach(|| {
+        let mut anchor = build_anchor(anchor)?;
+        if let Some(pin) = pin {
+            let links: Vec<_> = links
+                .into_iter()
+                .map(Proof::from_bytes)
+                .collect::<Result<_, _>>()
+                .map_err(build_proof_error)?;
+            anchor = anchor
+                .with_pin(parse_argument("pin", pin)?, &links)
+                .map_err(build_proof_error)?;
+        }
+        let proof = Proof::from_bytes(encoding.to_vec()).map_err(build_proof_error)?;
+        Ok(format_json(ProofReport::new(
+            &anchor.verify_proof(&proof).map_err(build_proof_error)?,
+        )))
+    })
+}

@@ -1,0 +1,119 @@
+//! Calls that sign.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use saltmarsh_client::{Outcome, ParticipantId, SubmitError, TransferReceipt};
+
+use crate::client::Client;
+use crate::convert::{extract_transfers, parse_argument, parse_public_key};
+use crate::error::{IntoException, build_config_error};
+use crate::executor::Executor;
+
+#[pyclass(frozen, module = "saltmarsh._native")]
+pub struct Participant {
+    inner: saltmarsh_client::Participant,
+    executor: Arc<Executor>,
+}
+
+/// The results of consecutive transfers, so that their receipts share Python objects.
+#[derive(IntoPyObject)]
+enum ResultGroup<'py> {
+    /// The batch ID, height, timestamp and outcomes of one batch.
+    Final(String, u64, u64, Vec<Bound<'py, pyo3::types::PyString>>),
+    /// An exception, and the number of transfers to which it applies.
+    Failed(PyErr, usize),
+}
+
+#[pymethods]
+impl Participant {
+    #[new]
+    fn new(client: &Client, config_file: PathBuf) -> PyResult<Self> {
+        Ok(Self {
+            inner: saltmarsh_client::Participant::from_client(client.inner.clone(), &config_file)
+                .map_err(build_config_error)?,
+            executor: client.executor.clone(),
+        })
+    }
+
+    fn get_id(&self) -> u32 {
+        self.inner.id().0
+    }
+
+    fn sign_transfers(
+        &self,
+        py: Python<'_>,
+        batch_id: &str,
+        transfers: &Bound<'_, PyAny>,
+    ) -> PyResult<Vec<u8>> {
+        let (batch_id, transfers) = (
+            parse_argument("batch_id", batch_id)?,
+            extract_transfers(transfers)?,
+        );
+        let batch = py.detach(|| self.inner.sign_transfers(batch_id, &transfers));
+        Ok(batch
+            .map_err(SubmitError::into_exception)?
+            .encoding()
+            .to_vec())
+    }
+
+    fn send_transfers<'py>(
+        &self,
+        py: Python<'py>,
+        transfers: &Bound<'py, PyAny>,
+    ) -> PyResult<Vec<ResultGroup<'py>>> {
+        let transfers = extract_transfers(transfers)?;
+        let submission =
+            async { Ok::<_, SubmitError>(self.inner.send_transfers(&transfers).await) };
+        let results = self.executor.block_on(py, submission)?;
+        let outcome_names =
+            Outcome::ALL.map(|outcome| pyo3::types::PyString::intern(py, &outcome.to_string()));
+        let convert_group = |group: &[Result<TransferReceipt, SubmitError>]| match &group[0] {
+            Ok(first) => ResultGroup::Final(
+                first.batch_key.id.to_string(),
+                first.cursor.height.0,
+                first.timestamp_ms,
+                group
+                    .iter()
+                    .flatten()
+                    .map(|receipt| outcome_names[receipt.outcome as usize].clone())
+                    .collect(),
+            ),
+            Err(error) => ResultGroup::Failed(error.clone().into_exception(), group.len()),
+        };
+        let groups = results.chunk_by(|first, second| match (first, second) {
+            (Ok(first), Ok(second)) => first.batch_key == second.batch_key,
+            _ => first == second,
+        });
+        Ok(groups.map(convert_group).collect())
+    }
+
+    fn register_participant(&self, py: Python<'_>, name: &str, public_key: &str) -> PyResult<u32> {
+        let public_key = parse_public_key(public_key)?;
+        let (participant, _) = self
+            .executor
+            .block_on(py, self.inner.register_participant(name, &public_key))?;
+        Ok(participant.0)
+    }
+
+    fn open_accounts(&self, py: Python<'_>, owner: u32, account_count: u32) -> PyResult<u32> {
+        let (first_account, _) = self.executor.block_on(
+            py,
+            self.inner
+                .open_accounts(ParticipantId(owner), account_count),
+        )?;
+        Ok(first_account.0)
+    }
+
+    fn rotate_key(&self, py: Python<'_>, participant: u32, public_key: &str) -> PyResult<()> {
+        let public_key = parse_public_key(public_key)?;
+        self.executor
+            .block_on(
+                py,
+                self.inner
+                    .rotate_key(ParticipantId(participant), &public_key),
+            )
+            .map(drop)
+    }
+}
