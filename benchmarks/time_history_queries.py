@@ -32,9 +32,7 @@ def list_queries(base_url: str) -> dict[str, str]:
     }
 
     def count_entries(account: int) -> int:
-        url = (
-            f"{base_url}/v1/accounts/{account}/statement?to_height={min(height, 1023)}"
-        )
+        url = f"{base_url}/v1/accounts/{account}/statement?to_height={min(height, 1023)}"
         return len(fetch_json(url)[0]["entries"])
 
     cold_account = min((account for account, _ in counts[-20:]), key=count_entries)

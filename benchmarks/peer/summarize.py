@@ -4,6 +4,7 @@
 import json
 import statistics
 import sys
+from pathlib import Path
 
 Report = dict[str, float]
 
@@ -33,7 +34,7 @@ RATE_METRICS = [
 def read_reports(paths: list[str]) -> list[Report]:
     reports: list[Report] = []
     for path in paths:
-        with open(path, encoding="utf-8") as file:
+        with Path(path).open(encoding="utf-8") as file:
             reports.extend(json.loads(line) for line in file if line.startswith("{"))
     return reports
 

@@ -56,9 +56,7 @@ def parse_arguments() -> argparse.Namespace:
         "--promise-seeds",
         help="also search this range with the simulator's --skip-rule-checks",
     )
-    parser.add_argument(
-        "--check", action="store_true", help="only check that the mutations apply"
-    )
+    parser.add_argument("--check", action="store_true", help="only check that the mutations apply")
     return parser.parse_args()
 
 
@@ -74,9 +72,7 @@ def build_simulator(root: Path, sources: dict[Path, str], output_name: str) -> P
     originals = {path: path.read_text() for path in sources}
     for path, source in sources.items():
         path.write_text(source)
-    result = subprocess.run(
-        BUILD_COMMAND, cwd=root, capture_output=True, text=True, check=False
-    )
+    result = subprocess.run(BUILD_COMMAND, cwd=root, capture_output=True, text=True, check=False)
     for path, source in originals.items():
         path.write_text(source)
     if result.returncode != 0:
@@ -86,9 +82,7 @@ def build_simulator(root: Path, sources: dict[Path, str], output_name: str) -> P
 
 def find_failure(program: Path, options: list[str]) -> tuple[str, str] | None:
     """Returns the lowest failing seed and the name of its violation."""
-    result = subprocess.run(
-        [program, *options], capture_output=True, text=True, check=False
-    )
+    result = subprocess.run([program, *options], capture_output=True, text=True, check=False)
     if match := re.search(r"^seed (\d+) failed: ([^:\n]*)", result.stdout, re.MULTILINE):
         return match[1], match[2]
     if result.returncode != 0:
