@@ -38,6 +38,7 @@ pub(super) struct RecoveryModel {
 struct ProcessModel {
     nonce: u128,
     is_lost: bool,
+    was_ever_lost: bool,
     /// The position of the highest vote of earlier processes.
     earlier_position: Option<(Epoch, View)>,
     journaled_votes: BTreeSet<Vote>,
@@ -50,10 +51,12 @@ impl RecoveryModel {
         Some(get_position(vote)) <= self.faulty_position
     }
 
-    /// Checks a vote that `node` has not sent before.
+    /// Rejects a new signature in a view that may have forgotten votes, even if none conflicts.
     pub fn check_abstention(&self, node: NodeIndex, vote: &Vote) {
         assert!(
-            !self.process.is_lost || Some(get_position(vote)) > self.process.earlier_position,
+            !self.process.was_ever_lost
+                || Some(get_position(vote)) > self.process.earlier_position
+                || self.process.journaled_votes.contains(vote),
             "R4: node {node} signs {} with a lost WAL, after a vote in {:?}",
             describe_vote(vote),
             self.process.earlier_position
@@ -249,6 +252,7 @@ impl Checker {
             "R1: node {node} treats the WAL of an intact disk as lost"
         );
         let recovery = &mut self.nodes[node].recovery;
+        recovery.process.was_ever_lost |= is_lost;
         if std::mem::replace(&mut recovery.process.is_lost, is_lost) && !is_lost {
             recovery.has_lost_votes = false;
             self.coverage.record_event(CodePath::LostWalRecovery);

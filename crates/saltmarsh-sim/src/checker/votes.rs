@@ -63,6 +63,9 @@ impl Checker {
 
     pub(super) fn check_vote(&mut self, node: NodeIndex, vote: Vote) {
         let model = &mut self.nodes[node];
+        if self.are_rules_checked {
+            model.recovery.check_abstention(node, &vote);
+        }
         if !model.votes.insert(vote) {
             return;
         }
@@ -92,7 +95,6 @@ impl Checker {
             );
         }
         if self.are_rules_checked {
-            model.recovery.check_abstention(node, &vote);
             self.check_justification(node, &vote);
         }
     }
