@@ -4,19 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
-use saltmarsh_consensus::Body;
+use rand::seq::{IndexedRandom, SliceRandom};
+use saltmarsh_consensus::{Body, Status};
 use saltmarsh_storage::{FileSystem, MemoryFileSystem};
 
 use super::Run;
 use super::faults::Fault;
 use crate::trace::trace;
-use crate::{Envelope, FilterAction, NodeIndex};
+use crate::{Envelope, FilterAction, NodeIndex, Payload};
 
 const MAX_BACKUP_GAP: Duration = Duration::from_secs(3);
-
-/// The length of each phase of a compound fault: enough for a view to time out.
-const PHASE_DURATION: Duration = Duration::from_millis(1500);
 
 /// Each node's earlier disks, oldest first.
 pub(super) type Backups = BTreeMap<NodeIndex, Vec<MemoryFileSystem>>;
@@ -60,66 +57,73 @@ impl Run {
         true
     }
 
-    /// After one phase, wipes and restarts `node`, and drops the messages that match `is_dropped` for another.
-    fn schedule_wipe(&mut self, node: NodeIndex, is_dropped: impl Fn(&Envelope) -> bool + 'static) {
-        self.schedule_action(PHASE_DURATION, move |run| {
-            if run.inject_disk_loss(Fault::Wipe, node) {
-                run.schedule_start(node, Duration::ZERO);
-                run.drop_messages_for_phase(is_dropped);
-            }
-        });
-    }
-
-    fn drop_messages_for_phase(&mut self, is_dropped: impl Fn(&Envelope) -> bool + 'static) {
-        self.add_temporary_filter(PHASE_DURATION, move |_, envelope| {
+    /// Drops the messages that match `is_dropped` for `duration`. Then wipes and restarts `node`,
+    /// whatever the plan's limit, and applies `filter` for `duration`.
+    fn inject_staged_wipe(
+        &mut self,
+        node: NodeIndex,
+        duration: Duration,
+        is_dropped: impl Fn(&Envelope) -> bool + 'static,
+        filter: impl Fn(&Envelope) -> FilterAction + 'static,
+    ) {
+        self.add_temporary_filter(duration, move |_, envelope| {
             if is_dropped(envelope) {
                 FilterAction::Drop
             } else {
                 FilterAction::Deliver
             }
         });
+        self.schedule_action(duration, move |run| {
+            run.cluster.wipe_disk(node);
+            run.schedule_start(node, Duration::ZERO);
+            run.add_temporary_filter(duration, move |_, envelope| filter(envelope));
+        });
     }
 
     /// Reaches the state that needs the full abstention of R4.
     pub(super) fn inject_wipe_while_ahead(&mut self, node: NodeIndex) {
-        let has_signatures = |envelope: &Envelope| {
-            matches!(
-                envelope.payload.get_body(),
-                Some(Body::Vote(_) | Body::Signatures(_))
-            )
-        };
-        self.drop_messages_for_phase(move |envelope| {
-            envelope.recipient != node && has_signatures(envelope)
-        });
-        self.schedule_wipe(node, |envelope| envelope.payload.get_vote().is_some());
+        self.inject_staged_wipe(
+            node,
+            Duration::from_millis(1500),
+            move |envelope| {
+                envelope.recipient != node
+                    && matches!(
+                        envelope.payload.get_body(),
+                        Some(Body::Vote(_) | Body::Signatures(_))
+                    )
+            },
+            |envelope| match envelope.payload.get_vote() {
+                Some(_) => FilterAction::Drop,
+                None => FilterAction::Deliver,
+            },
+        );
     }
 
     /// Reaches the state that needs all q answers of R4.
     pub(super) fn inject_wipe_among_lagging_peers(&mut self, node: NodeIndex) {
-        let peers = self
-            .cluster
-            .list_nodes()
-            .filter(|&peer| peer != node && !self.cluster.checker.is_byzantine(peer));
-        let lagging_peers = peers
-            .clone()
-            .choose_multiple(&mut self.random, self.fault_budget);
-        let current_peers: Vec<_> = peers.filter(|peer| !lagging_peers.contains(peer)).collect();
-        let build_predicate = |nodes: Vec<NodeIndex>| {
-            move |envelope: &Envelope| {
-                nodes.contains(&envelope.sender) != nodes.contains(&envelope.recipient)
-            }
+        let peers = self.cluster.list_nodes().filter(|&peer| peer != node);
+        let (byzantine_peers, mut current_peers): (Vec<_>, Vec<_>) =
+            peers.partition(|&peer| self.cluster.checker.is_byzantine(peer));
+        current_peers.shuffle(&mut self.random);
+        let lagging_peers =
+            current_peers.split_off(current_peers.len().saturating_sub(self.fault_budget));
+        let is_crossing = |nodes: &[NodeIndex], envelope: &Envelope| {
+            nodes.contains(&envelope.sender) != nodes.contains(&envelope.recipient)
         };
-        self.drop_messages_for_phase(build_predicate(lagging_peers));
-        let is_crossing = build_predicate(current_peers);
-        let scripted_nodes = self.plan.scripted_nodes.clone();
-        self.schedule_wipe(node, move |envelope| {
-            // Byzantine peers answer the query, and reveal no certificate.
-            let is_answer = matches!(
-                envelope.payload.get_body(),
-                Some(Body::Status | Body::RecoveryResponse { .. })
-            );
-            is_crossing(envelope) || (scripted_nodes.contains(&envelope.sender) && !is_answer)
-        });
+        self.inject_staged_wipe(
+            node,
+            Duration::from_secs(3),
+            move |envelope| is_crossing(&lagging_peers, envelope),
+            move |envelope| {
+                if is_crossing(&current_peers, envelope) {
+                    FilterAction::Drop
+                } else if byzantine_peers.contains(&envelope.sender) {
+                    conceal_progress(envelope)
+                } else {
+                    FilterAction::Deliver
+                }
+            },
+        );
     }
 
     /// Inverts bits while `node` may be running, or stops it and truncates or removes files.
@@ -177,4 +181,21 @@ fn damage_file(
     }
     disk.sync_directory(directory)?;
     Ok(format!("{removed_prefix} is removed"))
+}
+
+/// Passes only advertisements and recovery answers, and makes them claim the first view.
+fn conceal_progress(envelope: &Envelope) -> FilterAction {
+    match envelope.payload.message.clone() {
+        Some(mut message)
+            if matches!(message.body, Body::RecoveryResponse { .. } | Body::Status) =>
+        {
+            message.status = Status {
+                epoch: message.status.epoch,
+                can_lead: true,
+                ..Status::default()
+            };
+            FilterAction::Replace(Payload::from_message(message))
+        }
+        _ => FilterAction::Drop,
+    }
 }

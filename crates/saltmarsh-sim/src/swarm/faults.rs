@@ -56,9 +56,8 @@ impl Fault {
             Self::ValidatorAddition
             | Self::ValidatorRemoval
             | Self::SchemeChange
-            | Self::WipeWhileAhead
-            | Self::WipeAmongLaggingPeers
             | Self::ClusterPowerLoss => 0.5,
+            Self::WipeWhileAhead | Self::WipeAmongLaggingPeers => 0.2,
             Self::VotePartition => 1.6,
             _ => 1.0,
         }
