@@ -56,3 +56,6 @@ timed the acknowledgements. Two changes followed together: the consumers got the
 client, and a long poll past the tip no longer visits the scan thread before it waits. The difference
 then fell within the noise (`docs/feed.md`). The noise was as large as the first difference, so the
 cause is not proven.
+
+At 151 validators, a 10 s run with 200 consumers passed the history check. The machine was saturated
+(p99 7.8 s with the consumers and 20.8 s without), so it says nothing about latency.
