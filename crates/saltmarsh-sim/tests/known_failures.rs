@@ -91,6 +91,36 @@ fn failure_of_each_disk_operation_stops_all_messages_until_a_restart() {
 }
 
 #[test]
+fn full_disk_under_load_stops_a_validator_until_space_is_freed_and_loses_no_batch() {
+    for seed in 0..20 {
+        let mut cluster = start_serving_quorum(seed);
+        cluster.inject_disk_fault(1, DiskFault::FullAfterBytes(seed * 100));
+        let mut batches = Vec::new();
+        while cluster.get_exit_error(1).is_none() {
+            assert!(batches.len() < 1000, "the disk did not fill");
+            batches.push(submit_transfer(&mut cluster));
+            cluster.run_for(SECOND / 10);
+        }
+        cluster.take_sent_messages();
+        cluster.run_for(SECOND);
+        assert!(
+            cluster
+                .list_sent_messages()
+                .iter()
+                .all(|message| message.sender != 1)
+        );
+        cluster.clear_disk_fault(1);
+        cluster.start_node(1);
+        cluster.wait_until(TIMEOUT, |cluster| {
+            batches
+                .iter()
+                .all(|batch| cluster.chain().find_batch(&batch.key()).is_some())
+        });
+        wait_for_new_block(&mut cluster);
+    }
+}
+
+#[test]
 fn served_height_survives_power_loss_between_any_two_disk_operations() {
     for operation_count in 0..160 {
         let mut cluster = start_serving_quorum(operation_count);
