@@ -1,8 +1,8 @@
 """Converts the JSON of the native module to the annotated types of `models`."""
 
 import json
-from collections.abc import Callable
-from functools import cache, lru_cache
+from collections.abc import Callable, Iterable
+from functools import cache, lru_cache, partial
 from types import NoneType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
 from uuid import UUID
@@ -11,24 +11,32 @@ _Model = TypeVar("_Model")
 
 
 def decode_json(model: type[_Model], text: str) -> _Model:
-    return cast(_Model, _build_decoder(cast(Any, model))(json.loads(text)))
+    (value,) = _build_decoder(cast(Any, model))([json.loads(text)])
+    return cast(_Model, value)
 
 
 @cache
-def _build_decoder(annotation: Any) -> Callable[[Any], Any]:
+def _build_decoder(annotation: Any) -> Callable[[list[Any]], Iterable[Any]]:
+    """Return a function that converts a whole column of values, which keeps the loops in C."""
     origin, arguments = get_origin(annotation), get_args(annotation)
     if annotation is int:
-        return int
+        return partial(map, int)
     if annotation is str or origin is Literal:
-        return str
+        return iter
     if annotation is UUID:
         # Consecutive entries usually share their batch ID.
-        return lru_cache(maxsize=2)(UUID)
+        return partial(map, lru_cache(maxsize=2)(UUID))
     if origin is list:
-        decode_item = _build_decoder(arguments[0])
-        return lambda items: list(map(decode_item, items))
+        decode_items = _build_decoder(arguments[0])
+        return lambda column: [list(decode_items(items)) for items in column]
     if NoneType in arguments:
-        decode_value = _build_decoder(arguments[0])
-        return lambda value: None if value is None else decode_value(value)
+        return partial(_decode_optional, _build_decoder(arguments[0]))
     decoders = [(name, _build_decoder(hint)) for name, hint in get_type_hints(annotation).items()]
-    return lambda fields: annotation(*[decode(fields.get(name)) for name, decode in decoders])
+    return lambda rows: map(
+        annotation, *[decode([row.get(name) for row in rows]) for name, decode in decoders]
+    )
+
+
+def _decode_optional(decode: Callable[[list[Any]], Iterable[Any]], column: list[Any]) -> list[Any]:
+    decoded = iter(decode([value for value in column if value is not None]))
+    return [None if value is None else next(decoded) for value in column]

@@ -40,9 +40,16 @@ impl AmountFormat<'_> {
                 "is ambiguous: its separator can mark decimals or thousands; pass --decimal-separator point or comma"
             ),
             [Some(parts), _] | [_, Some(parts)] => parts,
+            _ if number.is_empty() => bail!("is empty"),
+            _ if number.contains(['E', 'e']) && number.replace(',', ".").parse::<f64>().is_ok() => {
+                bail!(
+                    "is in scientific notation, which spreadsheets round; format the column as a number and save it again"
+                )
+            }
             _ => bail!("is not a non-negative decimal amount of {currency}"),
         };
-        let is_major_notation = without_currency.is_some() || !fraction.is_empty();
+        // Data frame libraries write the integers of a floating-point column as `1250.0`.
+        let is_major_notation = without_currency.is_some() || !matches!(fraction, "" | "0");
         let scale = match self.unit {
             Some(AmountUnit::Minor) if is_major_notation => {
                 bail!("has decimals or a currency, but the column is in minor units")

@@ -219,7 +219,7 @@ impl<'a> RowParser<'a> {
     fn check_structure(&self, table: &Table<'_>) -> Result<()> {
         let (field_count, column_count) = (table.record.len(), self.header.len());
         let delimiter = char::from(table.delimiter);
-        if field_count > column_count {
+        if field_count != column_count {
             let may_be_split = delimiter == ','
                 && table
                     .get_field(self.amount_index + 1)
@@ -251,6 +251,8 @@ impl<'a> RowParser<'a> {
     fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {
         let account_count = self.accounts.account_count;
         let account: u32 = text
+            .strip_suffix(".0")
+            .unwrap_or(text)
             .parse()
             .map_err(|_| anyhow!("{name} {text:?} is not an account number"))?;
         ensure!(

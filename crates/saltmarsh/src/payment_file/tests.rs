@@ -67,13 +67,13 @@ fn parses_amounts_that_have_one_interpretation() {
 fn rejects_ambiguous_inexact_and_malformed_amounts() {
     for (texts, expected) in [
         (&["1,234", "1.230", "€1.000"][..], "--decimal-separator"),
-        (&["1250", "1,000,000"], "--amount-unit"),
+        (&["1250", "1250.0", "1,000,000"], "--amount-unit"),
+        (&["1.2E+11", "1,2e3"], "scientific notation"),
+        (&["", "€"], "is empty"),
         (&["0.005", "1234.567"], "2 decimals"),
         (&["184467440737095516.16"], "exceeds the limit"),
         (
-            &[
-                "", "-1.00", "(1.00)", "1.2E+11", "$1.00", "1,2,3", "12 50", "1.", "NaN",
-            ],
+            &["-1.00", "(1.00)", "$1.00", "1,2,3", "12 50", "1.", "NaN"],
             "not a non-negative",
         ),
     ] {
@@ -93,7 +93,7 @@ fn reads_spreadsheet_dialects_with_their_line_numbers() {
             [5, 8],
         ),
         (
-            "amount_minor_units\tTo account\tFrom\r1250\t700\t0\r\r100000\t701\t001\r",
+            "amount_minor_units\tTo account\tFrom\r1250.0\t700.0\t0\r\r100000\t701\t001\r",
             [2, 4],
         ),
         (
