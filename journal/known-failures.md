@@ -8,7 +8,7 @@ not reproduced upstream. This entry maps each to the tests that would show it he
   own votes conflict, that each sent vote is journaled and that each certificate verifies; an
   unexpected suspension fails the test.
 - **sim** tests run whole engines in the simulator, mostly exactly three of four validators.
-- **engine**, **storage**, **net** and **types** tests are those crates' own.
+- **engine**, **node**, **storage**, **net** and **types** tests are those crates' own.
 
 | # | Failure | Crate and test |
 |---|---|---|
@@ -42,7 +42,7 @@ not reproduced upstream. This entry maps each to the tests that would show it he
 | 28 | A stale verdict skips a live leader | consensus `proposal_cancels_the_skip_of_an_inactive_leader` |
 | 29 | A minority excludes an honest leader | consensus `leader_that_missed_a_view_keeps_the_next_despite_a_byzantine_nullify_vote`, `leader_keeps_its_view_when_its_predecessor_withholds_the_proposal` |
 | 30 | Bounded channels deadlock | net `mutual_stall_with_minimal_queues_overflows_and_recovers_without_gaps` |
-| 31 | Genesis has no certificate | sim `validators_that_start_minutes_apart_serve_genesis_and_then_finalize`; engine `requests_for_nonexistent_data_are_answered_as_unavailable` |
+| 31 | Genesis has no certificate | sim `validators_that_start_minutes_apart_serve_genesis_and_then_finalize`; engine `requests_for_nonexistent_data_are_answered_as_unavailable`; node `height_zero_is_answered_before_the_first_finalization` |
 | 32 | An invalid vote replaces a valid one | consensus `forged_votes_do_not_displace_an_unverified_valid_vote` |
 | 33 | A shard index differs from its proof index | consensus `shard_under_another_index_is_rejected_and_the_real_one_is_accepted` |
 | 34 | A signed payload crashes the decoder | consensus `committed_shards_of_the_wrong_size_get_no_vote`, `non_codeword_is_nullified_without_suspending_its_voters`, `every_subset_of_a_small_set_gives_the_same_verdict` |
@@ -89,7 +89,6 @@ It was written with this list at hand, and still had one failure exactly and fou
 - **25.** The simulator has no bandwidth limit, so the test compares the egress of each minute.
 - **30.** Vote counting and the rules run on one thread, with no channel between them. Only the
   transport has bounded queues in both directions.
-- **31.** These tests query height 0 in the store and on the sync lane, not through the HTTP API.
 - **43.** Virtual time has no CPU cost. In the node, backfill has its own thread; the `rejoin`
   workload measures it.
 - **49.** The test shows that no work is done, and does not measure latency.

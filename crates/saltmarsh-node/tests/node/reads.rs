@@ -173,3 +173,35 @@ async fn committed_openapi_document_is_current_and_served() {
         );
     }
 }
+
+#[tokio::test]
+async fn height_zero_is_answered_before_the_first_finalization() {
+    let cluster = TestCluster::start(1, |spec| {
+        spec.parameters.block_interval_ms = 60_000;
+        spec.parameters.batch_ttl_ms = 600_000;
+    })
+    .await;
+    let endpoint = cluster.get_endpoint(0);
+    for path in [
+        paths::STATUS,
+        paths::RECENT_BLOCKS,
+        paths::PARTICIPATION,
+        paths::TRANSITIONS,
+        "/v1/blocks/0",
+        "/v1/headers?from_height=0",
+        "/v1/proofs/blocks/0?certified_height=0",
+    ] {
+        fetch_bytes(endpoint.build_get(path, &[])).await;
+    }
+    for path in [
+        "/v1/finalizations/0",
+        "/v1/proofs/blocks/0",
+        "/v1/proofs/balances/0",
+    ] {
+        let response = endpoint.build_get(path, &[]).send().await.unwrap();
+        let error: ErrorResponse =
+            serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+        assert_ne!(error.code, ErrorCode::Internal, "{path}");
+        assert_eq!(error.finalized_height, Some(Height(0)), "{path}");
+    }
+}
