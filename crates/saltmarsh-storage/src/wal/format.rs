@@ -9,6 +9,8 @@ pub(super) const MANIFEST_PATH: &str = "wal/manifest";
 pub(super) const MANIFEST_TAG: &[u8; 8] = b"SM1:WALM";
 /// Largest decoded number of log files.
 const MAX_FILE_COUNT: usize = 1 << 24;
+/// Largest decoded file ID, so that allocating further IDs cannot overflow.
+const MAX_FILE_ID: u64 = u64::MAX / 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct FileEntry {
@@ -42,11 +44,19 @@ impl Encode for Manifest {
 
 impl Decode for Manifest {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
+        let manifest = Self {
             owner: reader.read()?,
             is_lost: reader.read()?,
             files: reader.read_list("file_count", MAX_FILE_COUNT)?,
-        })
+        };
+        match manifest.files.iter().find(|entry| entry.id > MAX_FILE_ID) {
+            Some(entry) => Err(DecodeError::LimitExceeded {
+                field: "file_id",
+                value: entry.id,
+                limit: MAX_FILE_ID,
+            }),
+            None => Ok(manifest),
+        }
     }
 }
 

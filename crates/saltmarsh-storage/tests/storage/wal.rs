@@ -369,3 +369,21 @@ fn clearing_lost_flag_syncs_earlier_records() {
     file_system.lose_power(0);
     assert_eq!(open_wal(&file_system).unwrap().1, [vec![7]]);
 }
+
+#[test]
+fn manifest_with_the_largest_file_id_marks_wal_lost() {
+    let file_list = [&[1][..], &u64::MAX.to_be_bytes(), &512u64.to_be_bytes()].concat();
+    let mut manifest = [
+        &b"SM1:WALM"[..],
+        &[1],
+        &NETWORK_ID.0.0,
+        &OWNER.0,
+        &[0],
+        &file_list,
+    ]
+    .concat();
+    manifest.extend(crc32fast::hash(&manifest).to_be_bytes());
+    let file_system = MemoryFileSystem::new();
+    file_system.replace_file("wal/manifest", &manifest).unwrap();
+    assert!(open_wal(&file_system).unwrap().0.is_lost());
+}
