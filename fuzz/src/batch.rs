@@ -1,0 +1,94 @@
+//! Batches, payloads and validator changes: decoding, admission and execution.
+
+use bytes::Bytes;
+use saltmarsh_ledger::{Mempool, MempoolLimits};
+use saltmarsh_types::testing::{build_batch_id, build_transfer};
+use saltmarsh_types::{
+    AccountId, Batch, Encode, Operation, ParticipantId, ValidatorChange, View, decode_payload,
+    encode_payload,
+};
+
+use crate::{SAMPLE, build_ledger, decode_canonical, get_timestamp_ms};
+
+/// Signing is slow, so only this many batches of an input are executed.
+const MAX_SIGNED_BATCHES: usize = 2;
+
+pub fn check_input(input: &[u8]) {
+    decode_canonical::<Batch>(input);
+    decode_canonical::<ValidatorChange>(input);
+    let Ok(batches) = decode_payload(&Bytes::copy_from_slice(input)) else {
+        return;
+    };
+    assert_eq!(encode_payload(&batches), input);
+    let ledger = build_ledger();
+    let mempool = Mempool::new(ledger.get_reader(), MempoolLimits::default());
+    for batch in batches.into_iter().take(MAX_SIGNED_BATCHES) {
+        let _ = mempool.submit_batch(&sign_batch(batch), get_timestamp_ms());
+    }
+    let block = ledger.build_block(
+        &ledger.get_finalized_digest(),
+        View(1),
+        get_timestamp_ms(),
+        &mempool,
+    );
+    build_ledger()
+        .validate_block(&block.expect("genesis has no pending state root"))
+        .expect("a built block is valid");
+}
+
+/// Replaces the signature, so that mutated content reaches execution.
+fn sign_batch(batch: Batch) -> Batch {
+    let key = batch.key();
+    if key.participant != ParticipantId::AUTHORITY
+        && key.participant.0 as usize >= SAMPLE.network.participant_keys.len()
+    {
+        return batch;
+    }
+    let signed = SAMPLE
+        .network
+        .sign_batch(key.participant, key.id, batch.content());
+    assert_eq!(
+        signed.digest(),
+        batch.digest(),
+        "the batch content is not canonical"
+    );
+    signed
+}
+
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    let (network, id) = (&SAMPLE.network, build_batch_id(get_timestamp_ms(), 9));
+    let public_key = network.authority_key.public_key().clone();
+    let operations = [
+        Operation::RegisterParticipant {
+            participant: ParticipantId(2),
+            name: "bank".to_owned(),
+            public_key: public_key.clone(),
+        },
+        Operation::RotateParticipantKey {
+            participant: ParticipantId(1),
+            public_key,
+        },
+        Operation::OpenAccounts {
+            owner: ParticipantId(1),
+            first_account: AccountId(20),
+            account_count: 5,
+        },
+    ];
+    let transfers = vec![
+        build_transfer(AccountId::ISSUANCE.0, 1, u64::MAX),
+        build_transfer(1, AccountId::ISSUANCE.0, 1),
+    ];
+    let batches = operations
+        .map(|operation| network.sign_operation(ParticipantId::AUTHORITY, id, operation))
+        .into_iter()
+        .chain([network.sign_transfers(ParticipantId::AUTHORITY, id, transfers)]);
+    let payloads = SAMPLE
+        .chain
+        .blocks
+        .iter()
+        .map(|block| block.payload.to_vec());
+    batches
+        .map(|batch| batch.to_bytes())
+        .chain(payloads)
+        .collect()
+}
