@@ -163,3 +163,62 @@ impl<'a> FaultSchedule<'a> {
         state
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::testing::{TestConfig, TestNetwork};
+
+    use super::*;
+
+    fn create_inputs(faults: &str) -> (Workload, TestNetwork) {
+        let text = include_str!("../../../../benchmarks/workloads/reference.toml");
+        let overrides = ["network.validators=4".into(), format!("fault=[{faults}]")];
+        let config = TestConfig {
+            validator_count: 4,
+            ..TestConfig::default()
+        };
+        (
+            Workload::parse(text, &overrides).unwrap(),
+            TestNetwork::new(&config),
+        )
+    }
+
+    fn list_stopped_validators(schedule: &mut FaultSchedule, time_s: i64) -> Vec<usize> {
+        while schedule.pop_action(time_s * SECOND).is_some() {}
+        (0..4)
+            .filter(|&validator| !schedule.get_required_state(validator).is_running)
+            .collect()
+    }
+
+    #[test]
+    fn validator_restarts_after_its_last_overlapping_fault() {
+        let (workload, network) = create_inputs(
+            "{at_s=1,duration_s=2,kind='kill',validators='0-1'},\
+             {at_s=2,kind='wipe_disk',validators='1'}",
+        );
+        let mut schedule = FaultSchedule::new(&workload, network.validators());
+        for (time_s, expected) in [
+            (0, &[][..]),
+            (2, &[0, 1]),
+            (3, &[1]),
+            (129, &[1]),
+            (130, &[]),
+        ] {
+            assert_eq!(list_stopped_validators(&mut schedule, time_s), expected);
+        }
+    }
+
+    #[test]
+    fn next_leader_follows_the_first_new_block_or_the_timeout() {
+        let (workload, network) = create_inputs("{at_s=5,kind='kill',validators='next_leaders:1'}");
+        let expected = [LeaderSchedule::new(network.validators().clone())
+            .get_leader(View(10))
+            .as_usize()];
+        for (proposed_s, selected_s) in [(5, 6), (4, 8)] {
+            let mut schedule = FaultSchedule::new(&workload, network.validators());
+            schedule.handle_finalization(View(9), proposed_s * SECOND, 6 * SECOND);
+            assert!(list_stopped_validators(&mut schedule, selected_s - 1).is_empty());
+            assert_eq!(list_stopped_validators(&mut schedule, selected_s), expected);
+        }
+    }
+}

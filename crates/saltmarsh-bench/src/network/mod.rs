@@ -5,6 +5,7 @@ mod chain;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::files::{ClientFile, read_secret_key};
@@ -22,6 +23,8 @@ use crate::traffic::Traffic;
 use crate::workload::Workload;
 
 pub const WORKLOAD_FILE_NAME: &str = "resolved-workload.toml";
+/// Outstanding reads of a silent validator delay the audit by this much.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs validator `i` on `hosts[i % hosts.len()]`, with ports `base_port + 2i` and the next one.
 #[derive(Debug, Clone, clap::Args)]
@@ -87,6 +90,10 @@ impl Network {
             ..NetworkSpec::new(directory, settings.validators)
         })?;
         workload.save(&directory.join(WORKLOAD_FILE_NAME))?;
+        // Each of these unused files lists every endpoint, and the directory is copied to every host.
+        for participant in (0..settings.participants).map(ParticipantId) {
+            std::fs::remove_file(generated.layout.get_participant_config_file(participant))?;
+        }
         Ok(Self {
             layout: generated.layout,
             workload,
@@ -185,6 +192,7 @@ impl Network {
         let options = ClientOptions {
             verify_proofs: self.workload.traffic.verify_acknowledgements,
             observer,
+            read_timeout: READ_TIMEOUT,
             ..ClientOptions::from_file(&file)?
         };
         Ok(Client::new(Genesis::clone(&self.genesis), options)?)

@@ -238,20 +238,22 @@ fn count_transfers(samples: &[BatchSample]) -> TransferCounts {
     counts
 }
 
+/// A restarted validator reports the blocks that it replays again; only the first report counts.
 fn compute_finality_latency(analysis: &Analysis) -> Latency {
     let load_period = 0..analysis.workload.get_duration_us();
-    let mut samples: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+    let mut samples: BTreeMap<usize, BTreeMap<u64, _>> = BTreeMap::new();
     for event in analysis.list_honest_finalizations() {
         if load_period.contains(&event.proposed_us) {
-            samples
-                .entry(event.validator)
-                .or_default()
-                .push((event.time_us - event.proposed_us, 1));
+            let samples_by_height = samples.entry(event.validator).or_default();
+            samples_by_height
+                .entry(event.height)
+                .or_insert((event.time_us - event.proposed_us, 1));
         }
     }
-    Latency::from_medians(&Vec::from_iter(
-        samples.into_values().map(Latency::from_weighted),
-    ))
+    let latencies = samples
+        .into_values()
+        .map(|samples| Latency::from_weighted(samples.into_values()));
+    Latency::from_medians(&Vec::from_iter(latencies))
 }
 
 fn build_fault_report(

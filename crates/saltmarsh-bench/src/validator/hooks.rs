@@ -115,6 +115,12 @@ impl NodeHooks for BenchmarkHooks {
         self.call_adversary(|adversary| adversary.flood_sync_lane(lane));
     }
 
+    fn observe_sync_event(&self, _lane: &mut Lane, event: &Event) {
+        if let Event::Message(peer, _) = event {
+            self.call_adversary(|adversary| adversary.observe_sync_message(*peer));
+        }
+    }
+
     fn should_keep_submitted_batch(&self, _batch: &Batch) -> bool {
         self.call_adversary(Adversary::censor_batch) != Some(true)
     }

@@ -67,13 +67,14 @@ fn execute_workload(arguments: &[&str], name: &str, overrides: &[&str]) -> TempD
 struct CompletedRun {
     report: Value,
     history: History,
+    directory: TempDir,
 }
 
 impl CompletedRun {
     /// Asserts what holds for every workload of this file.
-    fn load(directory: &Path) -> Self {
+    fn load(directory: TempDir) -> Self {
         let report: Value =
-            saltmarsh_node::read_json(&directory.join("output/report.json")).unwrap();
+            saltmarsh_node::read_json(&directory.path().join("output/report.json")).unwrap();
         assert_eq!(report["passed"], true);
         assert_eq!(report["warnings"], Value::Array(Vec::new()));
         assert_eq!(
@@ -94,7 +95,8 @@ impl CompletedRun {
         }
         Self {
             report,
-            history: History::load(&[directory.into()]).unwrap(),
+            history: History::load(&[directory.path().into()]).unwrap(),
+            directory,
         }
     }
 
@@ -117,7 +119,7 @@ fn run_workload(name: &str, overrides: &[&str]) -> CompletedRun {
             .to_string_lossy()
             .starts_with("data-")
     }));
-    CompletedRun::load(directory.path())
+    CompletedRun::load(directory)
 }
 
 /// Validator 0 has `behavior` throughout the load.
@@ -212,16 +214,14 @@ fn recovers_from_wiped_and_rolled_back_disks() {
                   {at_s=2,duration_s=0.2,kind='rollback_disk',validators='1'}]";
     let run = run_workload("disks", &[faults, "network.validators=7"]);
     for validator in [0, 1] {
-        let events = run
-            .history
-            .finalizations
-            .iter()
-            .filter(|event| event.validator == validator);
+        let log_file = run
+            .directory
+            .path()
+            .join(format!("output/logs/validator-{validator}.log"));
+        let log = std::fs::read_to_string(log_file).unwrap();
         assert!(
-            !events
-                .map(|event| event.height)
-                .is_sorted_by(|left, right| left < right),
-            "validator {validator} lost no block"
+            log.contains("recovery from the lost WAL is complete"),
+            "{log}"
         );
     }
 }
@@ -293,5 +293,5 @@ fn separate_parts_produce_one_report() {
         directory.path(),
         &["check", "output", ".", "--output-directory=output"],
     ));
-    assert_eq!(CompletedRun::load(directory.path()).history.starts.len(), 4);
+    assert_eq!(CompletedRun::load(directory).history.starts.len(), 4);
 }

@@ -2,7 +2,7 @@
 
 use saltmarsh_consensus::{Body, Message, VoteMessage};
 use saltmarsh_engine::sync::{RangeRequest, Request, SyncMessage};
-use saltmarsh_net::Lane;
+use saltmarsh_net::{Lane, PeerId};
 use saltmarsh_node::HookContext;
 use saltmarsh_types::{Bitmap, Certificate, Encode, Height, SignedVote, ValidatorIndex, Vote};
 
@@ -10,6 +10,7 @@ use super::Adversary;
 use crate::workload::Behavior;
 
 const JUNK_VOTES_PER_TICK: usize = 2;
+const TICKS_PER_SYNC_RETRY: u64 = 200;
 const TICKS_PER_JUNK_CERTIFICATE: u64 = 10;
 
 impl Adversary {
@@ -36,6 +37,7 @@ impl Adversary {
     }
 
     /// Requests the whole chain with payloads, up to the largest size that the peer serves.
+    /// One request per peer is outstanding, because more would get the sender suspended.
     pub fn flood_sync_lane(&mut self, lane: &mut Lane) {
         if !self.behaviors.contains(&Behavior::RequestFlood) {
             return;
@@ -53,12 +55,17 @@ impl Adversary {
             request,
         }
         .to_bytes();
-        let sent_count = self
-            .connected_peers
-            .iter()
-            .filter(|&&peer| lane.send(peer, &bytes))
-            .count();
-        self.count_actions(Behavior::RequestFlood, sent_count);
+        for peer in self.connected_peers.clone() {
+            let retry_tick = self.sync_retry_ticks.entry(peer).or_default();
+            if *retry_tick <= self.tick_count && lane.send(peer, &bytes) {
+                *retry_tick = self.tick_count + TICKS_PER_SYNC_RETRY;
+                self.count_actions(Behavior::RequestFlood, 1);
+            }
+        }
+    }
+
+    pub fn observe_sync_message(&mut self, peer: PeerId) {
+        self.sync_retry_ticks.remove(&peer);
     }
 
     fn build_junk_messages(&self, context: &HookContext<'_>, vote: Vote) -> Vec<Body> {

@@ -35,6 +35,8 @@ pub struct Adversary {
     timeout_floor_ms: u64,
     tick_count: u64,
     connected_peers: Vec<PeerId>,
+    /// When to repeat each unanswered sync request.
+    sync_retry_ticks: BTreeMap<PeerId, u64>,
     /// The latest vote from any peer, with that peer's status.
     latest_peer_vote: Option<(Status, Vote)>,
     latest_proposal_timestamp_ms: u64,
@@ -58,6 +60,7 @@ impl Adversary {
             timeout_floor_ms: config.peer.timeout_floor_ms,
             tick_count: 0,
             connected_peers: Vec::new(),
+            sync_retry_ticks: BTreeMap::new(),
             latest_peer_vote: None,
             latest_proposal_timestamp_ms: 0,
             finalized_header: Header::default(),
