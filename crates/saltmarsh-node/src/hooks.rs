@@ -32,8 +32,10 @@ pub trait NodeHooks: Send + Sync + 'static {
 
     fn handle_consensus_tick(&self, context: &mut HookContext<'_>) {}
 
-    /// Called before the validator handles `event`.
-    fn observe_consensus_event(&self, context: &mut HookContext<'_>, event: &Event) {}
+    /// Whether the validator handles `event`.
+    fn should_handle_consensus_event(&self, context: &mut HookContext<'_>, event: &Event) -> bool {
+        true
+    }
 
     /// Called with the outgoing `messages` of each step that has any.
     fn rewrite_consensus_messages(

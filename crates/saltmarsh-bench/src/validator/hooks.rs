@@ -66,10 +66,11 @@ impl NodeHooks for BenchmarkHooks {
         }
     }
 
-    fn observe_consensus_event(&self, _context: &mut HookContext<'_>, event: &Event) {
-        if let Event::Message(_, bytes) = event {
-            self.call_adversary(|adversary| adversary.observe_message(bytes));
-        }
+    fn should_handle_consensus_event(&self, _context: &mut HookContext<'_>, event: &Event) -> bool {
+        let Event::Message(_, bytes) = event else {
+            return true;
+        };
+        self.call_adversary(|adversary| adversary.filter_message(bytes)) != Some(false)
     }
 
     fn rewrite_consensus_messages(

@@ -100,6 +100,11 @@ impl CompletedRun {
         }
     }
 
+    fn read_log(&self, validator: usize) -> String {
+        let name = format!("output/logs/validator-{validator}.log");
+        std::fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+
     /// Returns the largest increase of a counter among the honest validators.
     fn get_counter(&self, name: &str) -> u64 {
         self.report["per_validator"]["counters"][name]["max"]
@@ -202,10 +207,15 @@ fn survives_combined_byzantine_behaviors() {
             "phase.0.duration_s=10".into(),
         ])
         .collect();
-    run_workload(
+    let run = run_workload(
         "byzantine",
         &Vec::from_iter(overrides.iter().map(String::as_str)),
     );
+    assert!(
+        run.read_log(0)
+            .contains("signed conflicting votes validator=7")
+    );
+    assert!(run.get_counter("refused_repair_requests") > 0);
 }
 
 #[test]
@@ -214,11 +224,7 @@ fn recovers_from_wiped_and_rolled_back_disks() {
                   {at_s=2,duration_s=0.2,kind='rollback_disk',validators='1'}]";
     let run = run_workload("disks", &[faults, "network.validators=7"]);
     for validator in [0, 1] {
-        let log_file = run
-            .directory
-            .path()
-            .join(format!("output/logs/validator-{validator}.log"));
-        let log = std::fs::read_to_string(log_file).unwrap();
+        let log = run.read_log(validator);
         assert!(
             log.contains("recovery from the lost WAL is complete"),
             "{log}"

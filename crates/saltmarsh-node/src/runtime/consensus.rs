@@ -109,9 +109,10 @@ impl<'a> ConsensusDriver<'a> {
     }
 
     fn handle_event(&mut self, now: Now, event: Event) {
-        let node = self.node;
-        node.hooks
-            .observe_consensus_event(&mut self.build_hook_context(now), &event);
+        let hooks = &self.node.hooks;
+        if !hooks.should_handle_consensus_event(&mut self.build_hook_context(now), &event) {
+            return;
+        }
         match event {
             Event::Connected(peer) => self.validator.handle_connected(ValidatorId(peer.0)),
             Event::Disconnected(peer) => self.validator.handle_disconnected(ValidatorId(peer.0)),

@@ -13,7 +13,9 @@ use saltmarsh_crypto::{SecretKey, Signature};
 use saltmarsh_engine::{Destination, Now};
 use saltmarsh_net::PeerId;
 use saltmarsh_node::{HookContext, KeyDirectory, NodeConfig};
-use saltmarsh_types::{Decode, Encode, ExecutedBlock, Header, SignedVote, ValidatorId, Vote};
+use saltmarsh_types::{
+    Decode, Encode, ExecutedBlock, Header, SignedVote, ValidatorId, Vote, VoteKind,
+};
 
 use self::forgery::ForgedBlock;
 use crate::workload::Behavior;
@@ -74,11 +76,19 @@ impl Adversary {
         self.behaviors = behaviors;
     }
 
-    pub fn observe_message(&mut self, bytes: &Bytes) {
+    /// Returns false for a response to `request_flood`, whose sender the state machine would suspend.
+    pub fn filter_message(&mut self, bytes: &Bytes) -> bool {
         let Ok(message) = Message::from_bytes(bytes.clone()) else {
-            return;
+            return true;
         };
+        let is_flooding = self.behaviors.contains(&Behavior::RequestFlood);
         match message.body {
+            Body::Signatures(certificate) if is_flooding => {
+                return certificate.vote.kind != VoteKind::Finalize;
+            }
+            Body::Shards { header, .. } if is_flooding => {
+                return header.height > self.finalized_header.height;
+            }
             Body::Proposal(proposal) => {
                 self.latest_proposal_timestamp_ms = proposal.header.timestamp_ms
             }
@@ -91,6 +101,7 @@ impl Adversary {
             }
             _ => {}
         }
+        true
     }
 
     pub fn observe_finalized_block(&mut self, now: Now, block: &ExecutedBlock) {
