@@ -16,7 +16,8 @@ use crate::{Client, ConfigError, SubmitError};
 
 /// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
 const TRANSFERS_PER_BATCH: usize = 1000;
-const MAX_BATCHES_IN_FLIGHT: usize = 8;
+/// Four full blocks, so that a leader has a full block while earlier ones are being finalized.
+const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// How often an operation is signed again after another one took the next unused number.
 const MAX_NUMBERING_RETRIES: usize = 16;
 

@@ -81,6 +81,19 @@ pub struct Receipt {
     pub outcome: Outcome,
 }
 
+impl Receipt {
+    /// `index` is below the receipt count of `batch`.
+    pub(crate) fn new(batch: &Batch, index: usize, outcome: Outcome) -> Self {
+        Self {
+            batch_key: batch.key(),
+            batch_digest: batch.digest(),
+            index: index as u16,
+            transfer: batch.transfers().get(index).copied(),
+            outcome,
+        }
+    }
+}
+
 impl_struct_codec!(Receipt {
     batch_key,
     batch_digest,
@@ -98,13 +111,7 @@ pub fn list_receipts<'a>(
         .iter()
         .flat_map(|batch| (0..batch.receipt_count()).map(move |index| (batch, index)))
         .zip(outcomes)
-        .map(|((batch, index), &outcome)| Receipt {
-            batch_key: batch.key(),
-            batch_digest: batch.digest(),
-            index: index as u16,
-            transfer: batch.transfers().get(index).copied(),
-            outcome,
-        })
+        .map(|((batch, index), &outcome)| Receipt::new(batch, index, outcome))
 }
 
 /// Returns the Merkle leaf hash of each receipt of `batches`.

@@ -8,8 +8,8 @@ use saltmarsh_crypto::{Digest, Signature};
 use super::multiproof::PathNodes;
 use crate::{
     AccountId, AccountRecord, BalanceClaims, Batch, BatchKey, BlockClaim, ClaimedHeader,
-    ClaimedReceipts, Claims, ExecutedBlock, Header, Height, ReceiptClaim, StateSummary,
-    hash_account_leaves, hash_history_leaf, hash_receipts, list_receipts,
+    ClaimedReceipts, Claims, ExecutedBlock, Header, Height, Receipt, ReceiptClaim, StateSummary,
+    hash_account_leaves, hash_history_leaf, hash_receipts,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -91,8 +91,16 @@ impl ClaimsBuilder {
         position: usize,
         receipts_tree: Option<&MerkleTree>,
     ) -> Result<(), ClaimsBuilderError> {
-        let receipt = list_receipts(&block.batches, &block.outcomes)
-            .nth(position)
+        let receipt = block
+            .list_batches()
+            .find_map(|executed| {
+                let index = position.checked_sub(executed.first_receipt_index)?;
+                Some(Receipt::new(
+                    executed.batch,
+                    index,
+                    *executed.outcomes.get(index)?,
+                ))
+            })
             .ok_or(ClaimsBuilderError::UnknownReceipt {
                 height: block.header.height,
                 position,
