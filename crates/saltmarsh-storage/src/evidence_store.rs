@@ -12,7 +12,7 @@ use crate::{FileSystem, Result};
 /// Largest number of stored items. Beyond it, those of the earliest epoch are dropped.
 pub const MAX_EVIDENCE_COUNT: usize = 1024;
 
-const DIRECTORY: &str = "evidence";
+pub(crate) const DIRECTORY: &str = "evidence";
 const SUFFIX: &str = ".evidence";
 const TAG: Tag = b"SM1:EVID";
 

@@ -2,6 +2,7 @@
 //!
 //! All I/O goes through [`FileSystem`]. This crate reads no clock and starts no thread.
 
+mod backup;
 mod block_store;
 mod copy;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod frame;
 mod snapshot_store;
 mod wal;
 
+pub use backup::{BackupSize, back_up_history};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::{
     BlockStore, BlockStoreConfig, FoundBatch, Lookup, MissingRanges, PrunePolicy, ScrubProgress,

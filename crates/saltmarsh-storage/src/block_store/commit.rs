@@ -19,8 +19,8 @@ use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError};
 
 const TAG: Tag = b"SM1:COMT";
-/// Commit `sequence` is in `PATHS[sequence % 2]`.
-const PATHS: [&str; 2] = ["blocks/commit-0", "blocks/commit-1"];
+/// Commit `sequence` is in `COMMIT_PATHS[sequence % 2]`.
+pub(crate) const COMMIT_PATHS: [&str; 2] = ["blocks/commit-0", "blocks/commit-1"];
 /// Space by which a commit can grow before the files are replaced.
 const SPARE_BYTES: usize = 1024;
 /// Beyond this many separate ranges, corruption is reported to readers but not recorded. A later
@@ -197,7 +197,7 @@ impl CommitFiles {
         let codec = FrameCodec::new(&[TAG]);
         let mut contents = [Vec::new(), Vec::new()];
         let (mut next_sequence, mut latest) = (1, None);
-        for (path, contents) in PATHS.into_iter().zip(&mut contents) {
+        for (path, contents) in COMMIT_PATHS.into_iter().zip(&mut contents) {
             *contents = directory.file_system.read_file(path)?.unwrap_or_default();
             if let Some(sequence) = codec
                 .read_first_sequence(contents)
@@ -236,12 +236,12 @@ impl CommitFiles {
         let envelope = directory.encode_envelope(TAG, &record.to_bytes());
         let mut frame = Vec::new();
         FrameCodec::new(&[TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
-        (PATHS[self.next_sequence as usize % 2], frame)
+        (COMMIT_PATHS[self.next_sequence as usize % 2], frame)
     }
 
     /// Replaces both files, which removes the remnants of torn writes and failed syncs.
     pub fn replace_files(&mut self, directory: &DataDirectory, commit: &Commit) -> Result<()> {
-        for _ in PATHS {
+        for _ in COMMIT_PATHS {
             let (path, mut frame) = self.encode_commit(directory, commit);
             frame.resize(frame.len() + SPARE_BYTES, 0);
             directory.file_system.replace_file(path, &frame)?;

@@ -34,6 +34,7 @@ use saltmarsh_types::{
 
 pub use self::backfill::MissingRanges;
 use self::cache::Cache;
+pub(crate) use self::commit::COMMIT_PATHS;
 use self::commit::ChainState;
 use self::epochs::FinalizationKey;
 use self::flush::Writer;
