@@ -17,7 +17,7 @@ pub use error::EngineError;
 pub use saltmarsh_consensus::Now;
 pub use services::{PeerPosition, Services};
 pub use validator::{
-    Activity, Destination, Engine, PendingStep, StepOutput, Validator, open_engine,
+    Activity, Destination, Engine, PendingStep, StepOutput, Validator, open_engine, restart,
 };
 
 use saltmarsh_types::{Epoch, View};

@@ -99,7 +99,7 @@ impl Validator {
             .append_blocks(blocks, finalization)?)
     }
 
-    fn derive_next_validator_set(&self, block: &ExecutedBlock) -> ValidatorSet {
+    pub(super) fn derive_next_validator_set(&self, block: &ExecutedBlock) -> ValidatorSet {
         let next_set = block.batches.iter().find_map(|batch| {
             let BatchContent::Operation(operation) = batch.content() else {
                 return None;

@@ -4,6 +4,7 @@
 mod epoch;
 mod import;
 mod open;
+pub mod restart;
 
 use std::mem;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltmarsh_consensus::LeaderSchedule;
 use saltmarsh_engine::sync::SyncProgress;
-use saltmarsh_engine::{EngineError, Services, Validator};
+use saltmarsh_engine::{EngineConfig, EngineError, Services, Validator};
 use saltmarsh_types::testing::{TestNetwork, build_batch_id, sign_vote};
 use saltmarsh_types::{Batch, Digest, Height, SignedVote, Transfer, ValidatorId, View, Vote};
 
@@ -54,6 +54,10 @@ impl Cluster {
 
     pub fn list_nodes(&self) -> Range<NodeIndex> {
         0..self.nodes.len()
+    }
+
+    pub fn get_engine_config(&self, node: NodeIndex) -> &EngineConfig {
+        &self.nodes[node].config
     }
 
     pub fn get_id(&self, node: NodeIndex) -> ValidatorId {

@@ -1,0 +1,251 @@
+//! The coordinated restart after more than f WALs are lost (R6). Every validator is stopped.
+//!
+//! Operators exchange reports, and a quorum signs a finalization of an empty child of the highest
+//! notarized block, in a view above every forgotten vote. By S3 that finalization makes all earlier
+//! votes irrelevant, so a WAL stops being lost only once the finalization is durable.
+
+mod error;
+mod plan;
+mod report;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use saltmarsh_consensus::{FinalizedChain, Record, VoteMessage};
+use saltmarsh_crypto::SecretKey;
+use saltmarsh_storage::FileSystem;
+use saltmarsh_types::{
+    Block, Certificate, Encode, Finalization, Header, SignedVote, ValidatorId, ValidatorIndex,
+    ValidatorSet, VoteKind,
+};
+
+pub use self::error::RestartError;
+pub use self::plan::RestartPlan;
+use self::plan::index_blocks;
+pub use self::report::{Report, SignedReport};
+use super::{Validator, open_engine};
+use crate::{EngineConfig, Now, get_retention_key};
+
+/// A data directory and its voting key, without a state machine. Every step can be repeated.
+pub struct StoppedValidator {
+    validator: Validator,
+    own_index: ValidatorIndex,
+    voting_key: SecretKey,
+}
+
+impl StoppedValidator {
+    pub fn open(
+        mut config: EngineConfig,
+        file_system: Arc<dyn FileSystem>,
+        now: Now,
+    ) -> Result<Self, RestartError> {
+        // Without a voting key no state machine starts, so the WAL's records stay unreplayed.
+        let find_voting_key = mem::replace(&mut config.find_voting_key, Arc::new(|_| None));
+        let validator = open_engine(config, file_system, 0, now)?.validator;
+        let height = validator.ledger.get_finalized_header().height;
+        if height < validator.services.block_store.get_tip().height {
+            return Err(RestartError::MissingBlock(height.next()));
+        }
+        let validators = &validator.validators;
+        let (own_index, voting_key) = validators
+            .find_index(validator.config.own_id)
+            .and_then(|index| {
+                Some((
+                    index,
+                    find_voting_key(&validators.get_member(index)?.voting_key)?,
+                ))
+            })
+            .ok_or(RestartError::MissingVotingKey(validators.epoch()))?;
+        Ok(Self {
+            validator,
+            own_index,
+            voting_key,
+        })
+    }
+
+    pub fn own_id(&self) -> ValidatorId {
+        self.validator.config.own_id
+    }
+
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.validator.validators
+    }
+
+    fn get_tip(&self) -> &Header {
+        self.validator.ledger.get_finalized_header()
+    }
+
+    /// Returns the WAL's records of the current epoch that are above the tip.
+    fn list_records(&self) -> impl Iterator<Item = &Record> {
+        self.validator.unreplayed_records.iter().filter(|record| {
+            let (epoch, view) = record.get_position();
+            epoch == self.validators().epoch() && view > self.get_tip().view
+        })
+    }
+
+    fn list_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.list_records().filter_map(|record| match record {
+            Record::Block(block) => Some(&**block),
+            _ => None,
+        })
+    }
+
+    fn find_latest_finalize_vote(&self) -> Option<&SignedVote> {
+        let votes = self
+            .validator
+            .unreplayed_records
+            .iter()
+            .filter_map(|record| match record {
+                Record::Vote(VoteMessage { signed, .. })
+                    if signed.vote.kind == VoteKind::Finalize =>
+                {
+                    Some(signed)
+                }
+                _ => None,
+            });
+        votes.max_by_key(|signed| (signed.vote.epoch, signed.vote.view))
+    }
+
+    fn build_report(&self) -> Report {
+        let epoch = self.validators().epoch();
+        let certificates = self.list_records().filter_map(|record| match record {
+            Record::Certificate(certificate) => Some(certificate.clone()),
+            _ => None,
+        });
+        // Such records are not reported, so the report must not count as complete.
+        let has_later_epoch = self
+            .validator
+            .unreplayed_records
+            .iter()
+            .any(|record| record.get_position().0 > epoch);
+        Report {
+            network_id: *self.validators().network_id(),
+            epoch,
+            validator: self.own_id(),
+            is_wal_lost: self.validator.wal.is_lost() || has_later_epoch,
+            tip: self.get_tip().clone(),
+            certificates: certificates.collect(),
+            blocks: self.list_blocks().cloned().collect(),
+        }
+    }
+
+    pub fn sign_report(&self) -> SignedReport {
+        self.build_report().sign(&self.voting_key)
+    }
+
+    /// Journals the blocks of `plan` and a finalize vote for the last one, and returns the vote.
+    pub fn sign_plan(
+        mut self,
+        plan: RestartPlan,
+        accepts_data_loss: bool,
+    ) -> Result<SignedVote, RestartError> {
+        if let Some(signed) = self.find_latest_finalize_vote() {
+            if signed.vote == plan.vote {
+                return Ok(signed.clone());
+            }
+            let is_notarized = self
+                .build_report()
+                .certificates
+                .iter()
+                .any(|certificate| certificate.vote.view == signed.vote.view);
+            if signed.vote.epoch == plan.vote.epoch
+                && signed.vote.view > plan.certified_view
+                && !is_notarized
+            {
+                return Err(RestartError::AlreadySigned(signed.vote.digest));
+            }
+        }
+        if plan.own_report != Some(self.build_report()) {
+            return Err(RestartError::StaleOwnReport);
+        }
+        if !accepts_data_loss {
+            plan.check_completeness()?;
+        }
+        let signed = plan.vote.sign(
+            self.validators().network_id(),
+            self.own_index,
+            &self.voting_key,
+        );
+        let vote_record = Record::Vote(VoteMessage {
+            signed: signed.clone(),
+            shard: None,
+        });
+        let block_records = plan
+            .blocks
+            .into_iter()
+            .map(|block| Record::Block(Box::new(block)));
+        let wal = &mut self.validator.wal;
+        for record in block_records.chain([vote_record]) {
+            wal.append(get_retention_key(record.get_position()), |output| {
+                record.encode(output)
+            });
+        }
+        wal.sync()?;
+        Ok(signed)
+    }
+
+    /// Finalizes the signed block with a quorum of `votes`, lets the validator vote again, and
+    /// returns the block's header.
+    pub fn finish_restart(mut self, votes: &[SignedVote]) -> Result<Header, RestartError> {
+        let vote = self
+            .find_latest_finalize_vote()
+            .ok_or(RestartError::NotSigned)?
+            .vote;
+        let mut positions = self
+            .validator
+            .unreplayed_records
+            .iter()
+            .map(Record::get_position);
+        let has_later_record = positions.any(|position| position > (vote.epoch, vote.view));
+        let blocks = self
+            .find_chain(&index_blocks(self.list_blocks()), vote.digest)
+            .filter(|_| !has_later_record)
+            .ok_or(RestartError::NotSigned)?;
+
+        let block_store = self.validator.services.block_store.clone();
+        // After an interrupted call, the restart block may already have ended its epoch.
+        let validators = block_store
+            .get_validator_set(vote.epoch)?
+            .into_option()
+            .ok_or(RestartError::NotSigned)?;
+        let mut signatures = BTreeMap::new();
+        for signed in votes {
+            if signed.vote != vote || !signed.is_valid(&validators) {
+                return Err(RestartError::InvalidVote {
+                    signer: signed.signer,
+                    expected_digest: vote.digest,
+                });
+            }
+            signatures.insert(signed.signer, &signed.signature[..]);
+        }
+        let (signer_count, quorum) = (signatures.len(), validators.quorum());
+        if signer_count < quorum {
+            return Err(RestartError::NoQuorum {
+                signer_count,
+                quorum,
+            });
+        }
+
+        if let Some(last_block) = blocks.last() {
+            self.execute_blocks(&blocks)?;
+            self.validator.finalize_chain(FinalizedChain {
+                digests: blocks
+                    .iter()
+                    .map(|block| block.header.compute_digest())
+                    .collect(),
+                finalization: Finalization {
+                    header: last_block.header.clone(),
+                    certificate: Certificate::assemble(
+                        vote,
+                        validators.scheme(),
+                        signatures.into_iter().take(quorum),
+                    ),
+                },
+            })?;
+            block_store.flush()?;
+        }
+        self.validator.wal.clear_lost()?;
+        Ok(self.get_tip().clone())
+    }
+}

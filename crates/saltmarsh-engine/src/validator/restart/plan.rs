@@ -1,0 +1,205 @@
+//! Derives the restart block from the reports. Nothing here writes to the disk.
+
+use std::collections::BTreeMap;
+
+use saltmarsh_types::{Block, Digest, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind};
+
+use super::{Report, RestartError, SignedReport, StoppedValidator};
+
+/// Distance from the highest reported view to the restart view. A forgotten vote is at most two
+/// views above the highest certificate of f + 1 intact WALs; the rest is a margin.
+const VIEW_GAP: u64 = 100;
+
+/// The block that a quorum must sign. Equal reports give every validator the same one.
+pub struct RestartPlan {
+    pub(super) vote: Vote,
+    pub(super) header: Header,
+    /// The blocks above this validator's tip, ending with the restart block.
+    pub(super) blocks: Vec<Block>,
+    /// The view of the notarization or finalization that the restart block extends.
+    pub(super) certified_view: View,
+    pub(super) own_report: Option<Report>,
+    intact_count: usize,
+    required_count: usize,
+}
+
+impl RestartPlan {
+    pub fn vote(&self) -> Vote {
+        self.vote
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Succeeds if every quorum includes a validator that reported an intact WAL.
+    pub fn check_completeness(&self) -> Result<(), RestartError> {
+        let Self {
+            intact_count,
+            required_count,
+            ..
+        } = *self;
+        if intact_count < required_count {
+            return Err(RestartError::PossibleDataLoss {
+                intact_count,
+                required_count,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl StoppedValidator {
+    /// Verifies `signed_reports`, and executes the blocks up to the highest notarized one.
+    pub fn build_plan(
+        &mut self,
+        signed_reports: &[SignedReport],
+    ) -> Result<RestartPlan, RestartError> {
+        let mut reports = BTreeMap::new();
+        for signed in signed_reports {
+            let report = signed.verify(self.validators())?;
+            if reports
+                .insert(report.validator, report)
+                .is_some_and(|other| other != report)
+            {
+                return Err(RestartError::InvalidReport {
+                    validator: report.validator,
+                    reason: "a different report of that validator was also given".to_owned(),
+                });
+            }
+        }
+        let tip = self.get_tip().clone();
+        let certificates = reports.values().flat_map(|report| &report.certificates);
+        let mut certified_votes: Vec<_> = certificates
+            .map(|certificate| certificate.vote)
+            .filter(|vote| vote.view > tip.view)
+            .collect();
+        certified_votes.sort_by_key(|vote| vote.view);
+        let reported_blocks = index_blocks(reports.values().flat_map(|report| &report.blocks));
+        // A notarized block that no reporter holds has no finalize vote of an intact WAL (D1).
+        let (certified_view, mut blocks) = certified_votes
+            .iter()
+            .rev()
+            .filter(|vote| vote.kind != VoteKind::Nullify)
+            .find_map(|vote| Some((vote.view, self.find_chain(&reported_blocks, vote.digest)?)))
+            .unwrap_or((tip.view, Vec::new()));
+        for report in reports.values() {
+            self.check_reported_tip(report, &blocks)?;
+        }
+        if let Some(vote) = certified_votes
+            .iter()
+            .find(|vote| vote.kind == VoteKind::Finalize && vote.view > certified_view)
+        {
+            return Err(RestartError::UncoveredFinalization(vote.view));
+        }
+        self.execute_blocks(&blocks)?;
+
+        let view = View(certified_votes.last().map_or(tip.view, |vote| vote.view).0 + VIEW_GAP);
+        let mut header = blocks.last().map_or(tip, |block| block.header.clone());
+        let mut counts = count_intact_members(self.validators(), &reports);
+        let ledger = &self.validator.ledger;
+        if blocks.is_empty() || !header.is_epoch_boundary() {
+            let block = ledger
+                .build_empty_block(&header.compute_digest(), view, header.timestamp_ms)
+                .expect("the parent is valid and its state root is known");
+            header = block.header.clone();
+            blocks.push(block);
+        } else if counts.0 >= counts.1 {
+            // E1: the block itself is finalized. Unknown to the reporters, its successor epoch may have begun.
+            let block = ledger
+                .get_block(&header.compute_digest())
+                .expect("the block was executed");
+            counts =
+                count_intact_members(&self.validator.derive_next_validator_set(block), &reports);
+        }
+        Ok(RestartPlan {
+            vote: Vote::finalize(self.validators().epoch(), view, header.compute_digest()),
+            header,
+            blocks,
+            certified_view,
+            own_report: reports.remove(&self.validator.config.own_id).cloned(),
+            intact_count: counts.0,
+            required_count: counts.1,
+        })
+    }
+
+    /// Checks that the tip of `report` is a stored block or one of `blocks`.
+    fn check_reported_tip(&self, report: &Report, blocks: &[Block]) -> Result<(), RestartError> {
+        let height = report.tip.height;
+        let is_covered = if height > self.get_tip().height {
+            blocks.iter().any(|block| block.header == report.tip)
+        } else {
+            // Headers below a downloaded snapshot may await backfill.
+            let stored = self.validator.services.block_store.get_header(height)?;
+            stored
+                .into_option()
+                .is_none_or(|header| header == report.tip)
+        };
+        if !is_covered {
+            return Err(RestartError::UncoveredTip {
+                validator: report.validator,
+                height,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the blocks after the tip up to `digest`, if `blocks` has all of them.
+    pub(super) fn find_chain(
+        &self,
+        blocks: &BTreeMap<Digest, &Block>,
+        mut digest: Digest,
+    ) -> Option<Vec<Block>> {
+        let (tip_digest, mut chain) = (self.get_tip().compute_digest(), Vec::new());
+        while digest != tip_digest {
+            let block = *blocks.get(&digest)?;
+            digest = block.header.parent;
+            chain.push(block.clone());
+        }
+        chain.reverse();
+        Some(chain)
+    }
+
+    /// Adds the chain `blocks` to the ledger as speculative blocks.
+    pub(super) fn execute_blocks(&mut self, blocks: &[Block]) -> Result<(), RestartError> {
+        self.compute_state_roots();
+        for block in blocks {
+            let height = block.header.height;
+            self.validator
+                .ledger
+                .validate_block(block)
+                .map_err(|cause| RestartError::InvalidBlock { height, cause })?;
+            self.compute_state_roots();
+        }
+        Ok(())
+    }
+
+    fn compute_state_roots(&mut self) {
+        let ledger = &mut self.validator.ledger;
+        for job in ledger.take_checkpoint_jobs() {
+            ledger.set_state_root(job.block_digest(), job.run().state_root());
+        }
+    }
+}
+
+pub(super) fn index_blocks<'a>(
+    blocks: impl Iterator<Item = &'a Block>,
+) -> BTreeMap<Digest, &'a Block> {
+    blocks
+        .map(|block| (block.header.compute_digest(), block))
+        .collect()
+}
+
+/// Returns how many of `validators` reported an intact WAL, and their f + 1.
+fn count_intact_members(
+    validators: &ValidatorSet,
+    reports: &BTreeMap<ValidatorId, &Report>,
+) -> (usize, usize) {
+    let intact_reports = reports
+        .values()
+        .filter(|report| !report.is_wal_lost && validators.find_index(report.validator).is_some());
+    (
+        intact_reports.count(),
+        validators.validator_count() - validators.quorum() + 1,
+    )
+}

@@ -1,0 +1,173 @@
+//! The file in which a stopped validator states what its disk holds.
+
+use bytes::Bytes;
+use saltmarsh_crypto::{SecretKey, hash_bytes};
+use saltmarsh_types::codec::{write_bytes, write_list};
+use saltmarsh_types::{
+    Block, Certificate, Decode, DecodeError, Encode, Epoch, Header, NetworkId, Reader, ValidatorId,
+    ValidatorSet,
+};
+
+use super::RestartError;
+
+const REPORT_TAG: &[u8; 8] = b"SM1:RPRT";
+/// Bound on the certificates, and separately on the blocks, of one report.
+const MAX_ITEM_COUNT: usize = 1 << 20;
+
+/// A validator's finalized tip, and the blocks and certificates of later views in its WAL.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    pub network_id: NetworkId,
+    pub epoch: Epoch,
+    pub validator: ValidatorId,
+    pub is_wal_lost: bool,
+    pub tip: Header,
+    pub certificates: Vec<Certificate>,
+    pub blocks: Vec<Block>,
+}
+
+impl Encode for Report {
+    fn encode(&self, output: &mut Vec<u8>) {
+        REPORT_TAG.encode(output);
+        self.network_id.encode(output);
+        self.epoch.encode(output);
+        self.validator.encode(output);
+        self.is_wal_lost.encode(output);
+        self.tip.encode(output);
+        write_list(output, &self.certificates);
+        write_list(output, &self.blocks);
+    }
+}
+
+impl Decode for Report {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.read::<[u8; 8]>()? != *REPORT_TAG {
+            return Err(DecodeError::invalid("tag", "expected SM1:RPRT"));
+        }
+        Ok(Self {
+            network_id: reader.read()?,
+            epoch: reader.read()?,
+            validator: reader.read()?,
+            is_wal_lost: reader.read()?,
+            tip: reader.read()?,
+            certificates: reader.read_list("certificate_count", MAX_ITEM_COUNT)?,
+            blocks: reader.read_list("block_count", MAX_ITEM_COUNT)?,
+        })
+    }
+}
+
+impl Report {
+    fn get_signing_message(&self) -> Vec<u8> {
+        [&REPORT_TAG[..], hash_bytes(&self.to_bytes()).as_bytes()].concat()
+    }
+
+    pub(super) fn sign(self, voting_key: &SecretKey) -> SignedReport {
+        let signature = voting_key.sign(&self.get_signing_message());
+        SignedReport {
+            report: self,
+            signature,
+        }
+    }
+}
+
+/// A [`Report`] with the signature of its validator's voting key.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SignedReport {
+    pub report: Report,
+    signature: Bytes,
+}
+
+impl Encode for SignedReport {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.report.encode(output);
+        write_bytes(output, &self.signature);
+    }
+}
+
+impl Decode for SignedReport {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            report: reader.read()?,
+            signature: reader.read_signature()?,
+        })
+    }
+}
+
+impl SignedReport {
+    /// Checks that a member of `validators` signed the report, and that its certificates are valid.
+    pub(super) fn verify(&self, validators: &ValidatorSet) -> Result<&Report, RestartError> {
+        let report = &self.report;
+        let build_error = |reason| RestartError::InvalidReport {
+            validator: report.validator,
+            reason,
+        };
+        if report.network_id != *validators.network_id() {
+            return Err(build_error(format!(
+                "it is of network {}",
+                report.network_id
+            )));
+        }
+        if report.epoch != validators.epoch() {
+            return Err(build_error(format!(
+                "it is of epoch {}, but this validator is in epoch {}; the earlier one must catch up",
+                report.epoch,
+                validators.epoch()
+            )));
+        }
+        let is_signed = validators
+            .find_index(report.validator)
+            .is_some_and(|index| {
+                validators.members()[index.as_usize()]
+                    .voting_key
+                    .verify(&report.get_signing_message(), &self.signature)
+            });
+        if !is_signed {
+            return Err(build_error("its signature does not verify".to_owned()));
+        }
+        for certificate in &report.certificates {
+            certificate
+                .verify(validators)
+                .map_err(|error| build_error(error.to_string()))?;
+        }
+        Ok(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand_chacha::ChaCha8Rng;
+    use rand_chacha::rand_core::{RngCore, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn mutated_report_is_rejected_or_canonical() {
+        let report = Report {
+            network_id: NetworkId::default(),
+            epoch: Epoch(1),
+            validator: ValidatorId(2),
+            is_wal_lost: true,
+            tip: Header::default(),
+            certificates: Vec::new(),
+            blocks: vec![Block {
+                header: Header::default(),
+                payload: Bytes::new(),
+            }],
+        };
+        let signed = SignedReport {
+            report,
+            signature: vec![7; 666].into(),
+        };
+        assert_eq!(SignedReport::from_bytes(signed.to_bytes()).unwrap(), signed);
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        for _ in 0..10_000 {
+            let mut bytes = signed.to_bytes();
+            let index = random.next_u32() as usize % bytes.len();
+            assert!(SignedReport::from_bytes(bytes[..index].to_vec()).is_err());
+            bytes[index] = random.next_u32() as u8;
+            if let Ok(decoded) = SignedReport::from_bytes(bytes.clone()) {
+                assert_eq!(decoded.to_bytes(), bytes);
+            }
+        }
+    }
+}

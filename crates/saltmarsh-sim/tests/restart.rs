@@ -1,0 +1,195 @@
+//! The coordinated restart (R6), on disks from schedules that real processes cannot reproduce.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
+use saltmarsh_engine::{Now, open_engine};
+use saltmarsh_sim::{Cluster, FilterAction};
+use saltmarsh_storage::{FileSystem, MemoryFileSystem};
+use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
+use saltmarsh_types::{Batch, Header, Height, SignedVote, ValidatorId, VoteKind};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const NOW: Now = Now {
+    monotonic: Duration::ZERO,
+    unix_ms: 0,
+};
+
+/// Four stopped validators. Nodes 2 and 3 are restored from backups, and only 3 saw `header` become final.
+struct StoppedNetwork {
+    cluster: Cluster,
+    disks: Vec<MemoryFileSystem>,
+    header: Header,
+}
+
+impl StoppedNetwork {
+    fn new(build_batch: impl FnOnce(&mut Cluster) -> Batch) -> Self {
+        let mut cluster = Cluster::start_default(4);
+        cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(3));
+        let backups = [2, 3].map(|node| cluster.copy_disk(node));
+        let batch = build_batch(&mut cluster);
+        cluster.add_filter(|envelope| match envelope.payload.get_vote() {
+            Some(signed) if signed.vote.kind == VoteKind::Finalize && envelope.recipient != 3 => {
+                FilterAction::Drop
+            }
+            _ => FilterAction::Deliver,
+        });
+        cluster.submit_batch(3, &batch).unwrap().unwrap();
+        cluster.wait_until(TIMEOUT, |cluster| {
+            cluster.chain().find_batch(&batch.key()).is_some()
+        });
+        let height = cluster.chain().find_batch(&batch.key()).unwrap();
+        assert!((0..2).all(|node| cluster.get_served_height(node) < Some(height)));
+        let disks: Vec<_> = (0..2)
+            .map(|node| cluster.copy_disk(node))
+            .chain(backups)
+            .collect();
+        for disk in &disks[2..] {
+            for name in disk.list_directory("wal").unwrap() {
+                disk.remove_file(&format!("wal/{name}")).unwrap();
+            }
+        }
+        Self {
+            header: cluster.chain().get_block(height).header.clone(),
+            cluster,
+            disks,
+        }
+    }
+
+    fn with_removal(removed_id: ValidatorId) -> Self {
+        Self::new(|cluster| {
+            let change = build_membership_change(
+                cluster.test_network().validators(),
+                &[removed_id],
+                1,
+                None,
+            );
+            change
+                .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
+                .unwrap()
+        })
+    }
+
+    fn with_transfer() -> Self {
+        Self::new(|cluster| cluster.build_batch(vec![build_transfer(0, 1, 1)]))
+    }
+
+    fn open_validator(&self, node: usize) -> StoppedValidator {
+        StoppedValidator::open(
+            self.cluster.get_engine_config(node).clone(),
+            Arc::new(self.disks[node].clone()),
+            NOW,
+        )
+        .unwrap()
+    }
+
+    fn collect_reports(&self) -> Vec<SignedReport> {
+        (0..4)
+            .map(|node| self.open_validator(node).sign_report())
+            .collect()
+    }
+
+    fn sign_restart(
+        &self,
+        node: usize,
+        reports: &[SignedReport],
+        accepts_data_loss: bool,
+    ) -> Result<SignedVote, RestartError> {
+        let mut validator = self.open_validator(node);
+        let plan = validator.build_plan(reports)?;
+        validator.sign_plan(plan, accepts_data_loss)
+    }
+
+    /// Restarts every validator, checks that it stores `header`, and returns the restart height.
+    fn finish_restart(&self) -> Height {
+        let reports = self.collect_reports();
+        let votes: Vec<_> = (0..4)
+            .map(|node| self.sign_restart(node, &reports, false).unwrap())
+            .collect();
+        let mut height = Height(0);
+        for node in 0..4 {
+            assert!(
+                self.cluster
+                    .list_votes(node)
+                    .all(|vote| vote.view < votes[0].vote.view)
+            );
+            height = self
+                .open_validator(node)
+                .finish_restart(&votes)
+                .unwrap()
+                .height;
+            let (config, disk) = (
+                self.cluster.get_engine_config(node).clone(),
+                Arc::new(self.disks[node].clone()),
+            );
+            let store = &open_engine(config, disk, 0, NOW)
+                .unwrap()
+                .services
+                .block_store;
+            assert_eq!(
+                store
+                    .get_block(self.header.height)
+                    .unwrap()
+                    .into_option()
+                    .unwrap()
+                    .header,
+                self.header
+            );
+            store
+                .get_latest_finalization()
+                .unwrap()
+                .verify(self.cluster.test_network().validators())
+                .unwrap();
+        }
+        assert_eq!(
+            self.open_validator(3)
+                .finish_restart(&votes)
+                .unwrap()
+                .height,
+            height
+        );
+        assert!(!self.open_validator(3).sign_report().report.is_wal_lost);
+        height
+    }
+}
+
+#[test]
+fn keeps_a_block_whose_finalization_only_a_lost_validator_held() {
+    let network = StoppedNetwork::with_transfer();
+    assert!(network.finish_restart() > network.header.height);
+}
+
+#[test]
+fn last_block_of_an_epoch_is_finalized_without_a_child() {
+    let network = StoppedNetwork::with_removal(ValidatorId(2));
+    assert_eq!(network.finish_restart(), network.header.height);
+}
+
+#[test]
+fn next_validator_set_also_needs_enough_intact_wals() {
+    let network = StoppedNetwork::with_removal(ValidatorId(0));
+    let result = network.sign_restart(3, &network.collect_reports(), false);
+    assert!(matches!(
+        result,
+        Err(RestartError::PossibleDataLoss {
+            intact_count: 1,
+            required_count: 2
+        })
+    ));
+}
+
+#[test]
+fn validator_signs_only_one_restart_block() {
+    let network = StoppedNetwork::with_transfer();
+    let reports = network.collect_reports();
+    assert!(matches!(
+        network.sign_restart(3, &reports[1..], false),
+        Err(RestartError::PossibleDataLoss { .. })
+    ));
+    network.sign_restart(3, &reports[2..], true).unwrap();
+    assert!(matches!(
+        network.sign_restart(3, &network.collect_reports(), false),
+        Err(RestartError::AlreadySigned(_))
+    ));
+}

@@ -1,0 +1,41 @@
+# Restarting after more than f lost disks
+
+## Problem
+
+A validator with a lost WAL needs answers from n − f voting peers (R4). With more than f lost, none
+gets them, and the network stalls for good. With fewer than four validators one lost disk is enough.
+
+## Options
+
+Only the last one was built. The others were rejected by argument, not by measurement.
+
+1. **Copy a survivor's history and clear the lost flag.** The block store trails the WAL by seconds,
+   so the copy can lack acknowledged blocks. Worse, a lost validator may have been the only one to
+   assemble the last finalization. The survivors then hold just the block and their own finalize votes.
+   The lost validators, with the survivors that missed the block, can nullify its view.
+2. **Also copy the survivors' WAL blocks and certificates.** The block is kept, but the lost validators
+   resume in views where they have voted. One that forgot its nullify vote now votes to finalize that
+   view, which is evidence against an honest operator and violates S2.
+3. **Abstain through c + 2, as R4 does.** More than f abstain, so no certificate forms and no view ends.
+4. **A restart record that tells consensus to treat a range of views as nullified.** This works, but
+   adds an uncertified way to advance to the voting rules, and every validator must be given the record.
+5. **Sign an ordinary finalization offline.** Its block is an empty child of the highest notarized
+   block in any report, 100 views later. S3 then forbids every vote that could conflict with a forgotten
+   one. Consensus, catch-up, proofs and the audit are unchanged, and a validator that took no part
+   follows the certificate. No single operator can clear a lost flag: that takes a quorum's signatures.
+
+A variant of 5 saves one exchange of files: journal the vote, clear the flag, and let the running
+validators assemble the certificate. But before it exists, a validator can fetch an old notarization and
+vote to finalize it, as in option 2.
+
+The reports first had to carry enough blocks for any lag. That is unnecessary: a lost validator already
+downloads the chain without voting, so the procedure starts by running it.
+
+## What remains
+
+- If the highest block ends an epoch, it can have no child, and the next epoch's first view is fixed. A
+  forgotten vote in that view is not excluded. With f + 1 intact members of the new set that never
+  entered the epoch, no certificate can include it.
+- A signer cannot withdraw its vote, so operators compare the digest before signing.
+- The exhaustive models do not cover this procedure. `saltmarsh-sim/tests/restart.rs` and
+  `saltmarsh/tests/cli/disk_loss.rs` do.
