@@ -1,9 +1,11 @@
 //! The node's TOML file. Unknown keys are errors, and relative paths start at the file's directory.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use saltmarsh_consensus::DEFAULT_TIMEOUT_FLOOR;
+use saltmarsh_engine::sync::SyncConfig;
 use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::ValidatorId;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,8 @@ use crate::files::{read_toml, write_toml};
 
 const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_API_PORT: u16 = 7401;
+/// The minimum leaves each validator of the largest set a nonzero share.
+const RATE_RANGE_BYTES_PER_S: RangeInclusive<u64> = 1 << 16..=1 << 40;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -27,6 +31,7 @@ pub struct NodeConfig {
     pub peer: PeerConfig,
     pub api: ApiConfig,
     pub storage: StorageConfig,
+    pub catch_up: CatchUpConfig,
     pub log: LogConfig,
 }
 
@@ -41,6 +46,7 @@ impl Default for NodeConfig {
             peer: PeerConfig::default(),
             api: ApiConfig::default(),
             storage: StorageConfig::default(),
+            catch_up: CatchUpConfig::default(),
             log: LogConfig::default(),
         }
     }
@@ -89,6 +95,8 @@ pub struct ApiConfig {
     /// Threads that build proofs and read the disk.
     pub blocking_threads: usize,
     pub max_connections: usize,
+    /// Bound for one IPv4 address or IPv6 /64 prefix. Loopback is exempt.
+    pub max_connections_per_address: usize,
     /// Bound on requests in progress, and separately on those that wait for finality.
     pub max_concurrent_requests: usize,
     /// Sustained requests per second of one access token, with a burst of as many.
@@ -109,6 +117,7 @@ impl Default for ApiConfig {
             worker_threads: 1,
             blocking_threads: 2,
             max_connections: 4096,
+            max_connections_per_address: 1024,
             max_concurrent_requests: 16_384,
             max_requests_per_s: 50_000,
             read_timeout_ms: 10_000,
@@ -137,6 +146,32 @@ impl Default for StorageConfig {
             max_payload_age_s: None,
             max_payload_bytes: None,
             cache_size_bytes: BlockStoreConfig::default().cache_size_bytes,
+        }
+    }
+}
+
+/// Rate limits of catch-up. `docs/catch-up.md` describes them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CatchUpConfig {
+    /// Download of blocks while this validator is behind.
+    pub download_bytes_per_s: u64,
+    /// Download of older history while it votes.
+    pub backfill_bytes_per_s: u64,
+    /// What the whole network serves to one peer. This validator serves 1 / (n - 1) of it.
+    pub serve_peer_bytes_per_s: u64,
+    /// The same for all peers together.
+    pub serve_total_bytes_per_s: u64,
+}
+
+impl Default for CatchUpConfig {
+    fn default() -> Self {
+        let defaults = SyncConfig::default();
+        Self {
+            download_bytes_per_s: defaults.download_bytes_per_second,
+            backfill_bytes_per_s: defaults.backfill_bytes_per_second,
+            serve_peer_bytes_per_s: defaults.server.peer_bytes_per_second,
+            serve_total_bytes_per_s: defaults.server.total_bytes_per_second,
         }
     }
 }
@@ -208,6 +243,11 @@ impl NodeConfig {
             ),
             ("api.worker_threads", api.worker_threads as u64, 256),
             ("api.blocking_threads", api.blocking_threads as u64, 256),
+            (
+                "api.max_connections_per_address",
+                api.max_connections_per_address as u64,
+                1 << 20,
+            ),
             ("api.max_connections", api.max_connections as u64, 1 << 20),
             (
                 "api.max_concurrent_requests",
@@ -222,10 +262,31 @@ impl NodeConfig {
             ("api.read_timeout_ms", api.read_timeout_ms, 3_600_000),
             ("api.stall_timeout_ms", api.stall_timeout_ms, 3_600_000),
         ];
-        for (key, value, maximum) in bounded_values {
-            if !(1..=maximum).contains(&value) {
+        let rates = [
+            (
+                "catch_up.download_bytes_per_s",
+                self.catch_up.download_bytes_per_s,
+            ),
+            (
+                "catch_up.backfill_bytes_per_s",
+                self.catch_up.backfill_bytes_per_s,
+            ),
+            (
+                "catch_up.serve_peer_bytes_per_s",
+                self.catch_up.serve_peer_bytes_per_s,
+            ),
+            (
+                "catch_up.serve_total_bytes_per_s",
+                self.catch_up.serve_total_bytes_per_s,
+            ),
+        ];
+        let rates = rates.map(|(key, value)| (key, value, RATE_RANGE_BYTES_PER_S));
+        let bounded_values = bounded_values.map(|(key, value, maximum)| (key, value, 1..=maximum));
+        for (key, value, range) in bounded_values.into_iter().chain(rates) {
+            if !range.contains(&value) {
+                let (minimum, maximum) = range.into_inner();
                 return Err(NodeError::Config(format!(
-                    "{key} is {value}, outside the range 1 to {maximum}"
+                    "{key} is {value}, outside the range {minimum} to {maximum}"
                 )));
             }
         }

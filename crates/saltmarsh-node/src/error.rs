@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use saltmarsh_api::files::FileError;
 use saltmarsh_engine::EngineError;
+use saltmarsh_engine::restart::RestartError;
 use saltmarsh_net::TransportError;
 use saltmarsh_storage::StorageError;
 use saltmarsh_types::GenesisError;
@@ -24,6 +25,8 @@ pub enum NodeError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Engine(EngineError),
+    #[error(transparent)]
+    Restart(#[from] RestartError),
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error("cannot {operation}: {cause}")]
@@ -64,7 +67,9 @@ impl NodeError {
             | Self::Storage(StorageError::Locked { .. } | StorageError::Mismatch { .. }) => {
                 CONFIG_ERROR
             }
-            Self::Engine(_) | Self::Storage(StorageError::Corrupt { .. }) => DATA_ERROR,
+            Self::Engine(_) | Self::Restart(_) | Self::Storage(StorageError::Corrupt { .. }) => {
+                DATA_ERROR
+            }
             Self::Storage(StorageError::DiskFull { .. }) => CANNOT_CREATE,
             Self::Storage(_) => IO_ERROR,
             Self::Transport(_) | Self::System { .. } | Self::ValidatorProcess { .. } => {

@@ -20,7 +20,9 @@ mod state;
 pub use access::{AccessScope, AccessTokens};
 pub use api::build_openapi_document;
 pub use clock::read_clocks;
-pub use config::{ApiConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig};
+pub use config::{
+    ApiConfig, CatchUpConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig,
+};
 pub use error::{NodeError, Result};
 pub use files::{read_json, read_toml, write_json};
 pub use hooks::{HookContext, NoHooks, NodeHooks};
@@ -30,4 +32,6 @@ pub use network::{
     Endpoints, GeneratedNetwork, LocalCluster, NetworkLayout, NetworkSpec, PortReservation,
     generate_network,
 };
-pub use runtime::{RunningNode, raise_open_file_limit, run_node, start_node};
+pub use runtime::{
+    RunningNode, open_stopped_validator, raise_open_file_limit, run_node, start_node,
+};

@@ -4,6 +4,7 @@
 //! is ready for it, so a slow consumer needs no queue and can miss nothing.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -21,12 +22,12 @@ use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use super::connections::Connection;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, Query, check_range};
 use super::history::ChainReader;
 use super::ledger::read_account;
 use super::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
-use super::server::ConnectionActivity;
 
 const EVENT_STREAM_CONTENT_TYPE: &str = "text/event-stream";
 /// The default `wait_ms` of a stream: the longest time between two events.
@@ -58,7 +59,7 @@ pub(super) async fn get_feed_page(
 pub(super) async fn stream_feed(
     context: RequestContext,
     Query(mut query): Query<FeedQuery>,
-    Extension(activity): Extension<ConnectionActivity>,
+    Extension(connection): Extension<Arc<Connection>>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     if let Some(event_id) = headers
@@ -88,7 +89,7 @@ pub(super) async fn stream_feed(
     });
     let events = stream::iter([first_event])
         .chain(later_events)
-        .inspect(move |_| activity.record_use());
+        .inspect(move |_| connection.record_use());
     let headers = [
         (CONTENT_TYPE, EVENT_STREAM_CONTENT_TYPE),
         (CACHE_CONTROL, "no-store"),

@@ -9,6 +9,7 @@ mod batches;
 mod block_filters;
 mod blocks;
 mod body;
+mod connections;
 mod context;
 mod error;
 mod feed;

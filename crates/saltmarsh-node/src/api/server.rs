@@ -1,10 +1,10 @@
 //! Accepts HTTP/1.1 and HTTP/2 connections, with or without TLS, and closes slow or idle ones.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -13,6 +13,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -27,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::build_router;
+use super::connections::{Connection, ConnectionTable};
 use super::context::ApiState;
 use crate::error::{IoContext, NodeError, Result};
 use crate::state::NodeState;
@@ -41,7 +43,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(600);
 /// Time for responses in progress when a connection is closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const TOKEN_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -100,19 +102,44 @@ impl ApiServer {
         let node = self.api.node.clone();
         let listener =
             TcpListener::from_std(self.listener).add_context("register the API listener")?;
-        if let Some(path) = node.config.api.access_tokens_file.clone() {
-            tokio::spawn(reload_changed_tokens(self.api.clone(), path));
+        let config = &node.config.api;
+        if let Some(path) = config.access_tokens_file.clone() {
+            let api = self.api.clone();
+            tokio::spawn(reload_changed_files([path], move |[path]| {
+                api.authenticator.reload_tokens(path)
+            }));
         }
+        let tls = Arc::new(Mutex::new(self.tls));
+        if let Some(paths) = config
+            .tls_certificate_file
+            .clone()
+            .zip(config.tls_key_file.clone())
+        {
+            let tls = tls.clone();
+            tokio::spawn(reload_changed_files(
+                paths.into(),
+                move |[chain_file, key_file]| {
+                    let acceptor = load_tls(chain_file, key_file)?;
+                    *tls.lock() = Some(acceptor);
+                    Ok(())
+                },
+            ));
+        }
+        let table = ConnectionTable::new(
+            config.max_connections_per_address,
+            config.access_tokens_file.is_some(),
+        );
         let read_timeout = Duration::from_millis(node.config.api.read_timeout_ms);
         let handler = Arc::new(ConnectionHandler {
-            router: build_router(self.api),
+            router: build_router(self.api.clone()),
+            api: self.api,
             builder: configure_protocols(read_timeout),
-            tls: self.tls,
+            tls,
             read_timeout,
             is_closing: watch::Sender::new(false),
         });
         tokio::select! {
-            () = accept_connections(listener, &handler, get_connection_limit(&node)) => {}
+            () = accept_connections(listener, &handler, table, get_connection_limit(&node)) => {}
             () = node.api_stop.notified() => {}
         }
         handler.is_closing.send_replace(true);
@@ -190,109 +217,144 @@ fn configure_protocols(read_timeout: Duration) -> Builder<TokioExecutor> {
     builder
 }
 
-async fn reload_changed_tokens(api: Arc<ApiState>, path: PathBuf) {
-    let mut loaded_version = None;
+/// Calls `reload` after each change to the contents or permissions of a file in `paths`.
+async fn reload_changed_files<const N: usize>(
+    paths: [PathBuf; N],
+    reload: impl Fn(&[PathBuf; N]) -> Result<()> + Clone + Send + 'static,
+) {
+    let mut loaded_versions = None;
     loop {
-        sleep(TOKEN_RELOAD_INTERVAL).await;
-        let version = fs::metadata(&path)
-            .ok()
-            .map(|metadata| (metadata.modified().ok(), metadata.len()));
-        if std::mem::replace(&mut loaded_version, version) != version {
-            let (api, path) = (api.clone(), path.clone());
-            let reload =
-                tokio::task::spawn_blocking(move || api.authenticator.reload_tokens(&path));
-            if let Ok(Err(error)) = reload.await {
-                tracing::error!(%error, "cannot reload the access tokens; the previous ones stay valid");
-            }
+        sleep(RELOAD_INTERVAL).await;
+        let versions = paths.each_ref().map(|path| {
+            let metadata = fs::metadata(path).ok()?;
+            Some((
+                metadata.ino(),
+                metadata.ctime(),
+                metadata.ctime_nsec(),
+                metadata.len(),
+            ))
+        });
+        if loaded_versions.replace(versions) == Some(versions) {
+            continue;
         }
+        let (reload, paths) = (reload.clone(), paths.clone());
+        let task = tokio::task::spawn_blocking(move || match reload(&paths) {
+            Ok(()) => tracing::info!(?paths, "loaded API credentials"),
+            Err(error) => {
+                tracing::error!(%error, "cannot reload API credentials; the previous ones stay in use")
+            }
+        });
+        // The process's panic hook handles a panic of the task.
+        let _ = task.await;
     }
 }
 
-/// Connections beyond `max_connections` wait in the listen backlog.
+/// Beyond `max_connections`, a connection evicts an unauthenticated one or else waits.
 async fn accept_connections(
     listener: TcpListener,
     handler: &Arc<ConnectionHandler>,
+    mut table: ConnectionTable,
     max_connections: usize,
 ) {
     let permits = Arc::new(Semaphore::new(max_connections));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, client_address)) => {
-                let handler = handler.clone();
-                tokio::spawn(async move {
-                    if let Err(error) = handler.serve_connection(stream).await {
-                        tracing::debug!(%client_address, %error, "an API connection failed");
-                    }
-                    drop(permit);
-                });
-            }
+    loop {
+        let (stream, client_address) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
             }
+        };
+        if permits.available_permits() == 0 {
+            table.evict_connection();
         }
-    }
-}
-
-/// A request extension with which a streamed response keeps its connection from closing as idle.
-#[derive(Clone, Default)]
-pub(super) struct ConnectionActivity(Arc<AtomicBool>);
-
-impl ConnectionActivity {
-    pub fn record_use(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        let permit = permits.clone().acquire_owned().await;
+        let Some(connection) = table.admit_connection(client_address.ip()) else {
+            tracing::debug!(%client_address, "api.max_connections_per_address is reached");
+            continue;
+        };
+        let handler = handler.clone();
+        tokio::spawn(async move {
+            let result = tokio::select! {
+                result = handler.serve_connection(stream, &connection) => result,
+                () = connection.wait_for_eviction() => Err("evicted before it sent a valid token".into()),
+            };
+            if let Err(error) = result {
+                tracing::debug!(%client_address, %error, "an API connection failed");
+            }
+            drop((connection, permit));
+        });
     }
 }
 
 struct ConnectionHandler {
+    api: Arc<ApiState>,
     router: Router,
     builder: Builder<TokioExecutor>,
-    tls: Option<TlsAcceptor>,
+    tls: Arc<Mutex<Option<TlsAcceptor>>>,
     read_timeout: Duration,
     /// Each open connection holds a receiver.
     is_closing: watch::Sender<bool>,
 }
 
 impl ConnectionHandler {
-    async fn serve_connection(&self, stream: TcpStream) -> Result<(), BoxError> {
+    async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        connection: &Arc<Connection>,
+    ) -> Result<(), BoxError> {
         stream.set_nodelay(true)?;
         // Closes the connection of a client that stops reading.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(3 * self.read_timeout))?;
-        match &self.tls {
+        let tls = self.tls.lock().clone();
+        match tls {
             Some(tls) => {
-                self.serve_requests(timeout(self.read_timeout, tls.accept(stream)).await??)
-                    .await
+                self.serve_requests(
+                    timeout(self.read_timeout, tls.accept(stream)).await??,
+                    connection,
+                )
+                .await
             }
-            None => self.serve_requests(stream).await,
+            None => self.serve_requests(stream, connection).await,
         }
     }
 
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        connection: &Arc<Connection>,
     ) -> Result<(), BoxError> {
         let mut is_closing = self.is_closing.subscribe();
-        let activity = ConnectionActivity::default();
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<_>| {
-            activity.record_use();
-            request.extensions_mut().insert(activity.clone());
+            connection.record_use();
+            if !connection.is_authenticated()
+                && self
+                    .api
+                    .authenticator
+                    .authenticate_request(request.headers())
+                    .is_ok()
+            {
+                connection.record_authentication();
+            }
+            request.extensions_mut().insert(connection.clone());
             router.call(request)
         });
         let wait_until_idle = async {
             sleep(self.read_timeout).await;
-            while activity.0.swap(false, Ordering::Relaxed) {
+            while connection.take_use() {
                 sleep(IDLE_INTERVAL).await;
             }
         };
-        let mut connection = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        let mut session = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
-            result = connection.as_mut() => return result,
+            result = session.as_mut() => return result,
             () = wait_until_idle => {}
             _ = is_closing.wait_for(|&is_closing| is_closing) => {}
         }
-        connection.as_mut().graceful_shutdown();
-        timeout(CLOSE_TIMEOUT, connection).await?
+        session.as_mut().graceful_shutdown();
+        timeout(CLOSE_TIMEOUT, session).await?
     }
 }

@@ -2,6 +2,7 @@
 //! row only if it is complete.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -16,12 +17,12 @@ use saltmarsh_types::{AccountId, Height};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::balance_history::{KnownBalance, find_balance, list_settled_entries};
+use super::connections::Connection;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, Path, Query};
 use super::history::ChainReader;
 use super::ledger::read_account;
 use super::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit};
-use super::server::ConnectionActivity;
 use crate::clock::read_clocks;
 
 /// Returns an account's settled transfers in a range, with its opening and closing balances.
@@ -32,7 +33,7 @@ pub(super) async fn get_statement(
     context: RequestContext,
     Path(account): Path<AccountId>,
     Query(query): Query<StatementQuery>,
-    Extension(activity): Extension<ConnectionActivity>,
+    Extension(connection): Extension<Arc<Connection>>,
 ) -> ApiResult<Response> {
     let limit = check_page_limit(query.limit)?;
     check_bounds(&query)?;
@@ -54,7 +55,7 @@ pub(super) async fn get_statement(
                 limit,
                 _permit: permit,
             }
-            .build_response(activity),
+            .build_response(connection),
         }
     });
     scan.await
@@ -187,7 +188,7 @@ struct CsvExport {
 }
 
 impl CsvExport {
-    fn build_response(mut self, activity: ConnectionActivity) -> ApiResult<Response> {
+    fn build_response(mut self, connection: Arc<Connection>) -> ApiResult<Response> {
         let disposition = format!(
             "attachment; filename=\"statement-{}-{}-{}.csv\"",
             self.statement.account,
@@ -197,7 +198,7 @@ impl CsvExport {
         let first_chunk = self.drain_entries(self.statement.format_csv_opening())?;
         // An error aborts the response, which the client sees as an incomplete body.
         let later_chunks = stream::try_unfold(self, Self::read_chunk)
-            .inspect(move |_| activity.record_use())
+            .inspect(move |_| connection.record_use())
             .map_err(|ApiError(error)| std::io::Error::other(error));
         let body = Body::from_stream(stream::iter([Ok(first_chunk)]).chain(later_chunks));
         let headers = [

@@ -20,6 +20,7 @@ use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use saltmarsh_engine::restart::StoppedValidator;
 use saltmarsh_engine::sync::Synchronizer;
 use saltmarsh_engine::{Engine, EngineConfig, open_engine};
 use saltmarsh_storage::DiskFileSystem;
@@ -143,6 +144,18 @@ pub fn start_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<RunningNo
     Ok(node)
 }
 
+/// Locks and opens the data directory of a validator that is not running, for a coordinated restart.
+pub fn open_stopped_validator(config: &NodeConfig) -> Result<StoppedValidator> {
+    let genesis: Arc<Genesis> = Arc::new(read_json(&config.genesis_file)?);
+    let keys = KeyDirectory::new(&config.key_directory);
+    let own_id = find_own_id(config, &keys, &read_known_sets(config, &genesis)?)?;
+    Ok(StoppedValidator::open(
+        build_engine_config(config, genesis, own_id, &keys)?,
+        Arc::new(DiskFileSystem::open(&config.data_directory)?),
+        read_clocks(),
+    )?)
+}
+
 fn build_engine_config(
     config: &NodeConfig,
     genesis: Arc<Genesis>,
@@ -170,6 +183,10 @@ fn build_engine_config(
     engine.block_store.cache_size_bytes = config.storage.cache_size_bytes;
     engine.archiver.max_payload_age = config.storage.max_payload_age_s.map(Duration::from_secs);
     engine.archiver.max_payload_bytes = config.storage.max_payload_bytes;
+    engine.sync.download_bytes_per_second = config.catch_up.download_bytes_per_s;
+    engine.sync.backfill_bytes_per_second = config.catch_up.backfill_bytes_per_s;
+    engine.sync.server.peer_bytes_per_second = config.catch_up.serve_peer_bytes_per_s;
+    engine.sync.server.total_bytes_per_second = config.catch_up.serve_total_bytes_per_s;
     Ok(engine)
 }
 

@@ -1,7 +1,8 @@
 //! TLS and access tokens.
 
 use std::fs;
-use std::net::Ipv4Addr;
+use std::io::Read;
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 
 use reqwest::header::AUTHORIZATION;
@@ -13,6 +14,8 @@ use saltmarsh_types::ParticipantId;
 
 use crate::support::*;
 
+const MAX_CONNECTIONS: usize = 8;
+
 /// Generates the files of a public validator, and then runs it on loopback.
 async fn start_protected_validator() -> TestCluster {
     let reservation = PortReservation::new(2).unwrap();
@@ -23,7 +26,9 @@ async fn start_protected_validator() -> TestCluster {
         spec.endpoints = Some(vec![Endpoints {
             api_listen_address,
             ..endpoints
-        }])
+        }]);
+        spec.node_config.api.max_connections = MAX_CONNECTIONS;
+        spec.node_config.api.read_timeout_ms = 3_600_000;
     });
     cluster.network.port_reservation = Some(reservation);
     let mut config = cluster.load_config(0);
@@ -196,4 +201,73 @@ async fn feed_is_limited_to_the_token_and_ends_when_it_is_revoked() {
         events.contains("event: error\ndata: {\"code\":\"unauthenticated\""),
         "{events}"
     );
+}
+
+#[tokio::test]
+async fn connections_without_a_token_cannot_exclude_clients_with_one() {
+    let cluster = start_protected_validator().await;
+    let build_operator = || {
+        build_endpoint(
+            &cluster,
+            Some(cluster.network.layout.get_client_config_file()),
+        )
+    };
+    let consumer = build_operator();
+    let request = crate::feed::build_query(&consumer, paths::FEED_STREAM, "participant=1");
+    let mut stream = request.send().await.unwrap();
+
+    let address = cluster.load_config(0).api.listen_address;
+    let mut idle_streams: Vec<_> = (0..2 * MAX_CONNECTIONS)
+        .map(|_| TcpStream::connect(address).unwrap())
+        .collect();
+    idle_streams[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(idle_streams[0].read(&mut [0]).unwrap(), 0);
+    let anonymous_clients: Vec<_> = (0..2 * MAX_CONNECTIONS)
+        .map(|_| build_endpoint(&cluster, None))
+        .collect();
+    for client in &anonymous_clients {
+        client.get_health().await;
+    }
+
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    build_operator().finalize_batch(&batch).await;
+    let mut events = String::new();
+    while !events.contains(&batch.key().id.to_string()) {
+        events += &String::from_utf8_lossy(&stream.chunk().await.unwrap().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn serves_a_new_certificate_once_its_key_is_present() {
+    let (cluster, other_cluster) = (
+        start_protected_validator().await,
+        start_protected_validator().await,
+    );
+    let (files, new_files) = (cluster.load_config(0).api, other_cluster.load_config(0).api);
+    let is_trusted_by = async |issuer| {
+        let endpoint = Endpoint {
+            client: build_endpoint(issuer, None).client,
+            ..cluster.get_endpoint(0)
+        };
+        endpoint
+            .build_get(paths::LIVENESS, &[])
+            .send()
+            .await
+            .is_ok()
+    };
+    fs::copy(
+        new_files.tls_certificate_file.unwrap(),
+        files.tls_certificate_file.unwrap(),
+    )
+    .unwrap();
+    // Longer than the reload interval, so that the mismatched pair is normally read.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    assert!(is_trusted_by(&cluster).await);
+
+    fs::copy(new_files.tls_key_file.unwrap(), files.tls_key_file.unwrap()).unwrap();
+    wait_until("the new certificate is served", async || {
+        is_trusted_by(&other_cluster).await
+    })
+    .await;
+    assert!(!is_trusted_by(&cluster).await);
 }
