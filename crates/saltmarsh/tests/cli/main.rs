@@ -1,6 +1,7 @@
 //! Tests of the program and the SDK against real validator processes.
 
 mod administration;
+mod disk_loss;
 mod local_network;
 mod payment_files;
 mod payments;

@@ -2,6 +2,7 @@
 //! and only `sign` reads the administration key, so that key can stay on an offline machine.
 
 pub mod descriptor;
+mod recover;
 mod request;
 mod sign;
 
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use saltmarsh_crypto::Scheme;
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
+use saltmarsh_storage::back_up_history;
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{Validator, ValidatorSet};
 
@@ -49,6 +51,20 @@ enum Action {
         #[arg(long, default_value = "validators.json", value_name = "FILE")]
         validators: PathBuf,
     },
+    /// Copy the history to a new directory, without keys and WAL. The validator may be running
+    Backup {
+        #[arg(value_name = "DIR")]
+        output_directory: PathBuf,
+        /// An earlier backup on the same file system, to which unchanged files are hard-linked
+        #[arg(long, value_name = "DIR")]
+        previous: Option<PathBuf>,
+    },
+    /// Restart a network that has lost more than f disks. Read docs/operations.md first
+    ///
+    /// Every validator of the network must stay stopped from `report` until `finish`. A validator
+    /// that alone has lost its disk needs none of this: start it, and it recovers from its peers.
+    #[command(subcommand)]
+    Recover(recover::Step),
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -71,6 +87,20 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Action::Request(request) => {
             request::write_request(request, &open_key_directory(config_file)?)
         }
+        Action::Backup {
+            output_directory,
+            previous,
+        } => {
+            let data_directory = NodeConfig::load(config_file)?.data_directory;
+            let size = back_up_history(&data_directory, &output_directory, previous.as_deref())?;
+            print_line!(
+                "Wrote {}: {} bytes copied, {} bytes linked",
+                output_directory.display(),
+                size.copied_bytes,
+                size.linked_bytes
+            )
+        }
+        Action::Recover(step) => recover::run_step(step, &NodeConfig::load(config_file)?),
         Action::Sign(signing) => sign::sign_request(signing),
         Action::RetireKeys { validators } => {
             let (keys, validators) = (open_key_directory(config_file)?, read_json(&validators)?);

@@ -1,0 +1,141 @@
+//! `saltmarsh validator recover`: the coordinated restart after more than f disks are lost.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use saltmarsh_engine::restart::{RestartPlan, SignedReport, StoppedValidator};
+use saltmarsh_node::{NodeConfig, open_stopped_validator};
+use saltmarsh_types::{Digest, Encode, SignedVote};
+
+use crate::files::{create_directory, decode_contents, decode_file, write_file};
+use crate::output::{format_timestamp, print_field};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Write ID.report: the finalized tip, and the later blocks and certificates in the WAL
+    Report {
+        #[arg(long, default_value = ".", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Show the restart block that follows from the reports, without signing it
+    Plan {
+        /// The report of every validator that can write one
+        #[arg(required = true, value_name = "REPORT")]
+        report_files: Vec<PathBuf>,
+    },
+    /// Write ID.vote for the restart block. This is irrevocable
+    Sign {
+        #[arg(required = true, value_name = "REPORT")]
+        report_files: Vec<PathBuf>,
+        /// The digest that `plan` printed for every operator
+        #[arg(long, value_name = "DIGEST")]
+        block: Digest,
+        /// Sign although too few WALs are intact. Acknowledged transfers may be reversed
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[arg(long, default_value = ".", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Finalize the restart block with a quorum of votes, which lets this validator vote again
+    Finish {
+        #[arg(required = true, value_name = "VOTE")]
+        vote_files: Vec<PathBuf>,
+    },
+}
+
+pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
+    let mut validator = open_stopped_validator(config)?;
+    let own_id = validator.own_id();
+    let write_output = |directory: PathBuf, extension: &str, contents: &[u8]| {
+        create_directory(&directory)?;
+        let path = directory.join(format!("{own_id}.{extension}"));
+        write_file(&path, contents)?;
+        print_line!(
+            "Wrote {}. Do not start the validator before `recover finish`.",
+            path.display()
+        )
+    };
+    match step {
+        Step::Report { output_directory } => {
+            let signed = validator.sign_report();
+            print_field(
+                "WAL",
+                if signed.report.is_wal_lost {
+                    "lost"
+                } else {
+                    "intact"
+                },
+            )?;
+            print_field("Stored height", signed.report.tip.height)?;
+            print_field("Blocks in the WAL", signed.report.blocks.len())?;
+            write_output(output_directory, "report", &signed.to_bytes())
+        }
+        Step::Plan { report_files } => show_plan(&mut validator, &report_files).map(drop),
+        Step::Sign {
+            report_files,
+            block,
+            accept_data_loss,
+            output_directory,
+        } => {
+            let plan = show_plan(&mut validator, &report_files)?;
+            let digest = plan.vote().digest;
+            ensure!(
+                digest == block,
+                "the reports give the restart block {digest}, but --block is {block}"
+            );
+            let vote = validator.sign_plan(plan, accept_data_loss)?;
+            write_output(output_directory, "vote", &vote.to_bytes())
+        }
+        Step::Finish { vote_files } => {
+            let votes: Vec<SignedVote> = vote_files
+                .iter()
+                .map(|path| decode_file(path))
+                .collect::<Result<_>>()?;
+            let height = validator.finish_restart(&votes)?.height;
+            print_line!("The restart block is final at height {height}. Start the validator.")
+        }
+    }
+}
+
+/// Builds the plan from `report_files`, prints it and returns it.
+fn show_plan(validator: &mut StoppedValidator, report_files: &[PathBuf]) -> Result<RestartPlan> {
+    let mut reports: Vec<SignedReport> = Vec::new();
+    for path in report_files {
+        // A report is as large as a WAL, so the size limit of proof files does not apply.
+        let contents = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        reports.push(decode_contents(path, contents.into())?);
+    }
+    let plan = validator.build_plan(&reports)?;
+    for (name, is_wal_lost) in [
+        ("Intact WAL", Some(false)),
+        ("Lost WAL", Some(true)),
+        ("No report", None),
+    ] {
+        let members = validator.validators().members().iter().filter(|member| {
+            let signed = reports
+                .iter()
+                .find(|signed| signed.report.validator == member.id);
+            signed.map(|signed| signed.report.is_wal_lost) == is_wal_lost
+        });
+        let ids: Vec<_> = members.map(|member| member.id.0).collect();
+        print_field(name, format_args!("validators {ids:?}"))?;
+    }
+    print_field("Restart height", plan.header().height)?;
+    print_field("Restart view", plan.vote().view)?;
+    print_field(
+        "Last timestamp",
+        format_timestamp(plan.header().timestamp_ms),
+    )?;
+    print_field("Restart block", plan.vote().digest)?;
+    match plan.check_completeness() {
+        Ok(()) => {
+            print_line!("If the reports of intact WALs are truthful, every final block is kept.")?
+        }
+        Err(error) => print_line!(
+            "WARNING: {error}. Transfers after the last timestamp will be reversed, although their proofs \
+             still verify. Obtain more reports, or sign with --accept-data-loss."
+        )?,
+    }
+    Ok(plan)
+}

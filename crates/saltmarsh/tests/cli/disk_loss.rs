@@ -1,0 +1,281 @@
+//! Backups, and the coordinated restart after more than f disks are lost.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::support::{INITIAL_BALANCE, Network, Output, TIMEOUT, wait_until};
+
+const PAYEE: u32 = 700;
+
+impl Network {
+    fn run_validator_command(&self, index: usize, arguments: &str) -> Output {
+        self.run_command(&format!(
+            "validator --config validators/{index}/node.toml {arguments}"
+        ))
+    }
+
+    fn settle_transfer(&self) -> u64 {
+        self.get_json(&format!("transfer --from 0 --to {PAYEE} --amount 1"))["height"]
+            .as_u64()
+            .unwrap()
+    }
+
+    fn erase_disk(&self, index: usize) {
+        fs::remove_dir_all(self.generated.layout.get_data_directory(index)).unwrap();
+    }
+
+    fn restore_backup(&self, index: usize, name: &str) {
+        self.erase_disk(index);
+        fs::rename(
+            self.directory.path().join(name),
+            self.generated.layout.get_data_directory(index),
+        )
+        .unwrap();
+    }
+
+    /// Gives validator `index` the block store of `source_index`, and no WAL.
+    fn replace_disk(&self, index: usize, source_index: usize) {
+        self.run_validator_command(source_index, "backup copy")
+            .assert_result(0, "Wrote copy");
+        self.restore_backup(index, "copy");
+    }
+
+    /// Returns the arguments of `recover sign` for the reports of `indexes`.
+    fn plan_restart(&self, indexes: &[usize]) -> String {
+        for &index in indexes {
+            self.run_validator_command(index, "recover report")
+                .assert_result(0, "Wrote");
+        }
+        let files = format_file_names(indexes, "report");
+        let output = self.run_validator_command(indexes[0], &format!("recover plan {files}"));
+        format!(
+            "recover sign {files} --block {}",
+            parse_field(&output, "Restart block")
+        )
+    }
+
+    fn restart_network(&mut self, indexes: &[usize], sign_arguments: &str) {
+        let finish_arguments = format!("recover finish {}", format_file_names(indexes, "vote"));
+        // Each step must be repeatable.
+        for arguments in [
+            sign_arguments,
+            sign_arguments,
+            &finish_arguments,
+            &finish_arguments,
+        ] {
+            for &index in indexes {
+                self.run_validator_command(index, arguments)
+                    .assert_result(0, "");
+            }
+        }
+        for &index in indexes {
+            self.cluster.start_validator(index).unwrap();
+        }
+        for &index in indexes {
+            self.cluster
+                .wait_until_validator_ready(index, TIMEOUT)
+                .unwrap();
+        }
+    }
+
+    /// Kills all validators while an acknowledged block is only in the WAL of validator 0, and
+    /// returns how often `settle_block`, which returns a height, was called.
+    fn crash_before_flush(&mut self, mut settle_block: impl FnMut(&Self) -> u64) -> u64 {
+        let mut call_count = 0;
+        wait_until(|| {
+            self.start_validators();
+            let height = settle_block(self);
+            call_count += 1;
+            self.cluster
+                .kill_validators(&Vec::from_iter(0..self.cluster.validator_count()));
+            let report = self.run_validator_command(0, "recover report");
+            parse_field(&report, "Stored height")
+                .parse::<u64>()
+                .unwrap()
+                < height
+        });
+        call_count
+    }
+
+    /// Returns the number of transfers that validator `index` has executed once it reaches `height`.
+    fn count_transfers(&self, index: usize, height: u64) -> u64 {
+        let mut account = Value::Null;
+        wait_until(|| {
+            let output = self.run_command(&format!("balance {PAYEE} --validator {index} --json"));
+            account = serde_json::from_str(&output.stdout).unwrap_or_default();
+            account["finalized_height"].as_u64() >= Some(height)
+        });
+        account["balance"].as_str().unwrap().parse::<u64>().unwrap() - INITIAL_BALANCE
+    }
+
+    /// Settles one more transfer, and checks every validator's state and the history.
+    fn assert_transfer_count(&mut self, transfer_count: u64) {
+        let height = self.settle_transfer();
+        for index in 0..self.cluster.validator_count() {
+            assert_eq!(self.count_transfers(index, height), transfer_count + 1);
+            let log = fs::read_to_string(self.generated.layout.get_log_file(index)).unwrap();
+            assert!(!log.contains("conflicting votes"), "{log}");
+        }
+        self.cluster.stop_all();
+        assert_eq!(self.get_json("audit validators/0/data")["passed"], true);
+    }
+}
+
+fn format_file_names(indexes: &[usize], extension: &str) -> String {
+    indexes
+        .iter()
+        .map(|index| format!(" {index}.{extension}"))
+        .collect()
+}
+
+#[track_caller]
+fn parse_field<'a>(output: &'a Output, name: &str) -> &'a str {
+    output.assert_result(0, name);
+    output
+        .stdout
+        .lines()
+        .find_map(|line| line.strip_prefix(name))
+        .unwrap()
+        .trim()
+}
+
+#[test]
+fn restart_keeps_a_transfer_that_is_only_in_surviving_wals() {
+    let mut network = Network::generate(4, |_| {});
+    let transfer_count = network.crash_before_flush(Network::settle_transfer);
+    network.replace_disk(2, 0);
+    network.replace_disk(3, 0);
+    let sign_arguments = network.plan_restart(&[0, 1, 2, 3]);
+    network.restart_network(&[0, 2, 3], &sign_arguments);
+    // A survivor that did not sign follows the restart block's finalization.
+    network.cluster.start_validator(1).unwrap();
+    network.assert_transfer_count(transfer_count);
+    network
+        .run_validator_command(2, "recover finish 0.vote 2.vote 3.vote")
+        .assert_result(1, "restart block");
+}
+
+#[test]
+fn one_survivor_suffices_with_fewer_than_four_validators() {
+    let mut network = Network::generate(3, |_| {});
+    let transfer_count = network.crash_before_flush(Network::settle_transfer);
+    network.replace_disk(1, 0);
+    network.replace_disk(2, 0);
+    let sign_arguments = network.plan_restart(&[0, 1, 2]);
+    network.restart_network(&[0, 1, 2], &sign_arguments);
+    network.assert_transfer_count(transfer_count);
+}
+
+#[test]
+fn restart_from_a_backup_alone_requires_accepting_data_loss() {
+    let mut network = Network::start(1);
+    network.settle_transfer();
+    network.cluster.stop_all();
+    network
+        .run_validator_command(0, "backup old")
+        .assert_result(0, "");
+    network.start_validators();
+    network.settle_transfer();
+    network.cluster.stop_all();
+    network.restore_backup(0, "old");
+
+    let sign_arguments = network.plan_restart(&[0]);
+    network
+        .run_validator_command(0, &sign_arguments)
+        .assert_result(1, "0 reports are of intact WALs, but 1 are needed");
+    network.restart_network(&[0], &format!("{sign_arguments} --accept-data-loss"));
+    network.assert_transfer_count(1);
+}
+
+#[test]
+fn restart_refuses_operator_mistakes() {
+    let mut network = Network::start(2);
+    network.settle_transfer();
+    network
+        .run_validator_command(0, "recover report")
+        .assert_result(1, "another process");
+    network.cluster.stop_all();
+    let directory = network.directory.path().to_owned();
+    let assert_result = |index, arguments: &str, expected_code, expected_text| {
+        network
+            .run_validator_command(index, arguments)
+            .assert_result(expected_code, expected_text)
+    };
+    assert_result(1, "recover report --output-directory old", 0, "intact");
+    network.erase_disk(1);
+    let sign_arguments = network.plan_restart(&[0, 1]);
+    assert_result(1, &sign_arguments, 1, "until this one has caught up");
+    network.replace_disk(1, 0);
+    assert_result(1, &sign_arguments, 1, "write a new report");
+
+    let sign_arguments = network.plan_restart(&[0, 1]);
+    assert_result(
+        0,
+        "recover plan 1.report old/1.report",
+        1,
+        "a different report",
+    );
+    let mut contents = fs::read(directory.join("1.report")).unwrap();
+    let index = contents.len() - 300;
+    contents[index] ^= 1;
+    fs::write(directory.join("damaged.report"), contents).unwrap();
+    assert_result(
+        0,
+        "recover plan damaged.report",
+        1,
+        "signature does not verify",
+    );
+    assert_result(0, "recover plan genesis.json", 1, "genesis.json is invalid");
+    assert_result(
+        0,
+        &format!("recover sign 0.report --block {:064}", 0),
+        1,
+        "but --block is",
+    );
+
+    assert_result(0, &sign_arguments, 0, "Wrote");
+    assert_result(0, "recover finish 0.vote 0.vote", 1, "the quorum is 2");
+    assert_result(1, "recover finish 0.vote", 1, "signed no restart block");
+    network.restart_network(&[0, 1], &sign_arguments);
+    network.assert_transfer_count(1);
+}
+
+#[test]
+fn backups_of_a_running_validator_pass_the_audit_and_restore_it() {
+    let mut network = Network::start(4);
+    // An audit needs a stored block, and a shutdown flushes the block store.
+    network.count_transfers(0, 1);
+    network.cluster.stop_all();
+    network.start_validators();
+    network
+        .run_validator_command(0, "backup backup-0")
+        .assert_result(0, " 0 bytes linked");
+    network
+        .run_validator_command(0, "backup backup-0")
+        .assert_result(1, "already exists");
+    let mut count = 0;
+    wait_until(|| {
+        network.settle_transfer();
+        count += 1;
+        let output = network.run_validator_command(
+            0,
+            &format!("backup backup-{count} --previous backup-{}", count - 1),
+        );
+        output.assert_result(0, "Wrote");
+        assert_eq!(
+            network.get_json(&format!("audit backup-{count}"))["passed"],
+            true
+        );
+        count >= 10 && !output.stdout.contains(" 0 bytes linked")
+    });
+    assert!(!network.directory.path().join("backup-0/wal").exists());
+    network.cluster.kill_validator(0);
+    network.restore_backup(0, &format!("backup-{count}"));
+    network.cluster.start_validator(0).unwrap();
+    network.cluster.wait_until_ready(TIMEOUT).unwrap();
+    // The restored validator is now needed for a quorum.
+    network.cluster.kill_validator(1);
+    let height = network.settle_transfer();
+    assert_eq!(network.count_transfers(0, height), count + 1);
+}
