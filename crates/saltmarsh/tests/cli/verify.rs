@@ -1,11 +1,14 @@
-//! `verify` on the permanent test vectors.
+//! `verify` on the permanent test vectors, and on a proof with a substituted transfer.
 
+use std::fs;
 use std::path::Path;
 
 use saltmarsh_node::read_json;
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Encode, list_receipts};
 use serde_json::Value;
 
-use crate::support::run_command;
+use crate::support::{Network, run_command};
 
 /// Whether `actual` equals `expected`, apart from additional or absent `null` object members.
 fn contains_fields(actual: &Value, expected: &Value) -> bool {
@@ -64,4 +67,29 @@ fn gives_the_expected_verdict_on_every_test_vector() {
             "{arguments}"
         );
     }
+}
+
+#[tokio::test]
+async fn rejects_a_transfer_with_the_valid_proof_of_another() {
+    let network = Network::start(1);
+    let participant = crate::sdk::load_participant(&network, 0);
+    let transfers = [build_transfer(0, 700, 1250), build_transfer(0, 701, 9999)];
+    let batch = participant
+        .sign_transfers(saltmarsh_client::generate_batch_id(), &transfers)
+        .unwrap();
+    let execution = participant.client().submit_batch(&batch).await.unwrap();
+    network.verify_proof(&format!("transfer {} --index 0", batch.key().id));
+    let receipts: Vec<_> = list_receipts(&[batch], &execution.outcomes)
+        .map(|receipt| receipt.to_bytes())
+        .collect();
+    let mut proof = fs::read(network.get_path("proof.bin")).unwrap();
+    let offset = proof
+        .windows(receipts[0].len())
+        .position(|window| window == receipts[0])
+        .unwrap();
+    proof[offset..][..receipts[0].len()].copy_from_slice(&receipts[1]);
+    fs::write(network.get_path("proof.bin"), proof).unwrap();
+    let output = network.run_command("verify proof.bin --genesis genesis.json");
+    output.assert_result(1, "receipts_root");
+    assert_eq!(output.stdout, "");
 }
