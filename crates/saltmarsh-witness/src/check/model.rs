@@ -1,0 +1,77 @@
+//! The sequential ledger model of `docs/ledger.md`, for participants' transfers.
+
+use crate::event::{FeedEntry, FeedFilter};
+use crate::format::batch::{
+    INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED,
+    SETTLED, Transfer, UNKNOWN_ACCOUNT,
+};
+use crate::format::validators::Genesis;
+
+pub struct Accounts {
+    owners: Vec<u32>,
+    balances: Vec<u64>,
+}
+
+impl Accounts {
+    pub fn new(genesis: &Genesis) -> Self {
+        let (owners, balances) = genesis
+            .list_accounts()
+            .map(|range| (range.owner, range.initial_balance))
+            .unzip();
+        Self { owners, balances }
+    }
+
+    pub fn get_owner(&self, account: u32) -> Option<u32> {
+        self.owners.get(account as usize).copied()
+    }
+
+    pub fn get_balance(&self, account: u32) -> Option<u64> {
+        self.balances.get(account as usize).copied()
+    }
+
+    pub fn compute_supply(&self) -> u128 {
+        self.balances.iter().copied().map(u128::from).sum()
+    }
+
+    pub fn execute_transfer(&mut self, signer: u32, transfer: &Transfer) -> Outcome {
+        let Transfer {
+            payer,
+            payee,
+            amount,
+            ..
+        } = *transfer;
+        match (self.get_balance(payer), self.get_balance(payee)) {
+            _ if payer == ISSUANCE_ACCOUNT => PAYER_NOT_OWNED,
+            (None, _) => UNKNOWN_ACCOUNT,
+            _ if self.get_owner(payer) != Some(signer) => PAYER_NOT_OWNED,
+            _ if payee == ISSUANCE_ACCOUNT => NOT_AUTHORIZED,
+            (_, None) => UNKNOWN_ACCOUNT,
+            (Some(payer_balance), _) if amount > payer_balance => INSUFFICIENT_FUNDS,
+            (_, Some(payee_balance))
+                if payer != payee && payee_balance.checked_add(amount).is_none() =>
+            {
+                OVERFLOW
+            }
+            _ => {
+                self.balances[payer as usize] -= amount;
+                self.balances[payee as usize] += amount;
+                SETTLED
+            }
+        }
+    }
+
+    pub fn matches_filter(&self, filter: FeedFilter, entry: &FeedEntry) -> bool {
+        let accounts = [entry.transfer.payer, entry.transfer.payee];
+        match filter {
+            FeedFilter::All => true,
+            _ if entry.outcome != SETTLED => false,
+            FeedFilter::Account(account) => accounts.contains(&account),
+            FeedFilter::Participant(participant) => {
+                entry.key.participant == participant
+                    || accounts
+                        .iter()
+                        .any(|&account| self.get_owner(account) == Some(participant))
+            }
+        }
+    }
+}

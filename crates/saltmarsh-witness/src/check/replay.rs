@@ -1,0 +1,232 @@
+//! Verifies a ledger file from genesis (P1), and executes it on the model (P6).
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::Read;
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use rayon::prelude::*;
+
+use super::model::Accounts;
+use super::queries::Queries;
+use super::report::{Promise, Report};
+use crate::event::{Execution, FeedEntry};
+use crate::format::batch::{
+    Batch, BatchKey, GOVERNANCE_PARTICIPANT, OUTCOME_NAMES, build_batch_message,
+};
+use crate::format::block::{Block, Header};
+use crate::format::codec::Reader;
+use crate::format::merkle::{Accumulator, hash_leaf};
+use crate::format::validators::Genesis;
+use crate::format::{Digest, hash_parts};
+
+/// Blocks that are decoded in parallel.
+const CHUNK_BLOCK_COUNT: u64 = 64;
+
+/// The replayed chain, without its transfers.
+pub struct Ledger<'a> {
+    pub genesis: &'a Genesis,
+    /// Indexed by height.
+    pub headers: Vec<Header>,
+    /// Indexed by height.
+    pub digests: Vec<Digest>,
+    pub executions: HashMap<BatchKey, Execution>,
+    pub genesis_supply: u128,
+    pub queries: Queries,
+    accounts: Accounts,
+    history: Accumulator,
+    outcome_counts: [u64; OUTCOME_NAMES.len()],
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(genesis: &'a Genesis, queries: Queries) -> Self {
+        let accounts = Accounts::new(genesis);
+        Self {
+            genesis,
+            headers: Vec::new(),
+            digests: Vec::new(),
+            executions: HashMap::new(),
+            genesis_supply: accounts.compute_supply(),
+            queries,
+            accounts,
+            history: Accumulator::default(),
+            outcome_counts: Default::default(),
+        }
+    }
+
+    /// Replays a file of `download_ledger`. A malformed file or invalid certificate is an error.
+    pub fn replay_file(&mut self, mut file: impl Read, report: &mut Report) -> Result<()> {
+        let (transitions, finalization) = <(Vec<Vec<u8>>, Vec<u8>)>::deserialize_reader(&mut file)?;
+        let mut set = self.genesis.build_validator_set();
+        for transition in &transitions {
+            set = Reader::decode_all(transition, |reader| set.verify_transition(reader))?;
+        }
+        let tip = Reader::decode_all(&finalization, |reader| set.verify_finalization(reader))?;
+        for first_height in (0..=tip.height).step_by(CHUNK_BLOCK_COUNT as usize) {
+            let chunk = (first_height..=tip.height.min(first_height + CHUNK_BLOCK_COUNT - 1))
+                .map(|height| {
+                    Vec::<u8>::deserialize_reader(&mut file)
+                        .with_context(|| format!("cannot read block {height}"))
+                })
+                .collect::<Result<Vec<_>>>()?;
+            let blocks: Vec<_> = chunk
+                .par_iter()
+                .map(|bytes| Reader::decode_all(bytes, Block::decode))
+                .collect();
+            for block in blocks {
+                self.append_block(block?, report)?;
+            }
+        }
+        report.check_condition(
+            Promise::Agreement,
+            self.digests.last() == Some(&tip.compute_digest()),
+            || {
+                format!(
+                    "block {} differs from the one in its finalization",
+                    tip.height
+                )
+            },
+        );
+        let outcomes: BTreeMap<_, _> = OUTCOME_NAMES
+            .iter()
+            .zip(self.outcome_counts)
+            .filter(|(_, count)| *count > 0)
+            .collect();
+        report.notes.push(format!(
+            "ledger: height {}, epoch {}, {} batches, outcomes {outcomes:?}",
+            tip.height,
+            tip.epoch,
+            self.executions.len()
+        ));
+        Ok(())
+    }
+
+    /// Checks and executes the next block. A batch that the model does not support is an error.
+    pub fn append_block(&mut self, block: Block, report: &mut Report) -> Result<()> {
+        let height = self.headers.len() as u64;
+        let timestamp_ms = block.header.timestamp_ms;
+        let parameters = &self.genesis.parameters;
+        let signature_results: Vec<_> = block
+            .batches
+            .par_iter()
+            .map(|(batch, _)| verify_batch_signature(self.genesis, batch))
+            .collect();
+        let (mut entries, mut first_index) = (Vec::new(), 0);
+        for ((batch, outcomes), is_signed) in block.batches.iter().zip(signature_results) {
+            let key = batch.key;
+            let mut check_batch = |condition, problem: &str| {
+                report.check_condition(Promise::Execution, condition, || {
+                    format!("batch {key} in block {height} {problem}")
+                })
+            };
+            check_batch(is_signed?, "has an invalid signature");
+            let validity = key
+                .get_time_ms()
+                .saturating_sub(parameters.max_clock_skew_ms)
+                ..=key.get_time_ms() + parameters.batch_ttl_ms;
+            check_batch(
+                validity.contains(&timestamp_ms),
+                "is outside its validity period",
+            );
+            let execution = Execution {
+                height,
+                timestamp_ms,
+                first_index,
+                digest: batch.digest,
+                outcomes_digest: hash_parts(&[outcomes]),
+            };
+            check_batch(
+                *self.executions.entry(key).or_insert(execution) == execution,
+                "executed twice",
+            );
+            let mut has_expected_outcomes = true;
+            for (transfer_index, (&transfer, &outcome)) in
+                (0..).zip(batch.transfers.iter().zip(outcomes))
+            {
+                has_expected_outcomes &=
+                    self.accounts.execute_transfer(key.participant, &transfer) == outcome;
+                self.outcome_counts[usize::from(outcome)] += 1;
+                entries.push(FeedEntry {
+                    cursor: (height, first_index + u32::from(transfer_index)),
+                    timestamp_ms,
+                    key,
+                    transfer_index,
+                    transfer,
+                    outcome,
+                });
+            }
+            check_batch(
+                has_expected_outcomes,
+                "has outcomes that differ from the model's",
+            );
+            first_index += outcomes.len() as u32;
+        }
+        self.check_link(&block.header, entries.len() as u64, report);
+        self.queries.observe_block(height, &entries, &self.accounts);
+        let digest = block.header.compute_digest();
+        self.history.push_leaf(hash_leaf(&digest));
+        self.digests.push(digest);
+        self.headers.push(block.header);
+        Ok(())
+    }
+
+    fn check_link(&self, header: &Header, transfer_count: u64, report: &mut Report) {
+        let height = self.headers.len() as u64;
+        let mut check_field = |field: &str, condition| {
+            report.check_condition(Promise::Agreement, condition, || {
+                format!("{field} of block {height} does not follow from the earlier blocks")
+            })
+        };
+        check_field("height", header.height == height);
+        check_field(
+            "parent",
+            header.parent == *self.digests.last().unwrap_or(&self.genesis.network_id),
+        );
+        check_field(
+            "history_root",
+            header.history_root == self.history.compute_root(),
+        );
+        if let Some(parent) = self.headers.last() {
+            check_field(
+                "epoch",
+                header.epoch.checked_sub(parent.epoch) == Some(parent.is_boundary().into()),
+            );
+            check_field(
+                "view",
+                (header.epoch, header.view) > (parent.epoch, parent.view),
+            );
+            check_field(
+                "validator_set",
+                header.validator_set == parent.next_validator_set,
+            );
+            check_field("timestamp_ms", header.timestamp_ms >= parent.timestamp_ms);
+            check_field(
+                "total_transfer_count",
+                header
+                    .total_transfer_count
+                    .checked_sub(parent.total_transfer_count)
+                    == Some(transfer_count),
+            );
+        }
+    }
+}
+
+fn verify_batch_signature(genesis: &Genesis, batch: &Batch) -> Result<bool> {
+    let key = batch.key;
+    if key.participant == GOVERNANCE_PARTICIPANT {
+        return Ok(batch.transfers.is_empty() && batch.signature.is_empty());
+    }
+    ensure!(
+        key.participant != u32::MAX && !batch.transfers.is_empty(),
+        "batch {key} is an operation or is signed by the authority, which the model does not support"
+    );
+    let message = build_batch_message(&genesis.network_id, &batch.digest);
+    Ok(genesis
+        .participants
+        .get(key.participant as usize)
+        .is_some_and(|participant| {
+            participant
+                .public_key
+                .verify_signature(&message, &batch.signature)
+        }))
+}

@@ -1,0 +1,250 @@
+//! The batches, outcomes and receipts of section 4.
+
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use uuid::Uuid;
+
+use super::codec::{Reader, write_list, write_varint};
+use super::merkle::hash_leaf;
+use super::validators::PublicKey;
+use super::{Digest, hash_parts};
+
+pub const MAX_TRANSFER_COUNT: u64 = 4000;
+pub const ISSUANCE_ACCOUNT: u32 = u32::MAX;
+pub const GOVERNANCE_PARTICIPANT: u32 = u32::MAX - 1;
+
+/// An index of `OUTCOME_NAMES`.
+pub type Outcome = u8;
+pub const SETTLED: Outcome = 0;
+pub const PAYER_NOT_OWNED: Outcome = 1;
+pub const UNKNOWN_ACCOUNT: Outcome = 2;
+pub const INSUFFICIENT_FUNDS: Outcome = 3;
+pub const OVERFLOW: Outcome = 4;
+pub const NOT_AUTHORIZED: Outcome = 5;
+pub const OUTCOME_NAMES: [&str; 8] = [
+    "settled",
+    "payer_not_owned",
+    "unknown_account",
+    "insufficient_funds",
+    "overflow",
+    "not_authorized",
+    "unknown_participant",
+    "number_mismatch",
+];
+
+pub fn parse_outcome(name: &str) -> Result<Outcome> {
+    let code = OUTCOME_NAMES.iter().position(|known| *known == name);
+    Ok(code.with_context(|| format!("outcome {name:?} is unknown"))? as Outcome)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BatchKey {
+    pub participant: u32,
+    pub batch_id: [u8; 16],
+}
+
+impl BatchKey {
+    pub fn get_time_ms(&self) -> u64 {
+        (u128::from_be_bytes(self.batch_id) >> 80) as u64
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self> {
+        let key = Self {
+            participant: reader.read_u32()?,
+            batch_id: reader.read_array()?,
+        };
+        ensure!(
+            key.batch_id[6] >> 4 == 7 && key.batch_id[8] >> 6 == 2,
+            "the ID of batch {key} is not a UUIDv7"
+        );
+        Ok(key)
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.participant.to_be_bytes());
+        output.extend(self.batch_id);
+    }
+}
+
+/// Writes the key as it appears in a route.
+impl fmt::Display for BatchKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "{}/{}",
+            self.participant,
+            Uuid::from_bytes(self.batch_id)
+        )
+    }
+}
+
+impl fmt::Debug for BatchKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Transfer {
+    pub payer: u32,
+    pub payee: u32,
+    pub amount: u64,
+    pub reference: Option<[u8; 16]>,
+}
+
+impl Transfer {
+    fn decode(reader: &mut Reader) -> Result<Self> {
+        Ok(Self {
+            payer: reader.read_varint(u32::MAX.into())? as u32,
+            payee: reader.read_varint(u32::MAX.into())? as u32,
+            amount: reader.read_varint(u64::MAX)?,
+            reference: reader.read_option(Reader::read_array)?,
+        })
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        for value in [self.payer.into(), self.payee.into(), self.amount] {
+            write_varint(output, value);
+        }
+        output.push(self.reference.is_some().into());
+        output.extend(self.reference.iter().flatten());
+    }
+}
+
+pub fn encode_batch_body(key: BatchKey, transfers: &[Transfer]) -> Vec<u8> {
+    let mut body = Vec::new();
+    key.encode(&mut body);
+    body.push(0);
+    write_list(&mut body, transfers, Transfer::encode);
+    body
+}
+
+pub fn hash_batch_body(body: &[u8]) -> Digest {
+    hash_parts(&[b"SM1:BODY", body])
+}
+
+pub fn build_batch_message(network_id: &Digest, batch_digest: &Digest) -> Vec<u8> {
+    [b"SM1:BTCH".as_slice(), network_id, batch_digest].concat()
+}
+
+pub struct Batch {
+    pub key: BatchKey,
+    pub digest: Digest,
+    /// Empty for an operation.
+    pub transfers: Vec<Transfer>,
+    pub signature: Vec<u8>,
+}
+
+impl Batch {
+    pub fn decode(reader: &mut Reader) -> Result<Self> {
+        let start = reader.remaining;
+        let key = BatchKey::decode(reader)?;
+        let mut transfers = Vec::new();
+        match reader.read_u8()? {
+            0 => {
+                transfers = reader.read_list(MAX_TRANSFER_COUNT, Transfer::decode)?;
+                ensure!(!transfers.is_empty(), "batch {key} has no transfer");
+            }
+            1 => skip_operation(reader)?,
+            kind => bail!("content kind {kind} is unknown"),
+        }
+        let digest = hash_batch_body(reader.get_consumed_bytes(start));
+        Ok(Self {
+            key,
+            digest,
+            transfers,
+            signature: reader.read_bytes(2420)?.to_vec(),
+        })
+    }
+
+    pub fn count_receipts(&self) -> usize {
+        self.transfers.len().max(1)
+    }
+
+    pub fn build_receipts(&self, outcomes: &[Outcome]) -> impl Iterator<Item = Receipt> {
+        outcomes
+            .iter()
+            .enumerate()
+            .map(|(index, &outcome)| Receipt {
+                key: self.key,
+                batch_digest: self.digest,
+                index: index as u16,
+                transfer: self.transfers.get(index).copied(),
+                outcome,
+            })
+    }
+}
+
+fn skip_operation(reader: &mut Reader) -> Result<()> {
+    match reader.read_u8()? {
+        kind @ (0 | 1) => {
+            reader.read_u32()?;
+            if kind == 0 {
+                str::from_utf8(reader.read_bytes(255)?)?;
+            }
+            PublicKey::decode(reader).map(drop)
+        }
+        2 => reader.read_slice(12).map(drop),
+        3 => reader.read_bytes(12_000_000).map(drop),
+        kind => bail!("operation kind {kind} is unknown"),
+    }
+}
+
+/// Decodes a run-length encoding of exactly `receipt_count` outcomes.
+pub fn decode_outcomes(reader: &mut Reader, receipt_count: usize) -> Result<Vec<Outcome>> {
+    let mut outcomes = Vec::new();
+    while outcomes.len() < receipt_count {
+        let length = reader.read_varint((receipt_count - outcomes.len()) as u64)? as usize;
+        let outcome = decode_outcome(reader)?;
+        ensure!(
+            length > 0 && outcomes.last() != Some(&outcome),
+            "the run of {length} outcomes {outcome} is not canonical"
+        );
+        outcomes.resize(outcomes.len() + length, outcome);
+    }
+    Ok(outcomes)
+}
+
+fn decode_outcome(reader: &mut Reader) -> Result<Outcome> {
+    let code = reader.read_u8()?;
+    ensure!(
+        usize::from(code) < OUTCOME_NAMES.len(),
+        "outcome code {code} is unknown"
+    );
+    Ok(code)
+}
+
+pub struct Receipt {
+    pub key: BatchKey,
+    pub batch_digest: Digest,
+    pub index: u16,
+    pub transfer: Option<Transfer>,
+    pub outcome: Outcome,
+}
+
+impl Receipt {
+    pub fn decode(reader: &mut Reader) -> Result<Self> {
+        Ok(Self {
+            key: BatchKey::decode(reader)?,
+            batch_digest: reader.read_array()?,
+            index: reader.read_u16()?,
+            transfer: reader.read_option(Transfer::decode)?,
+            outcome: decode_outcome(reader)?,
+        })
+    }
+
+    pub fn compute_leaf_hash(&self) -> Digest {
+        let mut leaf = Vec::with_capacity(96);
+        self.key.encode(&mut leaf);
+        leaf.extend(self.batch_digest);
+        leaf.extend(self.index.to_be_bytes());
+        leaf.push(self.transfer.is_some().into());
+        if let Some(transfer) = &self.transfer {
+            transfer.encode(&mut leaf);
+        }
+        leaf.push(self.outcome);
+        hash_leaf(&leaf)
+    }
+}

@@ -1,0 +1,174 @@
+//! Open-loop submission with retries, and a bounded sample of resolved batches for later requests.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use tokio::sync::Semaphore;
+use tokio::time::{Duration, sleep, sleep_until};
+
+use super::session::Session;
+use super::traffic::{MEAN_BATCH_SIZE, SignedBatch, sample_rate_factor};
+use crate::event::{BatchInfo, BatchKind, BatchStatus, Event, Exchange, Request, Response};
+
+/// At 10,000 transfers per second, this covers a stall of more than three minutes.
+const MAX_IN_FLIGHT_BATCHES: usize = 50_000;
+const RECENT_BATCH_COUNT: usize = 256;
+const RESERVOIR_BATCH_COUNT: usize = 8192;
+
+#[derive(Default)]
+struct ResolvedBatches {
+    recent: VecDeque<SignedBatch>,
+    /// A uniform sample of the whole run.
+    reservoir: Vec<SignedBatch>,
+    total_count: usize,
+}
+
+pub struct Submitter {
+    pub session: Session,
+    in_flight_permits: Arc<Semaphore>,
+    resolved: Mutex<ResolvedBatches>,
+}
+
+impl Submitter {
+    pub fn new(session: Session) -> Self {
+        Self {
+            session,
+            in_flight_permits: Arc::new(Semaphore::new(MAX_IN_FLIGHT_BATCHES)),
+            resolved: Mutex::default(),
+        }
+    }
+
+    pub fn count_in_flight_batches(&self) -> usize {
+        MAX_IN_FLIGHT_BATCHES - self.in_flight_permits.available_permits()
+    }
+
+    pub fn count_resolved_batches(&self) -> usize {
+        self.resolved.lock().total_count
+    }
+
+    /// Schedules Poisson arrivals until the future is dropped. It never waits for a response.
+    pub async fn generate_load(
+        self: &Arc<Self>,
+        mut rng: ChaCha8Rng,
+        transfers_per_s: f64,
+        dropped_batch_count: &mut u64,
+    ) {
+        let mut time_s = self.session.start.elapsed().as_secs_f64();
+        let (mut rate_factor, mut rate_change_s) = (1.0, time_s);
+        loop {
+            if time_s >= rate_change_s {
+                (rate_factor, rate_change_s) = (sample_rate_factor(&mut rng), time_s + 1.0);
+            }
+            time_s +=
+                rng.sample::<f64, _>(Exp1) * MEAN_BATCH_SIZE / (transfers_per_s * rate_factor);
+            sleep_until(self.session.start + Duration::from_secs_f64(time_s)).await;
+            let mut batch_rng = ChaCha8Rng::from_rng(&mut rng);
+            let Ok(permit) = Arc::clone(&self.in_flight_permits).try_acquire_owned() else {
+                *dropped_batch_count += 1;
+                continue;
+            };
+            let submitter = Arc::clone(self);
+            tokio::spawn(async move {
+                let batches = submitter
+                    .session
+                    .traffic
+                    .build_batches(&mut batch_rng, (time_s * 1e6) as u64);
+                for batch in &batches {
+                    submitter
+                        .session
+                        .record_event(Event::Batch(batch.info))
+                        .await;
+                }
+                join_all(batches.into_iter().map(|batch| {
+                    submitter.resolve_batch(batch, ChaCha8Rng::from_rng(&mut batch_rng))
+                }))
+                .await;
+                drop(permit);
+            });
+        }
+    }
+
+    pub async fn submit_batch(&self, validator: u32, batch: &SignedBatch) -> Exchange {
+        let BatchInfo { key, digest, .. } = batch.info;
+        self.session
+            .send_request(
+                validator,
+                Request::Submit { key, digest },
+                0,
+                Some(batch.bytes.clone()),
+            )
+            .await
+    }
+
+    /// Sends `batch` to one validator after another until its status is terminal.
+    async fn resolve_batch(&self, batch: SignedBatch, mut rng: ChaCha8Rng) {
+        let BatchInfo {
+            key, digest, kind, ..
+        } = batch.info;
+        let mut is_withheld = kind == BatchKind::Withheld;
+        let mut backoff_ms = 20;
+        loop {
+            let validator = self.session.select_validator(&mut rng).await;
+            let exchange = if is_withheld {
+                self.session
+                    .send_request(validator, Request::BatchStatus { key, digest }, 0, None)
+                    .await
+            } else {
+                self.submit_batch(validator, &batch).await
+            };
+            let is_honest = self.session.is_honest(validator);
+            let is_terminal = match exchange.response {
+                Response::Batch {
+                    proven_block: Some(_),
+                    ..
+                } => true,
+                Response::Batch {
+                    status: BatchStatus::Final(_) | BatchStatus::Conflict(_) | BatchStatus::Expired,
+                    ..
+                } => is_honest,
+                Response::Error(code) => is_honest && code == "invalid_signature",
+                _ => false,
+            };
+            if is_terminal && !std::mem::take(&mut is_withheld) {
+                break;
+            }
+            sleep(Duration::from_millis(rng.random_range(0..backoff_ms))).await;
+            backoff_ms = (backoff_ms * 2).min(8000);
+        }
+        self.store_resolved_batch(batch, &mut rng);
+    }
+
+    fn store_resolved_batch(&self, batch: SignedBatch, rng: &mut impl Rng) {
+        let mut resolved = self.resolved.lock();
+        resolved.total_count += 1;
+        let index = rng.random_range(0..resolved.total_count);
+        if resolved.reservoir.len() < RESERVOIR_BATCH_COUNT {
+            resolved.reservoir.push(batch.clone());
+        } else if index < RESERVOIR_BATCH_COUNT {
+            resolved.reservoir[index] = batch.clone();
+        }
+        resolved.recent.push_front(batch);
+        resolved.recent.truncate(RECENT_BATCH_COUNT);
+    }
+
+    /// Returns a recently resolved batch, or one of any age, with equal probability.
+    pub fn sample_resolved_batch(&self, rng: &mut impl Rng) -> Option<SignedBatch> {
+        let resolved = self.resolved.lock();
+        let old_batch = resolved.reservoir.choose(rng)?;
+        let recent_batch = &resolved.recent[rng.random_range(0..resolved.recent.len())];
+        Some(
+            if rng.random() {
+                old_batch
+            } else {
+                recent_batch
+            }
+            .clone(),
+        )
+    }
+}

@@ -1,0 +1,221 @@
+//! Seeded, uneven traffic. The seed determines everything but the time and run tag in batch IDs,
+//! and the signature bytes.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use fn_dsa::{DOMAIN_NONE, HASH_ID_ORIGINAL_FALCON, SigningKey, SigningKey512};
+use rand::Rng;
+use rand_distr::{LogNormal, Zipf};
+
+use crate::event::{BatchInfo, BatchKind, RunInfo};
+use crate::format::Digest;
+use crate::format::batch::{
+    BatchKey, ISSUANCE_ACCOUNT, MAX_TRANSFER_COUNT, Transfer, build_batch_message,
+    encode_batch_body, hash_batch_body,
+};
+use crate::format::codec::write_bytes;
+use crate::format::validators::FALCON_SIGNATURE_BYTES;
+use crate::network::Network;
+
+/// The mean of `sample_batch_size`.
+pub const MEAN_BATCH_SIZE: f64 = 41.0;
+
+/// Returns an index below `count`; index 0 is the most frequent.
+pub fn sample_zipf(rng: &mut impl Rng, count: usize, exponent: f64) -> usize {
+    let rank = rng.sample(Zipf::new(count as f64, exponent).expect("count is positive"));
+    (rank as usize).clamp(1, count) - 1
+}
+
+fn sample_log_normal(rng: &mut impl Rng, mean: f64) -> u64 {
+    rng.sample(LogNormal::from_mean_cv(mean, 1.5).expect("mean is positive"))
+        .ceil() as u64
+}
+
+fn sample_batch_size(rng: &mut impl Rng) -> u64 {
+    if rng.random_ratio(1, 4000) {
+        MAX_TRANSFER_COUNT
+    } else {
+        sample_log_normal(rng, 39.5).min(MAX_TRANSFER_COUNT)
+    }
+}
+
+/// Returns one second's multiple of the mean rate. Its expectation is 1.
+pub fn sample_rate_factor(rng: &mut impl Rng) -> f64 {
+    if rng.random_ratio(1, 21) {
+        2.0
+    } else {
+        rng.random_range(0.6..1.3)
+    }
+}
+
+#[derive(Clone)]
+pub struct SignedBatch {
+    pub info: BatchInfo,
+    pub bytes: Bytes,
+}
+
+struct Signer {
+    participant: u32,
+    secret_key: Vec<u8>,
+    accounts: Vec<u32>,
+}
+
+pub struct Traffic {
+    info: RunInfo,
+    signers: Vec<Signer>,
+    account_count: usize,
+    max_initial_balance: u64,
+    batch_ttl_ms: u64,
+    max_clock_skew_ms: u64,
+}
+
+impl Traffic {
+    pub fn new(network: &Network, info: &RunInfo) -> Result<Self> {
+        let genesis = &network.genesis;
+        let mut accounts_by_owner = BTreeMap::<u32, Vec<u32>>::new();
+        for (account, range) in (0..).zip(genesis.list_accounts()) {
+            accounts_by_owner
+                .entry(range.owner)
+                .or_default()
+                .push(account);
+        }
+        let mut signers = Vec::new();
+        for (participant, accounts) in accounts_by_owner {
+            let secret_key = network.read_participant_key(participant)?;
+            ensure!(
+                SigningKey512::decode(&secret_key).is_some(),
+                "the secret key of participant {participant} is malformed"
+            );
+            signers.push(Signer {
+                participant,
+                secret_key,
+                accounts,
+            });
+        }
+        Ok(Self {
+            info: info.clone(),
+            signers,
+            account_count: genesis.list_accounts().count(),
+            max_initial_balance: genesis
+                .accounts
+                .iter()
+                .map(|range| range.initial_balance)
+                .max()
+                .context("genesis has no account")?,
+            batch_ttl_ms: genesis.parameters.batch_ttl_ms,
+            max_clock_skew_ms: genesis.parameters.max_clock_skew_ms,
+        })
+    }
+
+    fn sample_signer(&self, rng: &mut impl Rng) -> &Signer {
+        &self.signers[sample_zipf(rng, self.signers.len(), 1.0)]
+    }
+
+    pub fn sample_participant(&self, rng: &mut impl Rng) -> u32 {
+        self.sample_signer(rng).participant
+    }
+
+    pub fn sample_account(&self, rng: &mut impl Rng) -> u32 {
+        let accounts = &self.sample_signer(rng).accounts;
+        accounts[sample_zipf(rng, accounts.len(), 1.0)]
+    }
+
+    fn sample_transfer(&self, rng: &mut impl Rng, signer: &Signer) -> Transfer {
+        let mut transfer = Transfer {
+            payer: signer.accounts[sample_zipf(rng, signer.accounts.len(), 1.0)],
+            payee: self.sample_account(rng),
+            amount: sample_log_normal(rng, 5000.0),
+            reference: rng.random_bool(0.9).then(|| rng.random()),
+        };
+        match rng.random_range(0..2000) {
+            // Whether an amount of this size settles depends on the order of execution.
+            0..30 => {
+                transfer.amount = rng.random_range(0..=self.max_initial_balance.saturating_mul(2))
+            }
+            30 => transfer.amount = u64::MAX,
+            31 => transfer.amount = 0,
+            32 => transfer.payee = transfer.payer,
+            33 => transfer.payee = self.account_count as u32,
+            34 => transfer.payee = ISSUANCE_ACCOUNT,
+            35 => transfer.payer = self.account_count as u32,
+            36 => transfer.payer = ISSUANCE_ACCOUNT,
+            37 => transfer.payer = rng.random_range(0..self.account_count as u32),
+            _ => {}
+        }
+        transfer
+    }
+
+    /// Returns the one or two batches that share the ID scheduled at `scheduled_us`.
+    pub fn build_batches(&self, rng: &mut impl Rng, scheduled_us: u64) -> Vec<SignedBatch> {
+        let now_ms = self.info.start_unix_ms + scheduled_us / 1000;
+        let expiring_ms = now_ms - self.batch_ttl_ms;
+        let (kind, time_ms) = match rng.random_range(0..1000) {
+            0..15 => (BatchKind::Duplicated, now_ms),
+            15..25 => (BatchKind::Conflicting, now_ms),
+            25..29 => (BatchKind::InvalidSignature, now_ms),
+            29..35 => (
+                BatchKind::NearExpiry,
+                expiring_ms - 500 + rng.random_range(0..1500),
+            ),
+            35..38 => (
+                BatchKind::Future,
+                now_ms + self.max_clock_skew_ms + rng.random_range(0..1500),
+            ),
+            38..41 => (BatchKind::Withheld, expiring_ms + rng.random_range(0..3000)),
+            _ => (BatchKind::Ordinary, now_ms),
+        };
+        let signer = self.sample_signer(rng);
+        let mut batch_id = uuid::Builder::from_unix_timestamp_millis(time_ms, &rng.random())
+            .into_uuid()
+            .into_bytes();
+        batch_id[12..].copy_from_slice(&self.info.run_tag);
+        let key = BatchKey {
+            participant: signer.participant,
+            batch_id,
+        };
+        let mut transfers: Vec<_> = (0..sample_batch_size(rng))
+            .map(|_| self.sample_transfer(rng, signer))
+            .collect();
+        // A signature for another network is well-formed but invalid.
+        let network_id: Digest = if kind == BatchKind::InvalidSignature {
+            rng.random()
+        } else {
+            self.info.network_id
+        };
+        let sign_transfers = |transfers: &[Transfer]| {
+            let mut bytes = encode_batch_body(key, transfers);
+            let digest = hash_batch_body(&bytes);
+            let mut signature = [0; FALCON_SIGNATURE_BYTES];
+            let mut signing_key =
+                SigningKey512::decode(&signer.secret_key).expect("Traffic::new decoded the key");
+            signing_key.sign(
+                &mut rand_core::OsRng,
+                &DOMAIN_NONE,
+                &HASH_ID_ORIGINAL_FALCON,
+                &build_batch_message(&network_id, &digest),
+                &mut signature,
+            );
+            write_bytes(&mut bytes, &signature);
+            SignedBatch {
+                info: BatchInfo {
+                    key,
+                    digest,
+                    kind,
+                    transfer_count: transfers.len() as u16,
+                    scheduled_us,
+                },
+                bytes: bytes.into(),
+            }
+        };
+        let mut batches = vec![sign_transfers(&transfers)];
+        if kind == BatchKind::Conflicting {
+            transfers[0].amount ^= 1;
+        }
+        if matches!(kind, BatchKind::Duplicated | BatchKind::Conflicting) {
+            batches.push(sign_transfers(&transfers));
+        }
+        batches
+    }
+}
