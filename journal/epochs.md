@@ -1,0 +1,59 @@
+# Ending an epoch
+
+## Problem
+
+A Simplex block can be notarized and never get a finalization of its own; it becomes final through a
+descendant. The last block of an epoch has no descendant in that epoch, and the next set must not
+start before that block is final.
+
+## Options
+
+Only the second was built. The first was rejected by analysis, so it has no measurements.
+
+| | Placeholder descendants | Proposing the last block again |
+|---|---|---|
+| Mechanism | The old set adds empty blocks until one is finalized. The new set reuses their heights. | Later leaders propose the same block until it is finalized. |
+| Certificates | Two valid finalizations exist at one height, and every verifier must tell them apart. | One block per height. An old set finalizes nothing beyond its last height. |
+| Transition | A finalization and a path to the last block | One finalization |
+| Cost | A second kind of block in storage, catch-up and proofs | One exception: a boundary's votes may name a later view than its header |
+
+## Measurements
+
+`cargo bench -p saltmarsh --bench epochs`, at 10,000 transfers/s on a heavily shared machine. The
+longest time between acknowledgements, in ms, has a floor of the 400 ms interval. The first version
+gave:
+
+| Validators | No change | Three rotations | Addition | Removal | Scheme change |
+|---|---|---|---|---|---|
+| 4 | 435 | 418, 459, **793** | 442 | 450 | 451 |
+| 31 | 492 | 509, 487, 418 | 737 | 1,048 | 860 |
+
+**The first leader was skipped.** Gaps near 800 ms suggested a lost interval. A new epoch's state
+machine knows no peer's status, so a leader that entered the epoch after a quorum looked
+disconnected and drew immediate nullify votes. A simulation with one validator's messages delayed by
+50 ms reproduced those votes. The first view is now not skipped before its proposal is due. In two
+alternating runs of each version at 7 validators, gaps above 600 ms fell from 6 of 20 changes (at
+most 842 ms) to 0 of 20 (at most 484 ms). All six were in one run, so machine load may explain part
+of the difference. A failed first leader now costs one more message delay.
+
+Current figures are in [governance.md](../docs/governance.md#measurements). One run at 31 validators
+and a load average of 340 had gaps of 1.2 s (addition) and 4.2 s (removal), and latencies of 15 s.
+Six further runs, five of them with a probe for scheduling and sync stalls, did not reproduce it.
+Starvation is the likely cause, but is not shown. Nothing was measured at 151 validators or on a WAN.
+
+## Failures found by process tests and by writing the procedures
+
+- **A scheme change stranded a stopped validator.** Its descriptors carried a whole new key
+  generation, so all transport keys changed at once, and the validator refused every peer. Such a
+  change now replaces only voting keys. If all peers do rotate while a validator is down, it needs a
+  transition chain file.
+- **Deleting retired keys lost the validator's ID**, which it derived from its genesis voting key.
+  `retire-keys` now records the ID first.
+- **Replacing every member strands clients.** The chain continues, but removed validators answer no
+  client, so the submission timed out. Clients need a configured endpoint of the new set, and the
+  proposal's review prints a warning.
+
+## The offline key
+
+All three keys sign a descriptor. Signing in one step would need the administration key and the
+voting key on one machine, so the validator signs a request and the offline machine completes it.
