@@ -129,6 +129,10 @@ fn verify_point<S: Simd>(
         return false;
     }
     let s2_squared_norm = compute_squared_norm(&polynomial);
+    // The library's overflow check, `norm1 < norm2.wrapping_neg()`, also rejects a zero `s2`.
+    if s2_squared_norm == 0 {
+        return false;
+    }
     key.multiply_polynomial(&mut polynomial);
     for (value, sample) in polynomial.0.iter_mut().zip(&point.0) {
         *value = reduce_centered(((sample % MODULUS) as i16).wrapping_sub(*value));
@@ -149,4 +153,21 @@ fn compute_squared_norm(polynomial: &Polynomial) -> u64 {
         total = total.wrapping_add(partial_sum as u64);
     }
     total
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No known message hashes to a short point, so the differential tests cannot reach this case.
+    #[test]
+    fn rejects_zero_s2_even_if_the_norm_is_within_the_bound() {
+        let (key, point) = (TransformedKey::new(&[0; DEGREE]), Aligned([0; _]));
+        for (first_coefficient, expected) in [(1, true), (0, false)] {
+            let (mut s2, mut compressed) = ([0; DEGREE], [0; COMPRESSED_SIZE]);
+            s2[0] = first_coefficient;
+            assert!(fn_dsa_comm::codec::comp_encode(&s2, &mut compressed));
+            assert_eq!(verify_point(Portable, &key, &compressed, &point), expected);
+        }
+    }
 }
