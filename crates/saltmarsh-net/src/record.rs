@@ -15,7 +15,8 @@ use rustls::ConnectionTrafficSecrets;
 pub(crate) const HEADER_BYTES: usize = 5;
 const TAG_BYTES: usize = 16;
 const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
-const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 256;
+/// RFC 8446, section 5.4: the plaintext, its content type and any padding have at most 2^14 + 1 bytes.
+const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 1 + TAG_BYTES;
 const APPLICATION_DATA: u8 = 23;
 /// Below the AES-GCM limit of RFC 8446, section 5.5. The connection then closes, and its
 /// replacement has new keys.
@@ -193,6 +194,16 @@ mod tests {
         let mut input = &mut record.repeat(2)[..];
         assert_eq!(key.decrypt_record(&mut input).unwrap().unwrap(), b"vote");
         assert!(key.decrypt_record(&mut input).is_err());
+    }
+
+    #[test]
+    fn rejects_a_record_whose_plaintext_exceeds_the_limit() {
+        let (_, _, mut key) = create_pair(0);
+        for (plaintext_bytes, expected) in [(16_384, true), (16_385, false)] {
+            let [high, low] = ((plaintext_bytes + 1 + TAG_BYTES) as u16).to_be_bytes();
+            let mut header = [APPLICATION_DATA, 3, 3, high, low];
+            assert_eq!(key.decrypt_record(&mut &mut header[..]).is_ok(), expected);
+        }
     }
 
     #[test]
