@@ -1,7 +1,6 @@
 //! Whole-file reads and writes whose errors name the path.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::Path;
 
 use serde::Serialize;
@@ -38,13 +37,4 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = toml::to_string(value).map_err(|error| NodeError::from_invalid_file(path, error))?;
     write_text(path, &text)
-}
-
-/// Creates `path` and its missing ancestors with mode 0700.
-pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
-        .add_file_context("create", path)
 }

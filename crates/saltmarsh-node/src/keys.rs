@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use saltmarsh_api::files::{read_secret_key, write_secret_file, write_secret_key};
 use saltmarsh_crypto::{Digest, Scheme, SecretKey, hash_bytes};
-use saltmarsh_storage::{DiskFileSystem, Wal};
+use saltmarsh_storage::{DiskFileSystem, Wal, create_private_directory};
 use saltmarsh_types::{Validator, ValidatorId, ValidatorKeys};
 
 use crate::error::{IoContext, NodeError, Result};
-use crate::files::{create_private_directory, read_text};
+use crate::files::read_text;
 
 const VOTING_PREFIX: &str = "voting-";
 const TRANSPORT_PREFIX: &str = "transport-";

@@ -25,6 +25,6 @@ pub use error::{Result, StorageError};
 pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 #[cfg(feature = "memory")]
 pub use file_system::MemoryFileSystem;
-pub use file_system::{DiskFileSystem, File, FileSystem};
+pub use file_system::{DiskFileSystem, File, FileSystem, create_private_directory};
 pub use snapshot_store::{PinnedSnapshot, SnapshotStore};
 pub use wal::{MAX_WAL_RECORD_BYTES, Wal, WalConfig, WalReleaser};

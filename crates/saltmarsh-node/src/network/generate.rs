@@ -6,6 +6,7 @@ use std::thread;
 
 use saltmarsh_api::files::{ClientFile, EndpointEntry, write_secret_key};
 use saltmarsh_crypto::{Scheme, SecretKey};
+use saltmarsh_storage::create_private_directory;
 use saltmarsh_types::{
     AccountRange, DescriptorFields, Genesis, GenesisFields, Height, MAX_PARTICIPANTS,
     MAX_VALIDATORS, Parameters, Participant, ParticipantId, ValidatorId, ValidatorKeys,
@@ -19,7 +20,7 @@ use super::layout::{
 use crate::clock::get_unix_time_ms;
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
-use crate::files::{create_private_directory, write_json};
+use crate::files::write_json;
 use crate::keys::KeyDirectory;
 
 /// Threads mostly wait for syncs, so small machines use more threads than cores.

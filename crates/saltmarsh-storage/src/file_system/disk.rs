@@ -1,8 +1,8 @@
 //! The operating system's file system.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -41,6 +41,24 @@ pub(crate) fn sync_path(path: &Path) -> Result<()> {
         .add_context("sync", path)
 }
 
+/// Durably creates `path` and its missing ancestors with mode 0700. An existing directory keeps
+/// its mode.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let missing_directories: Vec<_> = path
+        .ancestors()
+        .take_while(|ancestor| !ancestor.as_os_str().is_empty() && !ancestor.is_dir())
+        .collect();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .add_context("create", path)?;
+    // Syncing a directory does not make its own entry durable.
+    missing_directories
+        .iter()
+        .try_for_each(|directory| sync_path(&directory.join("..")))
+}
+
 /// A data directory on disk.
 #[derive(Debug)]
 pub struct DiskFileSystem {
@@ -56,10 +74,7 @@ impl DiskFileSystem {
     /// Returns [`StorageError::Locked`] if the directory is already open for writing.
     pub fn open(data_directory: impl AsRef<Path>) -> Result<Self> {
         let root = data_directory.as_ref().to_owned();
-        if !root.is_dir() {
-            fs::create_dir_all(&root).add_context("create", &root)?;
-            sync_path(&root.join(".."))?;
-        }
+        create_private_directory(&root)?;
         let lock_path = root.join(LOCK_FILE_NAME);
         let lock_file = fs::File::create(&lock_path).add_context("create", &lock_path)?;
         match lock_file.try_lock() {

@@ -7,7 +7,7 @@ mod disk;
 #[cfg(feature = "memory")]
 mod memory;
 
-pub use disk::DiskFileSystem;
+pub use disk::{DiskFileSystem, create_private_directory};
 pub(crate) use disk::{IoContext, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;

@@ -1,4 +1,6 @@
 use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use saltmarsh_storage::{DiskFileSystem, FileSystem, MemoryFileSystem, StorageError};
 
@@ -105,4 +107,17 @@ fn retrying_failed_sync_does_not_persist_its_writes() {
     assert_eq!(file.read_at(0, 3).unwrap(), b"new");
     file_system.lose_power(0);
     assert_eq!(file_system.read_file("file").unwrap().unwrap(), b"old");
+}
+
+#[test]
+fn new_data_directory_is_private_and_an_existing_one_keeps_its_mode() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("validator/data");
+    let open_and_get_mode = || {
+        DiskFileSystem::open(&path).unwrap();
+        path.metadata().unwrap().permissions().mode() & 0o777
+    };
+    assert_eq!(open_and_get_mode(), 0o700);
+    fs::set_permissions(&path, Permissions::from_mode(0o750)).unwrap();
+    assert_eq!(open_and_get_mode(), 0o750);
 }
