@@ -175,6 +175,22 @@ struct DiskFile {
     direct_file: OnceLock<Option<fs::File>>,
 }
 
+impl DiskFile {
+    /// Writes through `descriptor`, or through the page cache after `EINVAL`. A file system can
+    /// accept `O_DIRECT` in `open` and still require an alignment above [`PAGE_BYTES`].
+    fn write_with_fallback(
+        &self,
+        descriptor: &impl FileExt,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        match descriptor.write_all_at(bytes, offset) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => self.write_at(offset, bytes),
+            result => result.add_context("write", &self.path),
+        }
+    }
+}
+
 fn wrap_file(file: fs::File, path: PathBuf) -> Box<dyn File> {
     Box::new(DiskFile {
         file,
@@ -271,8 +287,7 @@ impl File for DiskFile {
             reader
                 .read_exact(buffer)
                 .expect("parts hold remaining_bytes");
-            file.write_all_at(buffer, offset)
-                .add_context("write", &self.path)?;
+            self.write_with_fallback(file, offset, buffer)?;
             offset += length as u64;
             remaining_bytes -= length;
         }
@@ -281,5 +296,37 @@ impl File for DiskFile {
 
     fn sync(&self) -> Result<()> {
         self.file.sync_data().add_context("sync", &self.path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fails every operation with this `errno`.
+    struct FailingDescriptor(i32);
+
+    impl FileExt for FailingDescriptor {
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
+            Err(io::Error::from_raw_os_error(self.0))
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+            Err(io::Error::from_raw_os_error(self.0))
+        }
+    }
+
+    #[test]
+    fn direct_write_falls_back_only_after_an_alignment_error() {
+        for (errno, expected) in [(libc::EINVAL, &b"block"[..]), (libc::EIO, b"")] {
+            let file = DiskFile {
+                file: tempfile::tempfile().unwrap(),
+                path: PathBuf::new(),
+                direct_file: OnceLock::new(),
+            };
+            let result = file.write_with_fallback(&FailingDescriptor(errno), 0, b"block");
+            assert_eq!(result.is_err(), expected.is_empty());
+            assert_eq!(file.read_at(0, 16).unwrap(), expected);
+        }
     }
 }
