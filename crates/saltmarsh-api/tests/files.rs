@@ -67,3 +67,36 @@ fn config_resolves_relative_paths_and_rejects_unknown_keys() {
         "{message}"
     );
 }
+
+#[test]
+fn replacement_is_atomic_and_keeps_the_mode_and_symbolic_links() {
+    let directory = TempDir::new().unwrap();
+    let [path, link] = ["tokens.toml", "link"].map(|name| directory.path().join(name));
+    replace_file(&path, b"old").unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+
+    let concurrent_reader = fs::File::open(&path).unwrap();
+    replace_file(&link, b"new").unwrap();
+    assert_eq!(std::io::read_to_string(concurrent_reader).unwrap(), "old");
+    assert_eq!(read_text(&path).unwrap(), "new");
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    assert!(link.is_symlink());
+
+    write_secret_file(&path, b"secret").unwrap_err();
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+}
+
+#[test]
+fn error_for_a_key_file_read_as_a_configuration_does_not_quote_it() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("voting-0.key");
+    write_secret_file(&path, b"saltmarsh-secret-key-v1:falcon-512:59abcdef").unwrap();
+    for result in [read_toml::<ClientFile>(&path), read_json(&path)] {
+        let message = result.unwrap_err().to_string();
+        assert!(
+            message.contains("line 1") && !message.contains("59abcdef"),
+            "{message}"
+        );
+    }
+}

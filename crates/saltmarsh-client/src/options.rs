@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_api::files::{ClientFile, FileError, read_secret_file};
+use saltmarsh_api::files::{ClientFile, FileError, read_json, read_secret_file};
 use saltmarsh_types::{Genesis, ValidatorId};
 
 use crate::Observer;
@@ -80,7 +80,7 @@ impl ClientOptions {
 
 /// Reads a genesis file in its JSON form.
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    serde_json::from_slice(&read_file(path)?).map_err(|error| FileError::invalid(path, error))
+    read_json(path)
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {

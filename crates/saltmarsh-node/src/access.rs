@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
+use saltmarsh_api::files::{read_toml, write_toml};
 use saltmarsh_crypto::{Digest, Zeroizing, hash_bytes};
 use saltmarsh_types::ParticipantId;
 use serde::{Deserialize, Serialize};
 use subtle::{ConditionallySelectable, ConstantTimeEq};
 
 use crate::error::Result;
-use crate::files::{read_toml, write_toml};
 
 /// What the holder of a token may see.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,11 +45,11 @@ pub struct AccessTokens {
 
 impl AccessTokens {
     pub fn load(path: &Path) -> Result<Self> {
-        read_toml(path)
+        Ok(read_toml(path)?)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_toml(path, self)
+        Ok(write_toml(path, self)?)
     }
 
     /// Adds a random 256-bit token and returns it. It cannot be recovered later.

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use saltmarsh_api::files::{read_toml, write_toml};
 use saltmarsh_consensus::DEFAULT_TIMEOUT_FLOOR;
 use saltmarsh_engine::sync::SyncConfig;
 use saltmarsh_storage::BlockStoreConfig;
@@ -11,7 +12,6 @@ use saltmarsh_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{IoContext, NodeError, Result};
-use crate::files::{read_toml, write_toml};
 
 const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_API_PORT: u16 = 7401;
@@ -228,7 +228,7 @@ impl NodeConfig {
 
     /// Writes the configuration to `path`, replacing any file there.
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_toml(path, self)
+        Ok(write_toml(path, self)?)
     }
 
     /// Checks the values' ranges and combinations without reading any file.

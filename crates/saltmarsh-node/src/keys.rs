@@ -9,13 +9,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use saltmarsh_api::files::{read_secret_key, write_secret_file, write_secret_key};
+use saltmarsh_api::files::{
+    read_secret_key, read_text, sync_parent_directory, write_secret_file, write_secret_key,
+};
 use saltmarsh_crypto::{Digest, Scheme, SecretKey, hash_bytes};
 use saltmarsh_storage::{DiskFileSystem, Wal, create_private_directory};
 use saltmarsh_types::{Validator, ValidatorId, ValidatorKeys};
 
 use crate::error::{IoContext, NodeError, Result};
-use crate::files::read_text;
 
 const VOTING_PREFIX: &str = "voting-";
 const TRANSPORT_PREFIX: &str = "transport-";
@@ -127,7 +128,6 @@ impl KeyDirectory {
                 &self.0.join(VALIDATOR_ID_FILE_NAME),
                 format!("{}\n", member.id).as_bytes(),
             )?;
-            self.sync_directory()?;
         }
         let mut removed_files = Vec::new();
         for (prefix, public_key) in [
@@ -139,10 +139,10 @@ impl KeyDirectory {
                 .map_or(0, |(generation, _)| generation);
             for (_, path) in self.list_key_files(prefix)?.range(..generation) {
                 fs::remove_file(path).add_file_context("remove", path)?;
+                sync_parent_directory(path)?;
                 removed_files.push(path.clone());
             }
         }
-        self.sync_directory()?;
         Ok(removed_files)
     }
 
@@ -192,14 +192,12 @@ impl KeyDirectory {
     fn add_generation(&self, keys_by_prefix: &[(&str, &SecretKey)]) -> Result<()> {
         let generation = self.get_next_generation()?;
         for (prefix, key) in keys_by_prefix {
-            // A running node must never read a partly written key.
-            let temporary_file = self.0.join(format!("{:016x}.tmp", rand::random::<u64>()));
-            write_secret_key(&temporary_file, key)?;
-            let key_file = self.0.join(format!("{prefix}{generation}{KEY_SUFFIX}"));
-            fs::hard_link(&temporary_file, &key_file).add_file_context("create", &key_file)?;
-            fs::remove_file(&temporary_file).add_file_context("remove", &temporary_file)?;
+            write_secret_key(
+                &self.0.join(format!("{prefix}{generation}{KEY_SUFFIX}")),
+                key,
+            )?;
         }
-        self.sync_directory()
+        Ok(())
     }
 
     /// Returns the generation and the secret key of `public_key`.
@@ -211,12 +209,6 @@ impl KeyDirectory {
             }
         }
         Ok(None)
-    }
-
-    fn sync_directory(&self) -> Result<()> {
-        fs::File::open(&self.0)
-            .and_then(|directory| directory.sync_all())
-            .add_file_context("sync", &self.0)
     }
 
     fn get_next_generation(&self) -> Result<u32> {

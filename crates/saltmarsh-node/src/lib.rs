@@ -7,7 +7,6 @@ mod chain;
 mod clock;
 mod config;
 mod error;
-mod files;
 mod hooks;
 mod keys;
 mod logging;
@@ -24,7 +23,6 @@ pub use config::{
     ApiConfig, CatchUpConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig,
 };
 pub use error::{NodeError, Result};
-pub use files::{read_json, read_toml, write_json};
 pub use hooks::{HookContext, NoHooks, NodeHooks};
 pub use keys::{KeyDirectory, NodeKeys};
 pub use logging::init_logging;
@@ -35,3 +33,4 @@ pub use network::{
 pub use runtime::{
     RunningNode, open_stopped_validator, raise_open_file_limit, run_node, start_node,
 };
+pub use saltmarsh_api::files::{read_json, read_toml, write_json};

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use saltmarsh_api::files::replace_file;
 use saltmarsh_types::{Decode, MAX_PROOF_FILE_BYTES};
 
 /// Reads a binary file of at most [`MAX_PROOF_FILE_BYTES`].
@@ -36,16 +37,9 @@ pub fn decode_file<T: Decode>(path: &Path) -> Result<T> {
 }
 
 pub fn write_file(path: &Path, contents: &[u8]) -> Result<()> {
-    fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
+    Ok(replace_file(path, contents)?)
 }
 
 pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create directory {}", path.display()))
-}
-
-/// Makes the directory entry of `path` durable.
-pub fn sync_parent_directory(path: &Path) -> Result<()> {
-    File::open(path.with_file_name("."))
-        .and_then(|directory| directory.sync_all())
-        .with_context(|| format!("cannot sync the directory of {}", path.display()))
 }

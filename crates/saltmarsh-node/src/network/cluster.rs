@@ -8,13 +8,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use saltmarsh_api::files::read_text;
 
 use super::layout::NetworkLayout;
 use super::probe::probe_readiness;
 use super::spawn::spawn_child;
 use crate::config::NodeConfig;
 use crate::error::{IoContext, NodeError, Result};
-use crate::files::read_text;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Time between SIGTERM and SIGKILL.

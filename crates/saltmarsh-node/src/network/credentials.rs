@@ -5,7 +5,7 @@ use std::path::Path;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
-use saltmarsh_api::files::write_secret_file;
+use saltmarsh_api::files::{replace_file, write_secret_file};
 use saltmarsh_types::ParticipantId;
 
 use super::generate::map_in_parallel;
@@ -13,7 +13,6 @@ use super::layout::{KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name};
 use crate::access::{AccessScope, AccessTokens};
 use crate::config::ApiConfig;
 use crate::error::{NodeError, Result};
-use crate::files::write_text;
 
 /// Every generated certificate is also valid for this name, which readiness probes use.
 pub(super) const LOCAL_SERVER_NAME: &str = "localhost";
@@ -33,7 +32,7 @@ impl CertificateAuthority {
         let issuer = KeyPair::generate()
             .and_then(|key| CertifiedIssuer::self_signed(parameters, key))
             .map_err(|error| NodeError::from_invalid_file(certificate_file, error))?;
-        write_text(certificate_file, &issuer.pem())?;
+        replace_file(certificate_file, issuer.pem().as_bytes())?;
         Ok(Self(issuer))
     }
 
@@ -60,7 +59,10 @@ impl CertificateAuthority {
         let chain_file = config
             .tls_certificate_file
             .insert("tls-certificate.pem".into());
-        write_text(&validator_directory.join(chain_file), &chain)
+        Ok(replace_file(
+            &validator_directory.join(chain_file),
+            chain.as_bytes(),
+        )?)
     }
 
     fn sign_certificate(&self, host: &str) -> Result<(KeyPair, String), rcgen::Error> {

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread;
 
-use saltmarsh_api::files::{ClientFile, EndpointEntry, write_secret_key};
+use saltmarsh_api::files::{ClientFile, EndpointEntry, write_json, write_secret_key};
 use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_storage::create_private_directory;
 use saltmarsh_types::{
@@ -20,7 +20,6 @@ use super::layout::{
 use crate::clock::get_unix_time_ms;
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
-use crate::files::write_json;
 use crate::keys::KeyDirectory;
 
 /// Threads mostly wait for syncs, so small machines use more threads than cores.

@@ -20,6 +20,7 @@ use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use saltmarsh_api::files::read_json;
 use saltmarsh_engine::restart::StoppedValidator;
 use saltmarsh_engine::sync::Synchronizer;
 use saltmarsh_engine::{Engine, EngineConfig, open_engine};
@@ -33,7 +34,6 @@ use crate::api::ApiServer;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
 use crate::error::{IoContext, NodeError, Result};
-use crate::files::read_json;
 use crate::hooks::NodeHooks;
 use crate::keys::KeyDirectory;
 use crate::metrics::Metrics;

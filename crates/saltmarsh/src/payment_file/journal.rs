@@ -14,12 +14,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use saltmarsh_api::Execution;
+use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_types::{
     Batch, BatchId, Decode, Digest, Encode, NetworkId, ParticipantId, impl_struct_codec, json,
 };
 use serde::{Deserialize, Serialize};
-
-use crate::files::sync_parent_directory;
 
 /// Part of the format: batch `i` has the rows from `i * ROWS_PER_BATCH`.
 pub const ROWS_PER_BATCH: usize = 1000;

@@ -6,11 +6,11 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use saltmarsh_api::files::sync_parent_directory;
 
 use super::input::PaymentFile;
 use super::journal::{BatchState, Journal, ROWS_PER_BATCH};
 use super::table::{Table, read_text};
-use crate::files::sync_parent_directory;
 use crate::output::format_timestamp;
 
 const COLUMNS: [&str; 11] = [
@@ -97,7 +97,7 @@ pub fn write_results(
         write_rows(&mut output, file, journal.states(), phase)?;
         output.sync_all()?;
         std::fs::rename(&temporary_path, path)?;
-        sync_parent_directory(path)
+        anyhow::Ok(sync_parent_directory(path)?)
     };
     replace_file().with_context(|| format!("cannot write {}", path.display()))
 }
