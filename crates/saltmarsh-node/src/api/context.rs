@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::FromRequestParts;
+use parking_lot::Mutex;
 use saltmarsh_api::{ErrorCode, MIN_HEIGHT_WAIT_MS};
 use saltmarsh_types::{Height, ParticipantId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -102,6 +103,8 @@ pub(super) struct RequestContext {
     pub api: Arc<ApiState>,
     /// `None` on the routes that need no access token.
     pub scope: Option<AccessScope>,
+    /// The height of the last snapshot that the request read, which its response reports.
+    pub read_height: Arc<Mutex<Option<Height>>>,
 }
 
 impl RequestContext {
@@ -135,16 +138,15 @@ impl RequestContext {
 
     /// Returns a reader of the latest snapshot, or `not_ready` during recovery.
     pub fn get_reader(&self) -> ApiResult<ChainReader> {
-        match self.node().get_snapshot() {
-            Some(snapshot) => Ok(ChainReader {
-                context: self.clone(),
-                snapshot,
-            }),
-            None => Err(ApiError::new(
-                ErrorCode::NotReady,
-                self.node().describe_recovery().1,
-            )),
-        }
+        let node = self.node();
+        let snapshot = node
+            .get_snapshot()
+            .ok_or_else(|| ApiError::new(ErrorCode::NotReady, node.describe_recovery().1))?;
+        *self.read_height.lock() = Some(snapshot.height());
+        Ok(ChainReader {
+            context: self.clone(),
+            snapshot,
+        })
     }
 
     /// Like [`Self::get_reader`], after waiting at most [`MIN_HEIGHT_WAIT_MS`] for `min_height`.

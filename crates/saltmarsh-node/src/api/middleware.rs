@@ -99,8 +99,18 @@ pub(super) async fn handle_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let mut response = run_handler(&api, request, next).await.into_response();
-    let finalized_height = api.node.get_snapshot().map(|snapshot| snapshot.height());
+    let context = RequestContext {
+        api: api.clone(),
+        scope: None,
+        read_height: Arc::default(),
+    };
+    let read_height = context.read_height.clone();
+    let mut response = run_handler(context, request, next).await.into_response();
+    // A block that became final during the request may contain what the request did not find.
+    let finalized_height = api
+        .node
+        .get_snapshot()
+        .map(|latest| read_height.lock().unwrap_or(latest.height()));
     if let Some(ApiError(error)) = response.extensions_mut().remove() {
         response = build_error_response(ErrorResponse {
             finalized_height,
@@ -116,7 +126,12 @@ pub(super) async fn handle_request(
     response
 }
 
-async fn run_handler(api: &Arc<ApiState>, mut request: Request, next: Next) -> ApiResult<Response> {
+async fn run_handler(
+    context: RequestContext,
+    mut request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let api = &context.api;
     let path = request.uri().path();
     let (scope, _permit) = if PUBLIC_PATHS.contains(&path)
         || super::status_page::contains_path(path)
@@ -127,10 +142,9 @@ async fn run_handler(api: &Arc<ApiState>, mut request: Request, next: Next) -> A
         api.authenticator.check_rate(token_digest)?;
         (Some(scope), Some(api.requests.reserve_units(1)?))
     };
-    request.extensions_mut().insert(RequestContext {
-        api: api.clone(),
-        scope,
-    });
+    request
+        .extensions_mut()
+        .insert(RequestContext { scope, ..context });
     Ok(next.run(request).await)
 }
 

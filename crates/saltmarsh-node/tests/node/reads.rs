@@ -205,3 +205,23 @@ async fn height_zero_is_answered_before_the_first_finalization() {
         assert_eq!(error.finalized_height, Some(Height(0)), "{path}");
     }
 }
+
+#[tokio::test]
+async fn error_reports_the_height_at_which_the_block_was_absent() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let endpoint = cluster.get_endpoint(0);
+    endpoint.wait_for_height(2).await;
+    for _ in 0..10 {
+        // The other claims delay the error, so that blocks become final during the request.
+        let mut claims = vec![ClaimRequest::Block { height: Height(1) }; MAX_BUNDLE_CLAIMS - 1];
+        let height = endpoint.get_health().await.finalized_height.unwrap().next();
+        claims.push(ClaimRequest::Block { height });
+        let request = endpoint
+            .build_post(paths::BUNDLE_PROOF)
+            .json(&BundleRequest { claims });
+        let response = request.send().await.unwrap();
+        let header = response.headers()[FINALIZED_HEIGHT_HEADER].to_str();
+        let reported_height: Height = header.unwrap().parse().unwrap();
+        assert_eq!(response.status().is_success(), height <= reported_height);
+    }
+}
