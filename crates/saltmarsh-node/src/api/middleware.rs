@@ -1,13 +1,15 @@
 //! What every request passes through: authentication, limits, and the finalized height.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, HOST, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -138,6 +140,9 @@ async fn run_handler(
     {
         (None, None)
     } else {
+        if api.node.config.api.access_tokens_file.is_none() {
+            check_local_host(&request)?;
+        }
         let (token_digest, scope) = api.authenticator.authenticate_request(request.headers())?;
         api.authenticator.check_rate(token_digest)?;
         (Some(scope), Some(api.requests.reserve_units(1)?))
@@ -146,6 +151,26 @@ async fn run_handler(
         .extensions_mut()
         .insert(RequestContext { scope, ..context });
     Ok(next.run(request).await)
+}
+
+/// Refuses a request that is addressed to a DNS name other than `localhost`. A web page could
+/// otherwise read an API without tokens by resolving its own name to loopback (DNS rebinding).
+fn check_local_host(request: &Request) -> ApiResult<()> {
+    let is_local = |authority: &Authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()
+    };
+    let is_allowed = match request.uri().authority() {
+        Some(authority) => is_local(authority),
+        None => request.headers().get(HOST).is_none_or(|header| {
+            Authority::try_from(header.as_bytes()).is_ok_and(|authority| is_local(&authority))
+        }),
+    };
+    if !is_allowed {
+        let message = "without api.access_tokens_file, Host must be localhost or an IP address";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
 }
 
 fn build_error_response(error: ErrorResponse) -> Response {

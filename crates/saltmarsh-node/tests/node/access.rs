@@ -5,7 +5,7 @@ use std::io::Read;
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 
-use reqwest::header::AUTHORIZATION;
+use reqwest::header::{AUTHORIZATION, HOST};
 use reqwest::{Certificate, Version};
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{ErrorCode, Readiness, paths};
@@ -270,4 +270,20 @@ async fn serves_a_new_certificate_once_its_key_is_present() {
     })
     .await;
     assert!(!is_trusted_by(&cluster).await);
+}
+
+#[tokio::test]
+async fn api_without_tokens_refuses_a_foreign_host_header() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let endpoint = Endpoint {
+        client: configure_client().http1_only().build().unwrap(),
+        ..cluster.get_endpoint(0)
+    };
+    let build_request = |host| endpoint.build_get(paths::SUPPLY, &[]).header(HOST, host);
+    for host in ["localhost:7401", "127.0.0.1", "[::1]:7401"] {
+        fetch_bytes(build_request(host)).await;
+    }
+    for host in ["site.example:7401", "localhost.site.example"] {
+        expect_error(build_request(host), ErrorCode::Forbidden).await;
+    }
 }
