@@ -24,24 +24,25 @@ impl Client {
             error_confirmations: self.get_confirmation_count(),
             ..ReadPolicy::default()
         };
-        self.execute_read(
-            &self.build_file_request(claims),
-            policy,
-            |response| async move {
-                let proof: Proof = response.decode_body()?;
-                let finalization = self
-                    .verify_finalization(&proof.finalization, &response)
-                    .await?;
-                let contents = finalization
-                    .verify_claims(&proof.claims)
-                    .map_err(|error| response.build_error(error))?;
-                check_coverage(&contents, claims, &response)?;
-                Ok(CheckedProof {
-                    file: response.body,
-                    contents,
-                })
-            },
-        )
+        let request = self.build_file_request(claims);
+        let min_height = request.get_min_height();
+        self.execute_read(&request, policy, |response| async move {
+            let proof: Proof = response.decode_body()?;
+            let finalization = self
+                .verify_finalization(&proof.finalization, &response)
+                .await?;
+            let contents = finalization
+                .verify_claims(&proof.claims)
+                .map_err(|error| response.build_error(error))?;
+            check_coverage(&contents, claims, &response)?;
+            // An old proof of a balance is valid too.
+            self.accept_height(finalization.header().height, min_height, &response)
+                .await?;
+            Ok(CheckedProof {
+                file: response.body,
+                contents,
+            })
+        })
         .await
     }
 

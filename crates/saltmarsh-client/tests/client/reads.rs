@@ -1,7 +1,8 @@
 //! Monotonic reads, and statements.
 
-use saltmarsh_api::{ErrorCode, StatementQuery, paths};
+use saltmarsh_api::{ClaimRequest, ErrorCode, StatementQuery, paths};
 use saltmarsh_client::*;
+use saltmarsh_types::{Decode, Proof};
 
 use crate::mock::Behavior;
 use crate::support::{Fixture, PAYEE};
@@ -111,5 +112,27 @@ async fn joins_statement_pages_and_ignores_those_that_do_not_reconcile() {
             statement.closing_balance
         ),
         (Height(0), 0, 21, 21)
+    );
+}
+
+#[tokio::test]
+async fn rejects_a_valid_proof_that_is_certified_below_min_height() {
+    let fixture = Fixture::start(4).await;
+    let (batch, first) = fixture.settle_amounts(&[5]).await;
+    let (_, second) = fixture.settle_amounts(&[7]).await;
+    fixture
+        .network
+        .set_behavior(0..4, Behavior::StaleProof(first.height.0));
+    let claims = [ClaimRequest::for_batch(batch.key())];
+    let mut read = std::pin::pin!(fixture.client.get_proof(&claims));
+    fixture
+        .assert_retrying(&mut read, paths::BATCH_PROOF, 5)
+        .await;
+    fixture.network.set_behavior(0..4, Behavior::Honest);
+    let proof = Proof::from_bytes(read.await.unwrap().file).unwrap();
+    assert!(proof.finalization.header.height >= second.height);
+    assert_eq!(
+        fixture.client.min_height(),
+        proof.finalization.header.height
     );
 }

@@ -46,6 +46,8 @@ pub enum Behavior {
     ForgeCertificate,
     /// Reports this finalized height and a false balance, whatever `min_height` is.
     FalseHeight(u64),
+    /// Serves genuine proofs that are certified at this height, whatever `min_height` is.
+    StaleProof(u64),
     InflateFeedAmounts,
     OmitFeedEntries,
     RepeatFeedEntries,

@@ -75,7 +75,10 @@ impl MockValidator {
 
     fn build_proof(&self, requests: &[ClaimRequest], query: ProofQuery) -> Vec<u8> {
         let state = self.ledger.state();
-        let certified_height = query.certified_height.unwrap_or(state.get_height());
+        let certified_height = query.certified_height.unwrap_or(match self.get_behavior() {
+            Behavior::StaleProof(height) => Height(height),
+            _ => state.get_height(),
+        });
         let claims = state.build_claims(certified_height, requests);
         match query.certified_height {
             Some(_) => claims.to_bytes(),
