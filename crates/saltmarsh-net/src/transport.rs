@@ -1,6 +1,5 @@
 //! Startup, reconfiguration and shutdown.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -32,7 +31,6 @@ pub struct Transport {
     pub(crate) shared: Arc<Shared>,
     connector: Arc<ConnectorThread>,
     local_id: PeerId,
-    listen_address: SocketAddr,
 }
 
 struct ConnectorThread {
@@ -87,7 +85,6 @@ pub fn start_transport(mut config: TransportConfig) -> Result<(Transport, Lanes)
             handle: Mutex::default(),
         }),
         local_id: config.local_id,
-        listen_address: listener.local_addr()?,
     };
     transport.set_peers(peers);
     let connector = Connector::new(config.clone(), shared, connector_poll, listener)?;
@@ -124,11 +121,6 @@ impl Transport {
     /// Sets the key for future handshakes. Open connections stay open.
     pub fn set_key(&self, key: TransportKey) {
         self.shared.send_command(Command::SetKey(key));
-    }
-
-    /// Returns the bound address, whose port the kernel chose if the configured port was 0.
-    pub fn get_listen_address(&self) -> SocketAddr {
-        self.listen_address
     }
 
     pub fn get_statistics(&self) -> Statistics {

@@ -255,7 +255,7 @@ impl CatchUp {
             .map_or(step.get_uncertified_height(), |target| {
                 target.header.height.next()
             });
-        // Peers at the credible height come first, so that a fast liar cannot slow catch-up down
+        // Peers at the credible height come first, so that a faulty peer cannot slow catch-up down
         // with valid but old finalizations.
         for min_height in [useful_height.max(step.credible_height), useful_height] {
             let task = Task {

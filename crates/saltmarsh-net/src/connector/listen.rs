@@ -93,7 +93,7 @@ impl Connector {
     /// answered yet, or else the oldest one.
     fn evict_handshake(&mut self) {
         let token_sets = self.sources.values().map(|source| &source.handshakes);
-        let victim = token_sets
+        let evicted_token = token_sets
             .max_by_key(|tokens| (tokens.len(), std::cmp::Reverse(tokens.first())))
             .and_then(|tokens| {
                 let is_unanswered = |token: &&Token| {
@@ -101,7 +101,7 @@ impl Connector {
                 };
                 tokens.iter().find(is_unanswered).or(tokens.first())
             });
-        if let Some(&token) = victim {
+        if let Some(&token) = evicted_token {
             self.fail_handshake(token, &Failure::Evicted);
         }
     }
