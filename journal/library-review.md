@@ -15,6 +15,7 @@ settings. It did not cover the consensus rules, catch-up or the proof verifier.
 | `O_DIRECT` | The fallback covered a failing `open` only. Where `open` succeeds and the alignment exceeds 4,096 bytes, the write fails with `EINVAL`, which stopped the validator. | Repeat that write through the page cache. Other errors remain fatal. |
 | `toml` | Its errors quote the offending line, so the node printed a key or token that was passed as a configuration file. | Report only the line number and the key. |
 | Permissions | Every local user could read a new data directory. | Mode 0700. |
+| Transport key | It kept a copy of its seed that only a test read and nothing zeroized. | Remove the copy. |
 | API heights | The height of an error or binary response was read after the handler. `batch_not_found` could carry a height at which the batch is final. | Report the snapshot that the request read. |
 | API access | The default API accepted any `Host`, so a web page could read it by DNS rebinding. | Without tokens, require `localhost` or an IP address. |
 | Client | `get_proof` sent `min_height` but did not check it, so one validator could answer with a proof of any age. | Check and raise `min_height`. |
@@ -46,7 +47,7 @@ injected rather than produced by a file system.
 - Only the request rate is limited per token. One token can occupy all waiters or feed consumers.
 - The client does not check a feed entry against the `participant` filter, or a balance proof's
   checkpoint against the latest one.
-- `ml-dsa` states that it has not been audited. `TransportKey` does not zeroize its seed.
+- `ml-dsa` states that it has not been audited.
 
 ## Design
 

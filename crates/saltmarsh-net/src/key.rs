@@ -14,7 +14,6 @@ pub(crate) const SEED_BYTES: usize = 32;
 /// An ML-DSA-44 key pair. Its encoding is the 32-byte seed of FIPS 204.
 #[derive(Clone)]
 pub struct TransportKey {
-    seed: [u8; SEED_BYTES],
     key_pair: Arc<PqdsaKeyPair>,
 }
 
@@ -29,7 +28,7 @@ impl TransportKey {
         Self::from_seed(seed)
     }
 
-    /// Decodes the output of [`Self::to_bytes`]. Any 32 bytes are a valid key.
+    /// Decodes a seed. Any 32 bytes are a valid key.
     pub fn decode(bytes: &[u8]) -> Result<Self, TransportError> {
         let length = bytes.len();
         let seed = bytes
@@ -42,14 +41,8 @@ impl TransportKey {
         let key_pair = PqdsaKeyPair::from_seed(&ML_DSA_44_SIGNING, &seed)
             .expect("every 32-byte seed is a valid ML-DSA-44 key");
         Self {
-            seed,
             key_pair: Arc::new(key_pair),
         }
-    }
-
-    /// Returns the secret encoding.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.seed.to_vec()
     }
 
     /// Returns the raw public key of [`PUBLIC_KEY_BYTES`] bytes.

@@ -6,12 +6,12 @@ use saltmarsh_net::{Peer, PeerId, TransportConfig, TransportKey, start_transport
 use crate::support::*;
 
 #[test]
-fn key_encoding_round_trips_and_rejects_other_lengths() {
-    let key = TransportKey::generate();
+fn key_depends_only_on_its_seed_and_rejects_other_lengths() {
+    let key = TransportKey::decode(&[7; 32]).unwrap();
     assert_eq!(key.public_key().len(), 1312);
     assert_ne!(key.public_key(), TransportKey::generate().public_key());
     assert_eq!(
-        TransportKey::decode(&key.to_bytes()).unwrap().public_key(),
+        TransportKey::decode(&[7; 32]).unwrap().public_key(),
         key.public_key()
     );
     for length in (0..100).filter(|&length| length != 32) {
