@@ -2,7 +2,7 @@
 
 Tests show that the code agrees with its own assumptions. This review read it against the source or
 specification of what it relies on, then looked for wrong answers, data loss and leaks under default
-settings. It did not cover the consensus rules, catch-up or the proof verifier.
+settings. It did not cover the consensus rules or catch-up.
 
 ## Defects
 
@@ -18,10 +18,11 @@ settings. It did not cover the consensus rules, catch-up or the proof verifier.
 | Transport key | It kept a copy of its seed that only a test read and nothing zeroized. | Remove the copy. |
 | API heights | The height of an error or binary response was read after the handler. `batch_not_found` could carry a height at which the batch is final. | Report the snapshot that the request read. |
 | API access | The default API accepted any `Host`, so a web page could read it by DNS rebinding. | Without tokens, require `localhost` or an IP address. |
+| API limits | One participant's long polls or feed streams could occupy a whole limit, so that every other client got `overloaded`. | A participant gets three quarters of each. |
 | Client | `get_proof` sent `min_height` but did not check it, so one validator could answer with a proof of any age. | Check and raise `min_height`. |
 
-Each change has a regression test, except that no test observes the added syncs, and `EINVAL` is
-injected rather than produced by a file system.
+Each change has a regression test, except that no test observes the added syncs or the removed seed,
+and `EINVAL` is injected rather than produced by a file system.
 
 ## Assumptions that hold
 
@@ -38,13 +39,14 @@ injected rather than produced by a file system.
   and rewrite the last frame and the commit files at the next open.
 - `expired` requires stored headers at both ends of the validity range and every payload between them.
   `conflict` compares digests. Every route that names a participant or account checks the token's
-  scope. No defect was found in ledger execution or deduplication, and no panic on client input.
+  scope. No defect was found in ledger execution, deduplication, the account index or the Rust proof
+  verifier, and no panic on client input.
 
 ## Limits that remain
 
 - Merkle leaves have no salt, so a balance proof reveals the adjacent account's balance to an
   exhaustive search. A salt needs a secret that all validators share, and a new format.
-- Only the request rate is limited per token. One token can occupy all waiters or feed consumers.
+- One token can occupy every API connection, and two participants together every other API resource.
 - The client does not check a feed entry against the `participant` filter, or a balance proof's
   checkpoint against the latest one.
 - `ml-dsa` states that it has not been audited.

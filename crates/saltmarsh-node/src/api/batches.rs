@@ -15,10 +15,10 @@ use saltmarsh_api::{
 };
 use saltmarsh_ledger::{Admission, BatchError, ExecutionStatus, SubmitError};
 use saltmarsh_types::{Batch, BatchId, BatchKey, Decode, MAX_PAYLOAD_BYTES, ParticipantId};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::batch_status::{StatusRequest, can_change_soon};
 use super::body::{Binary, ReservedBytes, match_content_type};
+use super::capacity::Permit;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, Path, Query, check_range};
 use crate::clock::get_unix_time_ms;
@@ -107,15 +107,12 @@ pub(super) async fn get_batch(
     }))
 }
 
-fn reserve_waiter(
-    context: &RequestContext,
-    wait_ms: Option<u64>,
-) -> ApiResult<(Duration, OwnedSemaphorePermit)> {
+fn reserve_waiter(context: &RequestContext, wait_ms: Option<u64>) -> ApiResult<(Duration, Permit)> {
     let wait_ms = check_range("wait_ms", wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
     let permit = context
         .api
         .waiters
-        .reserve_units(usize::from(wait_ms > 0))?;
+        .reserve_units(context.scope, usize::from(wait_ms > 0))?;
     Ok((Duration::from_millis(wait_ms), permit))
 }
 
@@ -123,7 +120,7 @@ fn reserve_waiter(
 /// is catching up at the deadline, the body is aborted.
 fn stream_status(
     context: RequestContext,
-    permit: OwnedSemaphorePermit,
+    permit: Permit,
     status: impl Future<Output = ApiResult<BatchResponse>> + Send + 'static,
 ) -> Response {
     let body = Body::from_stream(stream::once(async move {

@@ -12,8 +12,8 @@ use saltmarsh_api::{BINARY_CONTENT_TYPE, ErrorCode, JSON_CONTENT_TYPE};
 use saltmarsh_types::Encode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 
+use super::capacity::Permit;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult};
 
@@ -22,10 +22,10 @@ use super::error::{ApiError, ApiResult};
 #[schema(value_type = String, format = Binary)]
 pub(super) struct Binary(());
 
-/// Bytes that count against a [`super::context::Capacity`] until they are dropped.
+/// Bytes that count against a [`super::capacity::Capacity`] until they are dropped.
 pub(super) struct ReservedBytes {
     bytes: Vec<u8>,
-    permit: OwnedSemaphorePermit,
+    permit: Permit,
 }
 
 impl AsRef<[u8]> for ReservedBytes {
@@ -94,13 +94,15 @@ impl RequestContext {
         let capacity = &self.api.request_bytes;
         let mut buffer = ReservedBytes {
             bytes: Vec::new(),
-            permit: capacity.reserve_units(0)?,
+            permit: capacity.reserve_units(self.scope, 0)?,
         };
         let mut chunks = body.into_data_stream();
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error))?;
             check_size((buffer.bytes.len() + chunk.len()) as u64)?;
-            buffer.permit.merge(capacity.reserve_units(chunk.len())?);
+            buffer
+                .permit
+                .merge(capacity.reserve_units(self.scope, chunk.len())?);
             buffer.bytes.extend_from_slice(&chunk);
         }
         Ok(buffer)
@@ -108,7 +110,10 @@ impl RequestContext {
 
     /// Returns `bytes`, which count against the memory bound until they have been sent.
     pub fn reserve_response_bytes(&self, bytes: Vec<u8>) -> ApiResult<Bytes> {
-        let permit = self.api.response_bytes.reserve_units(bytes.len())?;
+        let permit = self
+            .api
+            .response_bytes
+            .reserve_units(self.scope, bytes.len())?;
         Ok(Bytes::from_owner(ReservedBytes { bytes, permit }))
     }
 

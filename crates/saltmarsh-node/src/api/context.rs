@@ -8,9 +8,9 @@ use axum::extract::FromRequestParts;
 use parking_lot::Mutex;
 use saltmarsh_api::{ErrorCode, MIN_HEIGHT_WAIT_MS};
 use saltmarsh_types::{Height, ParticipantId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::balance_history::BalanceCache;
+use super::capacity::Capacity;
 use super::error::{ApiError, ApiResult};
 use super::history::ChainReader;
 use super::middleware::Authenticator;
@@ -24,38 +24,6 @@ const MAX_BLOCKING_TASKS: usize = 1024;
 const MAX_SCANS: usize = 1024;
 const MAX_BUFFERED_REQUEST_BYTES: usize = 64 << 20;
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 256 << 20;
-
-/// A bounded resource. A request that does not fit is refused, never queued.
-pub(super) struct Capacity {
-    unit_name: &'static str,
-    limit: usize,
-    semaphore: Arc<Semaphore>,
-}
-
-impl Capacity {
-    fn new(unit_name: &'static str, limit: usize) -> Self {
-        Self {
-            unit_name,
-            limit,
-            semaphore: Arc::new(Semaphore::new(limit)),
-        }
-    }
-
-    /// Reserves `count` units until the permit is dropped.
-    pub fn reserve_units(&self, count: usize) -> ApiResult<OwnedSemaphorePermit> {
-        let count = count.min(self.limit) as u32;
-        self.semaphore
-            .clone()
-            .try_acquire_many_owned(count)
-            .map_err(|_| {
-                let message = format!(
-                    "the validator is at its limit of {} {}",
-                    self.limit, self.unit_name
-                );
-                ApiError::new(ErrorCode::Overloaded, message)
-            })
-    }
-}
 
 pub(super) struct ApiState {
     pub node: Arc<NodeState>,
@@ -184,7 +152,7 @@ impl RequestContext {
         if !is_slow {
             return task();
         }
-        let permit = self.api.blocking_tasks.reserve_units(1)?;
+        let permit = self.api.blocking_tasks.reserve_units(self.scope, 1)?;
         let handle = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             task()

@@ -19,9 +19,9 @@ use saltmarsh_api::{
 };
 use saltmarsh_ledger::OwnedRange;
 use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use super::capacity::Permit;
 use super::connections::Connection;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, Query, check_range};
@@ -123,7 +123,7 @@ struct Consumer {
     cursor: Cursor,
     limit: usize,
     max_wait: Duration,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 impl Consumer {
@@ -136,7 +136,7 @@ impl Consumer {
         let wait_ms = check_range("wait_ms", query.wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
         authorize_filter(&context.wait_for_height(query.min_height).await?, &query)?;
         Ok(Self {
-            _permit: context.api.scans.reserve_units(1)?,
+            _permit: context.api.scans.reserve_units(context.scope, 1)?,
             context,
             query,
             format,

@@ -145,7 +145,10 @@ async fn run_handler(
         }
         let (token_digest, scope) = api.authenticator.authenticate_request(request.headers())?;
         api.authenticator.check_rate(token_digest)?;
-        (Some(scope), Some(api.requests.reserve_units(1)?))
+        (
+            Some(scope),
+            Some(api.requests.reserve_units(Some(scope), 1)?),
+        )
     };
     request
         .extensions_mut()

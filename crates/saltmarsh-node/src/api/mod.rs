@@ -9,6 +9,7 @@ mod batches;
 mod block_filters;
 mod blocks;
 mod body;
+mod capacity;
 mod connections;
 mod context;
 mod error;

@@ -138,10 +138,10 @@ fn build_proof_response(
     claims: Vec<ClaimRequest>,
 ) -> ApiResult<Response> {
     let context = &reader.context;
-    let _permit = context
-        .api
-        .large_bundles
-        .reserve_units(usize::from(claims.len() > MAX_SMALL_BUNDLE_CLAIMS))?;
+    let _permit = context.api.large_bundles.reserve_units(
+        context.scope,
+        usize::from(claims.len() > MAX_SMALL_BUNDLE_CLAIMS),
+    )?;
     let certified = reader.get_header(query.certified_height.unwrap_or(reader.height()))?;
     let mut prover = Prover::new(reader, &certified);
     claims

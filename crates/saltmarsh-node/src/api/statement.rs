@@ -14,9 +14,9 @@ use saltmarsh_api::{
     ErrorCode, StatementEntry, StatementFormat, StatementQuery, StatementResponse, paths,
 };
 use saltmarsh_types::{AccountId, Height};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::balance_history::{KnownBalance, find_balance, list_settled_entries};
+use super::capacity::Permit;
 use super::connections::Connection;
 use super::context::RequestContext;
 use super::error::{ApiError, ApiResult, Path, Query};
@@ -42,7 +42,7 @@ pub(super) async fn get_statement(
         .max(query.to_height)
         .max(query.from_height.map(Height::previous));
     read_account(&context.wait_for_height(min_height).await?, account)?;
-    let permit = context.api.scans.reserve_units(1)?;
+    let permit = context.api.scans.reserve_units(context.scope, 1)?;
     let scan = context.run_scan(Height(0), |reader| async move {
         let heights = resolve_range(&reader, &query)?;
         let page = scan_page(&reader, account, heights.clone(), limit).await?;
@@ -184,7 +184,7 @@ struct CsvExport {
     statement: StatementResponse,
     end_height: Height,
     limit: usize,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 impl CsvExport {

@@ -15,6 +15,7 @@ use saltmarsh_types::ParticipantId;
 use crate::support::*;
 
 const MAX_CONNECTIONS: usize = 8;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
 
 /// Generates the files of a public validator, and then runs it on loopback.
 async fn start_protected_validator() -> TestCluster {
@@ -28,6 +29,7 @@ async fn start_protected_validator() -> TestCluster {
             ..endpoints
         }]);
         spec.node_config.api.max_connections = MAX_CONNECTIONS;
+        spec.node_config.api.max_concurrent_requests = MAX_CONCURRENT_REQUESTS;
         spec.node_config.api.read_timeout_ms = 3_600_000;
     });
     cluster.network.port_reservation = Some(reservation);
@@ -286,4 +288,41 @@ async fn api_without_tokens_refuses_a_foreign_host_header() {
     for host in ["site.example:7401", "localhost.site.example"] {
         expect_error(build_request(host), ErrorCode::Forbidden).await;
     }
+}
+
+#[tokio::test]
+async fn one_participant_cannot_occupy_every_waiter() {
+    let cluster = start_protected_validator().await;
+    let [first, second] = [0, 1].map(|id| {
+        let layout = &cluster.network.layout;
+        build_endpoint(
+            &cluster,
+            Some(layout.get_participant_config_file(ParticipantId(id))),
+        )
+    });
+    let build_long_poll = || {
+        second
+            .build_get(paths::BATCH, &[&1, &generate_batch_id()])
+            .query(&[("wait_ms", 60_000)])
+    };
+    let mut waiters = Vec::new();
+    for _ in 0..MAX_CONCURRENT_REQUESTS * 3 / 4 {
+        let response = build_long_poll().send().await.unwrap();
+        waiters.push(response.error_for_status().unwrap());
+    }
+    expect_error(build_long_poll(), ErrorCode::Overloaded).await;
+    first
+        .finalize_batch(&cluster.sign_batch(&[(0, 10, 5)]))
+        .await;
+
+    drop(waiters);
+    wait_until("the waiters are released", async || {
+        build_long_poll()
+            .send()
+            .await
+            .unwrap()
+            .status()
+            .is_success()
+    })
+    .await;
 }
