@@ -20,6 +20,8 @@ DATA_DIRECTORY/N/ holds the node.toml, keys/ and data/ of validator N.
   start-saved  Kill, restore the saved data and start.
   rotate       Rotate the voting and transport keys, which ends the epoch. The new keys exist only
                in DATA_DIRECTORY/N/keys.
+  set-chain    Export the current transition chain as transition_chain_file for the next start. An
+               empty or old disk needs it once every running peer has rotated its keys.
   status       Print each validator that is not running, with the end of its log; exit with 1 if any.
 
 Environment: SALTMARSH is the program (default: saltmarsh); LOG_DIRECTORY receives
@@ -73,8 +75,7 @@ copy_configuration() {
 }
 
 sync_directory() {
-    find "$1" "$directory" "$data_directory" -maxdepth 0 -exec sync {} +
-    find "$1" -exec sync {} +
+    find "$1" -exec sync "$directory" "$data_directory" {} +
 }
 
 start_validator() {
@@ -145,6 +146,12 @@ apply_command() {
             start_validator
             ;;
         rotate) rotate_keys ;;
+        set-chain)
+            "$program" export chain --config "$network_directory/client.toml" --output "$directory/chain.bin"
+            grep -q '^transition_chain_file' "$directory/node.toml" ||
+                sed -i '1i transition_chain_file = "chain.bin"' "$directory/node.toml"
+            sync "$directory/chain.bin" "$directory/node.toml" "$directory"
+            ;;
         status)
             if ! is_running; then
                 echo "validator $validator is not running: $(tail -n 3 "$log_file")"
