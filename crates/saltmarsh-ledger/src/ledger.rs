@@ -358,12 +358,15 @@ impl Ledger {
         self.speculative_blocks
             .retain(|digest, _| retained.contains(digest));
         retained.insert(self.finalized.state.latest_checkpoint.block_digest);
-        self.checkpoint_jobs
-            .retain(|job| retained.contains(&job.block_digest()));
+        // Peers can authenticate only the snapshot that the finalized header names.
+        let certified_height = self.finalized.header().checkpoint_height;
+        self.checkpoint_jobs.retain(|job| {
+            retained.contains(&job.block_digest()) || job.height() == certified_height
+        });
     }
 
     /// Returns a job for each checkpoint block validated or replayed since the previous call,
-    /// except for blocks of pruned forks and blocks below the latest finalized checkpoint.
+    /// except for blocks of pruned forks and blocks below the finalized `checkpoint_height`.
     pub fn take_checkpoint_jobs(&mut self) -> Vec<CheckpointJob> {
         std::mem::take(&mut self.checkpoint_jobs)
     }

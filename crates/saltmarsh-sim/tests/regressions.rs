@@ -207,3 +207,28 @@ fn first_leader_of_an_epoch_is_not_skipped_for_entering_it_last() {
         }
     }
 }
+
+#[test]
+fn restart_writes_the_certified_snapshot_below_a_later_checkpoint() {
+    let mut config = ClusterConfig::new(1);
+    config.genesis.parameters.checkpoint_delay_blocks = 8;
+    let mut cluster = Cluster::new(config);
+    cluster.start_node(0);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(20));
+    cluster
+        .get_services(0)
+        .unwrap()
+        .block_store
+        .flush()
+        .unwrap();
+    let snapshots = cluster.get_services(0).unwrap().snapshots.clone();
+    let heights = [Height(8), Height(16)];
+    heights
+        .into_iter()
+        .for_each(|height| snapshots.remove_snapshot(height).unwrap());
+    cluster.kill_node(0);
+    cluster.start_node(0);
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.get_services(0).unwrap().snapshots.list_heights() == heights
+    });
+}
