@@ -105,10 +105,15 @@ impl Checker {
         *view_count = count_views_above(services.block_store.get_durable_height()).max(*view_count);
         let (wal, size_bytes) = (model.config.wal, validator.get_wal_size_bytes());
         let frame_bytes = 1024 + 16 * validator.validators().validator_count() as u64;
+        // A single validator sends no proposals, so only its mempool shows its unfinalized payloads.
+        let unsent_bytes = match validator.validators().validator_count() {
+            1 => services.mempool.get_statistics().ingress.size_bytes as u64,
+            _ => 0,
+        };
         // A payload is journaled whole and as a shard, and a large frame can leave a file half empty.
         let limit = (wal.min_file_count as u64 + 2) * wal.file_size_bytes
             + *view_count * MAX_SYNCS_PER_VIEW * frame_bytes
-            + 4 * self.votes.proposed_payload_bytes;
+            + 4 * (self.votes.proposed_payload_bytes + unsent_bytes);
         assert!(
             size_bytes <= limit,
             "resource bound: node {node} has a WAL of {size_bytes} bytes; the limit is {limit}"
