@@ -86,6 +86,8 @@ start_validator() {
     fi
     "$program" node --config "$directory/node.toml" </dev/null >>"$log_file" 2>&1 &
     echo $! >"$pid_file"
+    # Until the child has called exec, a later command would not recognize it.
+    while kill -0 $! 2>/dev/null && ! is_running; do sleep 0.01; done
 }
 
 rotate_keys() {
@@ -168,13 +170,20 @@ if [[ -z $validators ]]; then
     exit 1
 fi
 exit_code=0
-for step in signal_validator apply_command; do
-    for validator in $validators; do
-        source_directory=$network_directory/validators/$validator
-        directory=$data_directory/$validator
-        pid_file=$log_directory/validator-$validator.pid
-        log_file=$log_directory/validator-$validator.log
-        "$step"
-    done
+
+set_paths() {
+    source_directory=$network_directory/validators/$validator
+    directory=$data_directory/$validator
+    pid_file=$log_directory/validator-$validator.pid
+    log_file=$log_directory/validator-$validator.log
+}
+
+for validator in $validators; do
+    set_paths
+    signal_validator
+done
+for validator in $validators; do
+    set_paths
+    apply_command
 done
 exit "$exit_code"

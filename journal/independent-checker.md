@@ -1,0 +1,42 @@
+# An independent checker
+
+## Problem
+
+The history check of `saltmarsh-bench` uses the product's encodings, proof verifier and SDK, and knows
+the fault schedule. It cannot reveal a bug that both sides share, or judge faults injected from outside.
+`saltmarsh-witness` was therefore written from `docs/` and observed responses, without reading the
+product's Rust sources.
+
+## Decisions
+
+The rejected options were estimated, not built. Estimates are for 75 minutes at 10,000 transfers/s.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When to verify proofs | In `check`: 20 proofs/s of 68 KB are 6 GB. | In `record`, which stores the proven block digests. `check` compares them with the ledger. |
+| How to compare feeds and balances | Keeping 45 million transfers in memory. | Register each read first, and answer it during one replay. A feed page is stored as a digest. |
+| How to judge liveness | Requiring the fault schedule. | Find a connected voting quorum in the status responses. That is blind while all validators recover, so heal times are an optional input. |
+
+## Results
+
+All runs shared one oversubscribed 32-core machine, so their latencies mean nothing. None had a real
+power loss or partition.
+
+| Run | Result |
+|---|---|
+| 151 validators, 10,000 transfers/s for 35 s, all killed, 10 disks wiped | Passed. The recorder used 0.4 cores and 200 MB; the record had 7.4 MB, the ledger 13.8 MB, and `check` took 1.8 s. |
+| 13 validators, of which one equivocates, one censors and one proposes invalid blocks; all honest ones killed | Passed. |
+| 7 validators, three runs of 90 s of overlapping kills, pauses, wipes, rollbacks and 10 to 15 rotations | No wrong answer. Two runs violated P5, as below. |
+| `tools/check_guarantees.sh 2 7 10000` | Timed out in its last round, for the same reason. |
+
+**An empty disk did not rejoin once every running peer had rotated its keys.** It knew only the
+transport keys of genesis, and refused every handshake. The procedure for a replaced disk did not mention
+`transition_chain_file`, which resolves it. With four validators: rotate 0 to 2, then wipe 3.
+
+## Gaps in the documents
+
+- A wrong guess: `/v1/transitions/{epoch}` was decoded as the specification's `Transition`, so the first
+  run rejected every answer after a rotation. The route returns the whole next set, not deltas.
+- The binary form of `/v1/blocks/{height}` was unspecified, and was inferred from a response.
+- `catch-up.md` named `/readyz`, which does not exist.
+- `api.md` listed `batch_not_yet_valid` as not retryable, although the same batch succeeds later.
