@@ -1,6 +1,7 @@
 //! Builds claims under one certified header from the block store and the snapshots.
 
 use std::num::NonZeroUsize;
+use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use lru::LruCache;
@@ -65,6 +66,9 @@ pub(super) struct Prover<'a> {
     certified: &'a Header,
     builder: ClaimsBuilder,
     claimed_batch_bytes: usize,
+    /// Consecutive claims usually share their batch and block, and both lookups may read the disk.
+    last_batch: Option<(BatchKey, Rc<FoundBatch>)>,
+    last_history_path: Option<(Height, Vec<Digest>)>,
 }
 
 impl<'a> Prover<'a> {
@@ -74,6 +78,8 @@ impl<'a> Prover<'a> {
             certified,
             builder: ClaimsBuilder::new(certified),
             claimed_batch_bytes: 0,
+            last_batch: None,
+            last_history_path: None,
         }
     }
 
@@ -94,7 +100,8 @@ impl<'a> Prover<'a> {
                 batch_id: id,
             } => {
                 self.reader.context.authorize_participant(participant)?;
-                self.add_batch(&self.require_batch(BatchKey { id, participant })?)
+                let found = self.require_batch(BatchKey { id, participant })?;
+                self.add_batch(&found)
             }
             ClaimRequest::Block { height } => {
                 let header = self.reader.get_header(height)?;
@@ -238,9 +245,16 @@ impl<'a> Prover<'a> {
             })
     }
 
-    fn require_batch(&self, key: BatchKey) -> ApiResult<FoundBatch> {
+    fn require_batch(&mut self, key: BatchKey) -> ApiResult<Rc<FoundBatch>> {
+        if let Some((last_key, found)) = &self.last_batch
+            && *last_key == key
+        {
+            return Ok(found.clone());
+        }
         match self.reader.find_batch(key)? {
-            BatchSearch::Executed(found) => Ok(found),
+            BatchSearch::Executed(found) => {
+                Ok(self.last_batch.insert((key, Rc::new(found))).1.clone())
+            }
             BatchSearch::Expired | BatchSearch::NotExecuted => {
                 let message = format!(
                     "no final batch has participant {} and ID {}",
@@ -251,7 +265,12 @@ impl<'a> Prover<'a> {
         }
     }
 
-    fn get_history_path(&self, height: Height) -> ApiResult<Vec<Digest>> {
+    fn get_history_path(&mut self, height: Height) -> ApiResult<Vec<Digest>> {
+        if let Some((last_height, path)) = &self.last_history_path
+            && *last_height == height
+        {
+            return Ok(path.clone());
+        }
         let certified_height = self.certified.height;
         if height > certified_height {
             let message =
@@ -265,8 +284,11 @@ impl<'a> Prover<'a> {
             .reader
             .block_store()
             .get_history_path(height, certified_height.0);
-        self.reader
-            .require_available(lookup, format_args!("the history path of block {height}"))
+        let path = self
+            .reader
+            .require_available(lookup, format_args!("the history path of block {height}"))?;
+        self.last_history_path = Some((height, path.clone()));
+        Ok(path)
     }
 
     fn get_cache(&self) -> &ProofCache {
