@@ -1,0 +1,24 @@
+# Speed of the SDKs
+
+The expected gap was between Python and Rust when sending. The measured one was the feed, in both: a
+million transfers took 1.1 to 2.6 s to send from Rust and 27 s to read back with proofs.
+
+All runs used release builds and four validators on a 32-core machine with a load average of 35 to 230,
+so small differences in wall time mean nothing.
+
+| Change | Before | After | Decision |
+|---|---|---|---|
+| Feed pages of 4,000 instead of 1,000 (200,000 entries) | 3.3, 3.9, 3.6 s | 2.7, 4.6, 4.2 s | Wrong guess: the cost is per entry. Not kept. |
+| `add_receipt` skips whole batches instead of visiting every preceding receipt (200,000) | 4.0, 3.3, 4.7 s | 3.3, 3.9, 3.6 s | Wrong guess at the main cost. Kept, because it removes a quadratic term. |
+| The prover reuses the previous claim's batch and history path (200,000; the old validators had more history) | 3.5, 4.5, 5.3 s | 2.2, 2.5, 2.4 s | Kept. Both lookups ran once per entry. |
+| The same (1,000,000; not alternated) | 27.4, 26.9, 27.3 s | 11.7, 12.6, 13.4 s | |
+| 16 batches in flight instead of 8 (sending 200,000) | 0.97, 1.02, 0.91 s | 0.87, 1.03, 0.63 s | Kept. One run of 500,000 took 2.7 s with 8, 2.0 s with 16 and 1.9 s with 32. |
+| Python decodes results by column instead of by row (CPU per million entries) | 5.2, 5.0, 5.0 s | 3.9, 3.8, 3.8 s | Kept. `json.loads` is 2 s of the rest. |
+| Python builds receipts with `tuple.__new__` (CPU per million) | 0.85, 0.75, 0.98 s | 0.60, 0.65, 0.70 s | Not kept: it loses type checking. |
+
+One consumer now reads about 80,000 entries per second, eight times the network's design load. The
+remaining time is serial: scan, JSON, proof request, verification. Fetching the next page during
+verification, and claims for ranges of receipts, were not tried.
+
+The Python module passes JSON, so that the API's types are the only schema in Rust. Transfers and their
+receipts bypass JSON, and the receipts of a batch share its ID, height and outcome objects.
