@@ -116,6 +116,16 @@ impl Consensus {
         view > self.get_finalization_view() && self.get_certificate(kind, view).is_none()
     }
 
+    /// Returns the smallest number of further votes that could form a needed certificate.
+    pub fn count_missing_votes(&self) -> usize {
+        let tallies = self.inboxes.values().flat_map(|inbox| &inbox.tallies);
+        let vote_counts = tallies
+            .filter_map(Tally::get_leading_vote)
+            .filter(|(vote, _)| self.needs_certificate(vote.kind, vote.view))
+            .map(|(_, count)| count);
+        self.quorum().saturating_sub(vote_counts.max().unwrap_or(0))
+    }
+
     /// Turns every needed tally that has reached the quorum into a certificate.
     pub(super) fn assemble_certificates(&mut self) {
         // Within a view the finalization comes first, because it makes the notarization obsolete.
@@ -201,6 +211,15 @@ impl Consensus {
             "signer count of {vote:?}"
         );
         self.records.push(Record::Certificate(certificate.clone()));
+        let is_collector = vote.kind == VoteKind::Finalize
+            && self.schedule.get_leader(vote.view) == self.config.own_index;
+        let spread = crate::get_experiment().spread;
+        if spread == 1 || (spread == 2 && is_collector) {
+            self.outbox.push((
+                crate::Recipient::All,
+                crate::Body::Signatures(certificate.clone()),
+            ));
+        }
         self.store_certificate(certificate);
     }
 

@@ -285,6 +285,13 @@ impl Validator {
             .map_or(self.next_start_attempt_at, Consensus::get_deadline)
     }
 
+    /// Returns [`Consensus::count_missing_votes`] of the current epoch.
+    pub fn count_missing_votes(&self) -> usize {
+        self.consensus
+            .as_ref()
+            .map_or(0, Consensus::count_missing_votes)
+    }
+
     pub fn get_activity(&self) -> Activity {
         match &self.consensus {
             Ok(consensus) if consensus.is_voting() => Activity::Voting,

@@ -4,7 +4,7 @@
 //! are pending, and the API if a request waits for a block.
 
 use std::sync::mpsc::{Receiver, Sender};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use saltmarsh_consensus::{Message, Offense, Suspension};
 use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
@@ -58,7 +58,10 @@ impl<'a> ConsensusDriver<'a> {
             for command in commands.try_iter().take(MAX_QUEUED_COMMANDS) {
                 command(&mut self.validator, read_clocks())?;
             }
-            self.run_step(&mut events)?;
+            let has_events = !events.is_empty();
+            if !self.run_step(&mut events)? && has_events {
+                self.wait_for_more_votes();
+            }
             let now = read_clocks();
             if tick_timer.take_tick(now) {
                 node.hooks
@@ -70,7 +73,23 @@ impl<'a> ConsensusDriver<'a> {
         Ok(())
     }
 
-    fn run_step(&mut self, events: &mut Vec<Event>) -> Result<()> {
+    /// Sleeps for less time than the missing votes can take to arrive, so that one wake-up reads
+    /// many of them. A wake-up costs several times as much CPU time as handling a vote.
+    fn wait_for_more_votes(&self) {
+        let per_vote = Duration::from_micros(saltmarsh_consensus::get_experiment().pause_us);
+        let until_deadline = self
+            .validator
+            .get_deadline()
+            .saturating_sub(read_clocks().monotonic);
+        let duration =
+            (per_vote * self.validator.count_missing_votes().min(100) as u32).min(until_deadline);
+        if duration >= Duration::from_micros(100) {
+            std::thread::sleep(duration);
+        }
+    }
+
+    /// Returns whether the step sent a message.
+    fn run_step(&mut self, events: &mut Vec<Event>) -> Result<bool> {
         let (started_at, now) = (Instant::now(), read_clocks());
         for event in events.drain(..) {
             self.handle_event(now, event);
@@ -94,8 +113,9 @@ impl<'a> ConsensusDriver<'a> {
             committed_at.elapsed(),
         ]);
         self.publisher.publish_step(&self.validator, &output);
+        let has_sent = !output.messages.is_empty();
         self.dispatch_output(output);
-        Ok(())
+        Ok(has_sent)
     }
 
     fn build_hook_context(&mut self, now: Now) -> HookContext<'_> {
