@@ -14,3 +14,6 @@ fn main() -> ExitCode {
         ERROR_EXIT_CODE.into()
     })
 }
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
