@@ -2,7 +2,7 @@
 //! to the upcoming leaders.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use saltmarsh_ledger::{ForwardMessage, Forwarder};
@@ -18,6 +18,9 @@ use crate::state::NodeState;
 /// because an honest peer forwards some while a participant's key rotation becomes final.
 const INVALID_SIGNATURE_COST: Duration = Duration::from_millis(5);
 const MALFORMED_MESSAGE_COST: Duration = Duration::from_secs(2);
+/// Batches that arrive within this time share a message. TCP's congestion window counts packets, so
+/// one packet per small batch would exhaust it on a distant connection.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(3);
 
 pub(super) fn run_batch_loop(node: &NodeState, mut lane: Lane) -> Result<()> {
     let mut forwarder = Forwarder::new(node.own_id);
@@ -25,6 +28,7 @@ pub(super) fn run_batch_loop(node: &NodeState, mut lane: Lane) -> Result<()> {
     let mut events = Vec::new();
     while !node.is_stopping() {
         lane.poll(None, &mut events);
+        let polled_at = Instant::now();
         for event in events.drain(..) {
             match event {
                 Event::Connected(peer) => forwarder.handle_reconnect(ValidatorId(peer.0)),
@@ -46,6 +50,7 @@ pub(super) fn run_batch_loop(node: &NodeState, mut lane: Lane) -> Result<()> {
                 node.metrics.record_sent_bytes("batches", bytes.len());
             }
         }
+        std::thread::sleep(MIN_POLL_INTERVAL.saturating_sub(polled_at.elapsed()));
     }
     Ok(())
 }
