@@ -6,10 +6,12 @@ use saltmarsh_types::{Header, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, MAX_UNFINALIZED_DEPTH};
 use crate::round::StoredProposal;
-use crate::{Application, Body, BuildRequest, Proposal, VoteMessage};
+use crate::{Application, Body, BuildRequest, Proposal, Recipient, VoteMessage};
 
 /// A leader stays below the voters' limit, because their finalized height may be lower than its own.
 const MAX_PROPOSED_DEPTH: u64 = MAX_UNFINALIZED_DEPTH - 2;
+/// The leader's own shard doubles every proposal, so a larger one follows in a separate message.
+const MAX_ATTACHED_SHARD_BYTES: usize = 4096;
 
 impl Consensus {
     /// Returns when the next block is due if it is not full.
@@ -88,6 +90,15 @@ impl Consensus {
             own_payload,
         };
         self.inboxes.entry(view).or_default().proposal = Some(proposal);
+        self.send_proposals(view, leader_vote);
+    }
+
+    fn send_proposals(&mut self, view: View, vote_with_shard: VoteMessage) {
+        let mut leader_vote = vote_with_shard.clone();
+        let deferred_shard = leader_vote
+            .shard
+            .take_if(|shard| shard.data.len() > MAX_ATTACHED_SHARD_BYTES);
+        let own_index = self.config.own_index;
         for peer in self
             .config
             .validators
@@ -95,6 +106,10 @@ impl Consensus {
             .filter(|&peer| peer != own_index)
         {
             self.send_to_peer(peer, self.build_vote_body(view, &leader_vote, peer));
+        }
+        if deferred_shard.is_some() {
+            self.outbox
+                .push((Recipient::All, Body::Vote(vote_with_shard)));
         }
         self.record_broadcast();
     }
