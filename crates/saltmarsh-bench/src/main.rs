@@ -14,6 +14,3 @@ fn main() -> ExitCode {
         ERROR_EXIT_CODE.into()
     })
 }
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -71,13 +71,6 @@ impl Dispersal {
 
     /// Returns the shard of validator `index`; `None` for an empty payload.
     pub fn get_shard(&self, index: ValidatorIndex) -> Option<Shard> {
-        if self.shards.len() == 1 {
-            return Some(Shard {
-                index,
-                data: self.shards[0].clone(),
-                path: Vec::new(),
-            });
-        }
         let data = self.shards.get(index.as_usize())?.clone();
         Some(Shard {
             index,
@@ -100,15 +93,8 @@ impl Coder {
         // The library builds its tables on first use, which would delay the first block by 15 ms.
         ShortCodeEngine::default();
         Self {
-            shard_count: if crate::get_experiment().data_shards == 1 {
-                1
-            } else {
-                validator_count
-            },
-            data_shard_count: match crate::get_experiment().data_shards {
-                0 => get_quorum(validator_count),
-                count => count,
-            },
+            shard_count: validator_count,
+            data_shard_count: get_quorum(validator_count),
             encoder_work: None,
             decoder_work: None,
         }
@@ -135,11 +121,7 @@ impl Coder {
         shard.data.len() == self.get_shard_size(header.payload_size as usize)
             && merkle::verify_path(
                 &merkle::hash_leaf(&shard.data),
-                if self.shard_count == 1 {
-                    0
-                } else {
-                    shard.index.0.into()
-                },
+                shard.index.0.into(),
                 self.shard_count as u64,
                 &shard.path,
                 &header.shard_root,
@@ -199,16 +181,7 @@ impl Coder {
         // The lowest indexes are data shards, which need no reconstruction.
         let selected: Vec<(usize, &Bytes)> = shards
             .iter()
-            .map(|(index, data)| {
-                (
-                    if self.shard_count == 1 {
-                        0
-                    } else {
-                        index.as_usize()
-                    },
-                    data,
-                )
-            })
+            .map(|(index, data)| (index.as_usize(), data))
             .filter(|(index, data)| *index < self.shard_count && data.len() == shard_size)
             .take(required_count)
             .collect();

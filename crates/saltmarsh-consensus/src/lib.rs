@@ -21,26 +21,3 @@ pub use machine::{Consensus, MAX_UNFINALIZED_DEPTH};
 pub use message::{Body, MAX_MESSAGE_BYTES, Message, Proposal, Status, VoteMessage};
 pub use record::Record;
 pub use schedule::LeaderSchedule;
-
-/// Design alternatives under measurement, selected by environment variables.
-#[derive(Debug, Clone, Copy)]
-pub struct Experiment {
-    /// Sleep per missing vote.
-    pub pause_us: u64,
-    /// 0: q data shards. 1: the leader sends whole blocks. Otherwise the number of data shards.
-    pub data_shards: usize,
-    /// 0: direct votes. 1: every certificate is broadcast. 2: the leader collects finalize votes.
-    pub spread: u64,
-}
-
-pub fn get_experiment() -> Experiment {
-    static EXPERIMENT: std::sync::LazyLock<Experiment> = std::sync::LazyLock::new(|| {
-        let read = |name| std::env::var(name).map_or(0, |text| text.parse().unwrap_or(0));
-        Experiment {
-            pause_us: read("SM_PAUSE"),
-            data_shards: read("SM_SHARDS") as usize,
-            spread: read("SM_SPREAD"),
-        }
-    });
-    *EXPERIMENT
-}

@@ -29,6 +29,3 @@ fn main() -> ExitCode {
         .run_command()
         .unwrap_or_else(|error| exit::report_error(&error))
 }
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -211,15 +211,6 @@ impl Consensus {
             "signer count of {vote:?}"
         );
         self.records.push(Record::Certificate(certificate.clone()));
-        let is_collector = vote.kind == VoteKind::Finalize
-            && self.schedule.get_leader(vote.view) == self.config.own_index;
-        let spread = crate::get_experiment().spread;
-        if spread == 1 || (spread == 2 && is_collector) {
-            self.outbox.push((
-                crate::Recipient::All,
-                crate::Body::Signatures(certificate.clone()),
-            ));
-        }
         self.store_certificate(certificate);
     }
 

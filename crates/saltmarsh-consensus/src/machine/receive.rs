@@ -87,7 +87,6 @@ impl Consensus {
         handle: impl FnOnce(&mut Self) -> Result<bool, Offense>,
     ) -> Result<(), Offense> {
         let peer = &mut self.peers[sender.as_usize()];
-        peer.unanswered_request_count += crate::get_experiment().spread.min(1);
         if peer.unanswered_request_count == 0 {
             peer.unsolicited_response_count = peer.unsolicited_response_count.saturating_add(1);
             if peer.unsolicited_response_count > MAX_UNSOLICITED_RESPONSES {

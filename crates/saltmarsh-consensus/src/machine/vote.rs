@@ -54,18 +54,7 @@ impl Consensus {
     }
 
     fn broadcast_vote(&mut self, vote: Vote, shard: Option<Shard>) {
-        let mut shard = shard;
-        if let Some(shard) = shard.take_if(|_| crate::get_experiment().data_shards == 1) {
-            self.inboxes
-                .entry(vote.view)
-                .or_default()
-                .shards
-                .insert(shard.index, (vote.digest, shard));
-        }
         let message = self.sign_vote(vote, shard);
-        if crate::get_experiment().spread == 2 && vote.kind == VoteKind::Finalize {
-            return self.send_to_peer(self.schedule.get_leader(vote.view), Body::Vote(message));
-        }
         self.outbox.push((Recipient::All, Body::Vote(message)));
     }
 

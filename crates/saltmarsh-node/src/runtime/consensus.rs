@@ -20,6 +20,12 @@ use crate::error::Result;
 use crate::hooks::{HookContext, TickTimer};
 use crate::state::{NodeState, ValidatorCommand};
 
+const SLEEP_PER_MISSING_VOTE: Duration = Duration::from_micros(40);
+/// A proposal that arrives during a sleep waits for at most this long.
+const MAX_SLEEP: Duration = Duration::from_millis(3);
+/// A shorter sleep costs as much as the wake-ups that it saves.
+const MIN_SLEEP: Duration = Duration::from_micros(200);
+
 pub(super) struct ConsensusDriver<'a> {
     node: &'a NodeState,
     validator: Validator,
@@ -73,17 +79,18 @@ impl<'a> ConsensusDriver<'a> {
         Ok(())
     }
 
-    /// Sleeps for less time than the missing votes can take to arrive, so that one wake-up reads
-    /// many of them. A wake-up costs several times as much CPU time as handling a vote.
+    /// Sleeps in proportion to the votes that a quorum still lacks, so that one wake-up reads many
+    /// of them (`journal/consensus-thread.md`).
     fn wait_for_more_votes(&self) {
-        let per_vote = Duration::from_micros(saltmarsh_consensus::get_experiment().pause_us);
         let until_deadline = self
             .validator
             .get_deadline()
             .saturating_sub(read_clocks().monotonic);
-        let duration =
-            (per_vote * self.validator.count_missing_votes().min(100) as u32).min(until_deadline);
-        if duration >= Duration::from_micros(100) {
+        let missing_count = self.validator.count_missing_votes() as u32;
+        let duration = (SLEEP_PER_MISSING_VOTE * missing_count)
+            .min(MAX_SLEEP)
+            .min(until_deadline);
+        if duration >= MIN_SLEEP {
             std::thread::sleep(duration);
         }
     }
