@@ -17,6 +17,8 @@ const RESPONSE_BYTES_PER_S: u64 = 128 << 10;
 const MIN_RESPONSE_BYTES: u64 = 2 << 10;
 /// How much of the sustained rate a peer may use in advance.
 const RESPONSE_BURST: Duration = Duration::from_secs(4);
+/// A peer is answered again this long after its last refused request.
+const MAX_REFUSAL_PENALTY: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(crate) struct Peer {
@@ -59,9 +61,24 @@ impl ResponseLimiter {
         self.charged_until < now + RESPONSE_BURST
     }
 
-    /// One response costs at most a second, so the largest block does not delay later repairs.
+    /// Returns whether a request may be answered. A refused request is charged too, so a flood gets
+    /// nothing beyond the burst. Honest retries cost less than the sustained rate.
+    pub fn admit_request(&mut self, now: Duration) -> bool {
+        let has_capacity = self.has_capacity(now);
+        if !has_capacity && self.has_capacity(now + MAX_REFUSAL_PENALTY) {
+            self.charge_bytes(now, 0);
+        }
+        has_capacity
+    }
+
+    /// Charges at most a second, so that the largest certificate does not delay later repairs.
     pub fn charge_bytes(&mut self, now: Duration, byte_count: usize) {
-        let byte_count = (byte_count as u64).clamp(MIN_RESPONSE_BYTES, RESPONSE_BYTES_PER_S);
+        self.charge_bytes_up_to(now, byte_count, 1);
+    }
+
+    pub fn charge_bytes_up_to(&mut self, now: Duration, byte_count: usize, max_cost_s: u64) {
+        let byte_count =
+            (byte_count as u64).clamp(MIN_RESPONSE_BYTES, max_cost_s * RESPONSE_BYTES_PER_S);
         let cost = Duration::from_micros(byte_count * 1_000_000 / RESPONSE_BYTES_PER_S);
         self.charged_until = self.charged_until.max(now) + cost;
     }

@@ -193,7 +193,7 @@ impl Consensus {
             return;
         }
         let state = &mut self.peers[peer.as_usize()];
-        if !state.certificate_limiter.has_capacity(self.now.monotonic) {
+        if !state.certificate_limiter.admit_request(self.now.monotonic) {
             self.counters.refused_requests += 1;
             return;
         }

@@ -5,6 +5,9 @@ use saltmarsh_types::{Bitmap, Certificate, Digest, ValidatorIndex, Vote, VoteKin
 use super::Consensus;
 use crate::Body;
 
+/// How many of the largest blocks f peers together can make this validator encode and send per second.
+const MAX_FAULTY_BLOCK_RESPONSES_PER_S: u64 = 6;
+
 impl Consensus {
     /// Sends the signatures that complete the certificate of the kind and view of `vote`. A request
     /// for a finalization is answered with the highest one.
@@ -17,7 +20,7 @@ impl Consensus {
         let now = self.now.monotonic;
         if !self.peers[peer.as_usize()]
             .certificate_limiter
-            .has_capacity(now)
+            .admit_request(now)
         {
             self.counters.refused_requests += 1;
             return;
@@ -60,7 +63,7 @@ impl Consensus {
         held_shards: &Bitmap,
     ) {
         let limiter = &mut self.peers[peer.as_usize()].block_limiter;
-        if !limiter.has_capacity(self.now.monotonic) {
+        if !limiter.admit_request(self.now.monotonic) {
             self.counters.refused_requests += 1;
             return;
         }
@@ -74,7 +77,9 @@ impl Consensus {
         };
         let Some(block) = block else { return };
         // The whole payload is charged, because the whole payload is encoded again.
-        limiter.charge_bytes(self.now.monotonic, block.payload.len());
+        let max_cost_s =
+            1 + self.config.validators.max_faulty() as u64 / MAX_FAULTY_BLOCK_RESPONSES_PER_S;
+        limiter.charge_bytes_up_to(self.now.monotonic, block.payload.len(), max_cost_s);
         let dispersal = self.coder.encode_payload(&block.payload);
         let missing_count = self
             .coder
