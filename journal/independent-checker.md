@@ -28,6 +28,8 @@ power loss or partition.
 | 13 validators, of which one equivocates, one censors and one proposes invalid blocks; all honest ones killed | Passed. |
 | 7 validators, three runs of 90 s of overlapping kills, pauses, wipes, rollbacks and 10 to 15 rotations | No wrong answer. Two runs violated P5, as below. |
 | `tools/check_guarantees.sh 2 7 10000` | Timed out in its last round, for the same reason. |
+| Three more overlapping runs, in which two validators never rotate | Passed, with 14 to 18 epoch changes. |
+| 4 validators, 2 million accounts, 10,000 transfers/s for 240 s, one disk wiped near the end | Passed; `check` took 4 s. The recorder grew from 66 to 132 MB, by 4 MB in the last 32 s. |
 
 **An empty disk did not rejoin once every running peer had rotated its keys.** It knew only the
 transport keys of genesis, and refused every handshake. The procedure for a replaced disk did not mention
