@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use saltmarsh_consensus::VoteHistory;
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
-use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Payload};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, LinkState, Payload};
 use saltmarsh_storage::FileSystem;
 use saltmarsh_types::testing::{
     build_batch_id, build_key_rotation, build_membership_change, build_transfer,
@@ -231,4 +232,30 @@ fn restart_writes_the_certified_snapshot_below_a_later_checkpoint() {
     cluster.wait_until(TIMEOUT, |cluster| {
         cluster.get_services(0).unwrap().snapshots.list_heights() == heights
     });
+}
+
+#[test]
+fn recovery_that_ends_with_an_imported_removal_is_durable() {
+    let mut cluster = run_without_last_node(ClusterConfig::new(4), 1);
+    cluster.wipe_disk(3);
+    cluster.start_node(3);
+    cluster.run_for(Duration::from_millis(600));
+    cluster.partition_nodes(&[3], LinkState::Disconnected);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(4));
+    let change = build_membership_change(
+        cluster.test_network().validators(),
+        &[ValidatorId(3)],
+        0,
+        None,
+    );
+    finalize_change(&mut cluster, &change);
+    cluster.heal_network();
+    let get_history = |cluster: &Cluster| cluster.get_validator(3).unwrap().vote_history();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        get_history(cluster) == VoteHistory::Complete
+    });
+    cluster.run_for(Duration::ZERO);
+    cluster.kill_node(3);
+    cluster.start_node(3);
+    assert_eq!(get_history(&cluster), VoteHistory::Unconfirmed);
 }

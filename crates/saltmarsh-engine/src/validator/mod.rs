@@ -165,6 +165,12 @@ impl Validator {
             self.apply_effects(unsynced)?;
         }
         self.update_epoch(pending.now)?;
+        if self.vote_history == VoteHistory::Complete && self.wal.is_lost() {
+            // The next start trusts the WAL for every view above the stored tip (R2).
+            self.services.block_store.flush()?;
+            self.wal.clear_lost()?;
+            tracing::info!("recovery from the lost WAL is complete");
+        }
         self.update_forward_targets();
         let finalized_height = self.ledger.get_finalized_header().height;
         let certified_height = self
@@ -194,12 +200,6 @@ impl Validator {
         })?;
         for chain in effects.finalized {
             self.finalize_chain(chain)?;
-        }
-        if self.vote_history == VoteHistory::Complete && self.wal.is_lost() {
-            // The next start trusts the WAL for every view above the stored tip (R2).
-            self.services.block_store.flush()?;
-            self.wal.clear_lost()?;
-            tracing::info!("recovery from the lost WAL is complete");
         }
         for (recipient, message) in effects.messages {
             let destination = match recipient {
