@@ -259,3 +259,25 @@ fn recovery_that_ends_with_an_imported_removal_is_durable() {
     cluster.start_node(3);
     assert_eq!(get_history(&cluster), VoteHistory::Unconfirmed);
 }
+
+#[test]
+fn first_segment_that_is_lost_with_both_commits_is_repaired() {
+    let mut cluster = run_without_last_node(ClusterConfig::new(4), 20);
+    cluster.start_node(3);
+    cluster.wait_for_height(TIMEOUT, &[3], Height(22));
+    cluster.kill_node(0);
+    cluster.damage_disk(0, |disk| {
+        for path in [
+            "blocks/commit-0",
+            "blocks/commit-1",
+            "segments/0000000000.segment",
+        ] {
+            disk.remove_file(path).unwrap();
+        }
+    });
+    cluster.start_node(0);
+    let store = cluster.get_services(0).unwrap().block_store.clone();
+    cluster.wait_until(TIMEOUT, |_| {
+        (1..20).all(|height| store.get_block(Height(height)).unwrap().is_available())
+    });
+}

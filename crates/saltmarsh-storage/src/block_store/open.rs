@@ -134,7 +134,8 @@ impl BlockStore {
     }
 
     /// Derives a commit from the other files: its tip is the last permanent finalization, or
-    /// genesis. Reads and the scrub then find the gaps.
+    /// genesis. Reads and the scrub then find the gaps. Absent leading segments count as
+    /// damage, because nothing shows that they were pruned.
     fn reconstruct_commit(&self) -> Result<Commit> {
         let directory = &self.0.directory;
         let mut chain = ChainState::from_genesis(&self.0.genesis_header);
@@ -175,12 +176,6 @@ impl BlockStore {
                 total_bytes: read_boundary(last_id)?.total_bytes
                     + last_file.map_or(Ok(0), |file| file.get_size())?,
             };
-            commit.chain.record_pruning(
-                commit
-                    .segments_start
-                    .end_height
-                    .min(commit.segments_end.end_height),
-            );
         }
         Ok(commit)
     }
