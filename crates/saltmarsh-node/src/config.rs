@@ -158,8 +158,10 @@ pub struct CatchUpConfig {
     pub download_bytes_per_s: u64,
     /// Download of older history while it votes.
     pub backfill_bytes_per_s: u64,
-    /// What the whole network serves to one peer. This validator serves 1 / (n - 1) of it.
+    /// What the whole network guarantees to one peer. This validator serves 1 / (n - 1) of it.
     pub serve_peer_bytes_per_s: u64,
+    /// The same for all peers that exceed their guaranteed rate.
+    pub serve_shared_bytes_per_s: u64,
     /// The same for all peers together.
     pub serve_total_bytes_per_s: u64,
 }
@@ -171,6 +173,7 @@ impl Default for CatchUpConfig {
             download_bytes_per_s: defaults.download_bytes_per_second,
             backfill_bytes_per_s: defaults.backfill_bytes_per_second,
             serve_peer_bytes_per_s: defaults.server.peer_bytes_per_second,
+            serve_shared_bytes_per_s: defaults.server.shared_bytes_per_second,
             serve_total_bytes_per_s: defaults.server.total_bytes_per_second,
         }
     }
@@ -274,6 +277,10 @@ impl NodeConfig {
             (
                 "catch_up.serve_peer_bytes_per_s",
                 self.catch_up.serve_peer_bytes_per_s,
+            ),
+            (
+                "catch_up.serve_shared_bytes_per_s",
+                self.catch_up.serve_shared_bytes_per_s,
             ),
             (
                 "catch_up.serve_total_bytes_per_s",

@@ -80,7 +80,7 @@ pub struct Analysis<'a> {
     /// When the highest finalized height among honest validators increased, and to what.
     pub(crate) progress: Vec<(Microseconds, u64)>,
     genesis: &'a Genesis,
-    traffic: Traffic,
+    pub(crate) traffic: Traffic,
     start_unix_ms: u64,
     /// Validators that were Byzantine at any time.
     byzantine_validators: BTreeSet<usize>,

@@ -30,6 +30,7 @@ pub struct Report {
     pub transfers_per_s: f64,
     pub blocks_per_s: f64,
     pub ack_latency_ms: Latency,
+    pub small_participant_ack_latency_ms: Latency,
     pub finality_latency_ms: Latency,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed_latency_ms: Option<Latency>,
@@ -90,6 +91,7 @@ struct BatchSample<'a> {
     delay_us: Microseconds,
     latency_us: Microseconds,
     transfer_count: u64,
+    is_small_participant: bool,
     result: &'a BatchResult,
 }
 
@@ -141,6 +143,9 @@ impl Report {
                     .saturating_sub(analysis.get_height_at(0)),
             ),
             ack_latency_ms: compute_ack_latency(&samples),
+            small_participant_ack_latency_ms: compute_ack_latency(
+                samples.iter().filter(|sample| sample.is_small_participant),
+            ),
             finality_latency_ms: compute_finality_latency(analysis),
             feed_latency_ms: (!history.feeds.is_empty()).then(|| {
                 Latency::from_weighted(
@@ -198,6 +203,7 @@ fn list_samples<'a>(analysis: &Analysis<'a>) -> Vec<BatchSample<'a>> {
                 delay_us: submission.delay_us,
                 latency_us: submission.latency_us,
                 transfer_count: plan.transfer_count as u64,
+                is_small_participant: analysis.traffic.has_small_signer(plan),
                 result: &submission.result,
             })
         });

@@ -70,7 +70,12 @@ impl Display for Report {
             ),
             (
                 "reads",
-                join_pairs(self.reads.iter().map(|(kind, report)| (kind, report.count))),
+                join_pairs(self.reads.iter().map(|(kind, report)| {
+                    (
+                        kind,
+                        format!("{} (p99 {:.1} ms)", report.count, report.latency_ms.p99),
+                    )
+                })),
             ),
             ("failed attempts", join_pairs(self.failed_attempts.iter())),
             ("generator delay", self.generator_delay_ms.to_string()),
@@ -109,6 +114,10 @@ impl Display for Report {
                     "{}; longest gap {:.0} ms",
                     self.finality_latency_ms, self.max_finality_gap_ms
                 ),
+            ),
+            (
+                "small signers",
+                self.small_participant_ack_latency_ms.to_string(),
             ),
             ("acknowledgement", self.ack_latency_ms.to_string()),
         ];

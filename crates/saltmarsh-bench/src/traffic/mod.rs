@@ -164,6 +164,16 @@ impl Traffic {
         )
     }
 
+    /// Whether the signer of `plan` is in the least active quarter of the participants.
+    pub fn has_small_signer(&self, plan: &BatchPlan) -> bool {
+        let empty_plan = BatchPlan {
+            transfer_count: 0,
+            ..*plan
+        };
+        let signer = self.build_batch(&empty_plan, 0).key.participant;
+        signer >= self.payer_ranges[self.payer_ranges.len() * 3 / 4].0
+    }
+
     /// Returns the batches of the generated block at `height`; see `network.history_blocks`.
     pub fn build_generated_block(&self, height: u64, timestamp_ms: u64) -> Vec<UnsignedBatch> {
         let mut batches = Vec::new();

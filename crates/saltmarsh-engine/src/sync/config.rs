@@ -39,13 +39,19 @@ pub struct SyncConfig {
 /// Limits of the whole network. Each of n validators enforces 1 / (n - 1) of every byte limit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ServerLimits {
+    /// The rate that each requester gets whatever the others request.
     pub peer_bytes_per_second: u64,
+    /// The burst of a requester that is catching up.
     pub peer_burst_bytes: u64,
+    /// A requester that is catching up also gets this multiple of the chain's growth.
+    pub chain_growth_factor: u64,
+    /// The rate for all requesters that are over their own limit, with a burst of one second.
+    pub shared_bytes_per_second: u64,
     /// The rate for all requesters together, with a burst of one second.
     pub total_bytes_per_second: u64,
     /// The least that an answered request is charged.
     pub min_request_cost_bytes: usize,
-    /// Multiplies both rates while finality is stalled.
+    /// Multiplies every rate while finality is stalled.
     pub stalled_rate_factor: u64,
     /// A snapshot is retained for this long after a request for it.
     pub pin_duration: Duration,
@@ -71,8 +77,10 @@ impl Default for SyncConfig {
             backfill_bytes_per_second: 4 << 20,
             pruned_retry_interval: Duration::from_secs(10),
             server: ServerLimits {
-                peer_bytes_per_second: 8 << 20,
+                peer_bytes_per_second: 1 << 20,
                 peer_burst_bytes: 1 << 30,
+                chain_growth_factor: 3,
+                shared_bytes_per_second: 12 << 20,
                 total_bytes_per_second: 768 << 20,
                 min_request_cost_bytes: 8 << 10,
                 stalled_rate_factor: 8,

@@ -13,6 +13,10 @@ impl LeakyBucket {
         self.level += cost as f64;
     }
 
+    pub fn subtract_cost(&mut self, cost: u64) {
+        self.level = (self.level - cost as f64).max(0.0);
+    }
+
     /// Drains the bucket until `now`. If it still exceeds `burst`, returns when it no longer will.
     pub fn poll_delay(
         &mut self,

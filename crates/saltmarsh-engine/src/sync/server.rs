@@ -1,13 +1,15 @@
-//! Answers peers' requests within per-peer and total rate limits.
+//! Answers peers' requests within per-peer, shared and total rate limits.
 //!
+//! Only a peer that is catching up gets a burst. Backfill is not urgent, and a flood resembles it.
 //! Each peer has at most one queued request, and the peer that was answered least recently is next.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_storage::{BlockStore, Lookup, PinnedSnapshot, Result};
-use saltmarsh_types::{Encode, Epoch, Height, Transition, ValidatorId};
+use saltmarsh_types::{Encode, Epoch, Header, Height, Transition, ValidatorId};
 
 use super::leaky_bucket::LeakyBucket;
 use super::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
@@ -30,6 +32,8 @@ struct Client {
     /// The queued request is not answered before this time, which also orders the clients.
     ready_at: Duration,
     served_bytes: LeakyBucket,
+    /// [`Server::chain_bytes`] at the time of the last response.
+    chain_bytes: u64,
     replaced_requests: LeakyBucket,
 }
 
@@ -37,6 +41,11 @@ pub(super) struct Server {
     config: SyncConfig,
     clients: BTreeMap<ValidatorId, Client>,
     served_bytes: LeakyBucket,
+    /// Responses to peers that were over their own limit.
+    shared_bytes: LeakyBucket,
+    /// The estimated size of the payloads that became final since the first step.
+    chain_bytes: u64,
+    tip_height: Option<Height>,
     /// Each snapshot with the expiry time of its pin.
     pins: BTreeMap<Height, (PinnedSnapshot, Duration)>,
 }
@@ -47,6 +56,9 @@ impl Server {
             config,
             clients: BTreeMap::new(),
             served_bytes: LeakyBucket::default(),
+            shared_bytes: LeakyBucket::default(),
+            chain_bytes: 0,
+            tip_height: None,
             pins: BTreeMap::new(),
         }
     }
@@ -95,6 +107,9 @@ impl Server {
         let server_count = (step.validators.validator_count() as u64 - 1).max(1);
         let total_burst = limits.total_bytes_per_second / server_count;
         let peer_rate = (limits.peer_bytes_per_second / server_count).saturating_mul(factor);
+        let shared_burst = limits.shared_bytes_per_second / server_count;
+        let shared_rate = shared_burst.saturating_mul(factor);
+        self.record_chain_growth(&step.tip);
 
         let mut queue: Vec<_> = self
             .clients
@@ -113,12 +128,26 @@ impl Server {
                 break;
             }
             let mut client = self.clients.remove(&peer).expect("the client is queued");
-            let peer_delay = client.served_bytes.poll_delay(
-                now,
-                peer_rate,
-                limits.peer_burst_bytes / server_count,
-            );
-            let response = if peer_delay.is_some() {
+            let growth_bytes =
+                self.chain_bytes - mem::replace(&mut client.chain_bytes, self.chain_bytes);
+            let peer_burst = if is_stalled || self.is_catching_up(step, peer) {
+                client.served_bytes.subtract_cost(
+                    growth_bytes.saturating_mul(limits.chain_growth_factor) / server_count,
+                );
+                limits.peer_burst_bytes / server_count
+            } else {
+                0
+            };
+            let is_over_limit = client
+                .served_bytes
+                .poll_delay(now, peer_rate, peer_burst)
+                .is_some();
+            let response = if is_over_limit
+                && self
+                    .shared_bytes
+                    .poll_delay(now, shared_rate, shared_burst)
+                    .is_some()
+            {
                 client.ready_at = now + REFUSAL_INTERVAL;
                 Response::Busy
             } else {
@@ -130,7 +159,11 @@ impl Server {
                     .get_content_bytes()
                     .max(limits.min_request_cost_bytes);
                 self.served_bytes.add_cost(cost);
-                client.served_bytes.add_cost(cost);
+                if is_over_limit {
+                    self.shared_bytes.add_cost(cost);
+                } else {
+                    client.served_bytes.add_cost(cost);
+                }
                 client.ready_at = now;
                 response
             };
@@ -141,6 +174,20 @@ impl Server {
                 .push((peer, SyncMessage::Response { id, response }));
         }
         Ok(sent_bytes)
+    }
+
+    /// Takes `tip` as a sample of the blocks since the previous step.
+    fn record_chain_growth(&mut self, tip: &Header) {
+        let previous_height = self.tip_height.replace(tip.height).unwrap_or(tip.height);
+        self.chain_bytes +=
+            tip.height.0.saturating_sub(previous_height.0) * u64::from(tip.payload_size);
+    }
+
+    /// Whether `peer` has not claimed a finalized height within `max_lag_blocks` of the tip.
+    fn is_catching_up(&self, step: &Step, peer: ValidatorId) -> bool {
+        step.claims.get(&peer).is_none_or(|height| {
+            step.tip.height.0.saturating_sub(height.0) > self.config.max_lag_blocks
+        })
     }
 
     fn build_response(&mut self, step: &Step, request: Request) -> Result<Option<Response>> {

@@ -69,6 +69,21 @@ impl TestServer {
         }
     }
 
+    /// Returns the bytes that a peer gets before its first `Busy` response.
+    fn download_until_busy(&mut self, peer_index: usize) -> usize {
+        let mut received_bytes = 0;
+        self.send_request(peer_index, Request::Range(RANGE));
+        loop {
+            if let [(_, SyncMessage::Response { response, .. })] = &self.run_step().messages[..] {
+                if *response == Response::Busy {
+                    return received_bytes;
+                }
+                received_bytes += response.get_content_bytes();
+                self.send_request(peer_index, Request::Range(RANGE));
+            }
+        }
+    }
+
     /// Returns the bytes per second that each peer gets if it repeats its request once answered.
     fn measure_rates(&mut self) -> [u64; PEER_COUNT] {
         let mut received_bytes = [0; PEER_COUNT];
@@ -105,6 +120,7 @@ fn peer_rate_is_limited_and_rises_while_finality_is_stalled() {
         let mut server = TestServer::new(|config| {
             config.server.peer_bytes_per_second = 3_000;
             config.server.peer_burst_bytes = 9_000;
+            config.server.shared_bytes_per_second = 0;
             config.server.stalled_rate_factor = factor;
         });
         assert_rates(server.measure_rates(), 1_000 * factor);
@@ -115,6 +131,41 @@ fn peer_rate_is_limited_and_rises_while_finality_is_stalled() {
 fn total_rate_is_shared_equally() {
     let mut server = TestServer::new(|config| config.server.total_bytes_per_second = 45_000);
     assert_rates(server.measure_rates(), 5_000);
+}
+
+#[test]
+fn peers_over_their_limit_share_one_rate_and_keep_their_own() {
+    let mut server = TestServer::new(|config| {
+        config.server.peer_bytes_per_second = 3_000;
+        config.server.peer_burst_bytes = 0;
+        config.server.shared_bytes_per_second = 18_000;
+    });
+    let rates = server.measure_rates();
+    assert!(rates.iter().all(|&rate| rate > 850), "{rates:?}");
+    assert!(rates.iter().sum::<u64>().abs_diff(9_000) < 900, "{rates:?}");
+}
+
+#[test]
+fn only_a_peer_that_is_catching_up_gets_a_burst_and_the_growth_of_the_chain() {
+    let (lagging_peer, current_peer) = (0, 1);
+    let mut server = TestServer::new(|config| {
+        config.stall_timeout = Duration::from_secs(DURATION_S);
+        config.server.peer_bytes_per_second = 0;
+        config.server.peer_burst_bytes = 150_000;
+        config.server.chain_growth_factor = 1_000;
+        config.server.shared_bytes_per_second = 0;
+    });
+    server.cluster.crash_node(lagging_peer + 1);
+    assert!(server.download_until_busy(lagging_peer) > 50_000);
+    assert!(server.download_until_busy(current_peer) < 5_000);
+    assert_eq!(server.download_until_busy(lagging_peer), 0);
+
+    server.cluster.finalize_blocks(5);
+    server
+        .cluster
+        .wait_until(|cluster| cluster.get_store(SUBJECT).get_tip().payload_size > 0);
+    assert!(server.download_until_busy(lagging_peer) > 50_000);
+    assert_eq!(server.download_until_busy(current_peer), 0);
 }
 
 #[test]

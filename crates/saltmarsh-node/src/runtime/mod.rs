@@ -186,6 +186,7 @@ fn build_engine_config(
     engine.sync.download_bytes_per_second = config.catch_up.download_bytes_per_s;
     engine.sync.backfill_bytes_per_second = config.catch_up.backfill_bytes_per_s;
     engine.sync.server.peer_bytes_per_second = config.catch_up.serve_peer_bytes_per_s;
+    engine.sync.server.shared_bytes_per_second = config.catch_up.serve_shared_bytes_per_s;
     engine.sync.server.total_bytes_per_second = config.catch_up.serve_total_bytes_per_s;
     Ok(engine)
 }
