@@ -164,6 +164,10 @@ pub struct Counters {
     pub invalid_blocks: u64,
     pub repair_requests: u64,
     pub refused_requests: u64,
+    pub early_proposals: u64,
+    pub replaced_early_proposals: u64,
+    /// Notarize votes for a proposal that its leader had not yet signed.
+    pub early_votes: u64,
 }
 
 /// What this validator knows about another one.

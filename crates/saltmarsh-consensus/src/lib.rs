@@ -18,6 +18,9 @@ mod timing;
 pub use dispersal::{Coder, Dispersal, Shard};
 pub use interface::*;
 pub use machine::{Consensus, MAX_UNFINALIZED_DEPTH};
-pub use message::{Body, MAX_MESSAGE_BYTES, Message, Proposal, Status, VoteMessage};
+pub use message::{
+    Body, EarlyProposal, Handoff, MAX_HANDOFF_BYTES, MAX_MESSAGE_BYTES, Message, Proposal, Status,
+    VoteMessage,
+};
 pub use record::Record;
 pub use schedule::LeaderSchedule;

@@ -1,6 +1,7 @@
 //! Messages between validators, and their encoding.
 
-use saltmarsh_types::codec::{write_list, write_varint};
+use bytes::Bytes;
+use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
 use saltmarsh_types::{
     Bitmap, Certificate, Decode, DecodeError, Digest, Encode, Epoch, Header, Height,
     MAX_PAYLOAD_BYTES, MAX_VALIDATORS, Reader, SignedVote, View, Vote, impl_struct_codec,
@@ -10,6 +11,8 @@ use crate::Shard;
 
 /// Largest encoded message: the shards of the largest payload, with their paths.
 pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + (1 << 20);
+/// Largest payload that a leader sends whole to the next leader (O1).
+pub const MAX_HANDOFF_BYTES: usize = 256 << 10;
 
 /// What the sender holds (C2). It is an unsigned claim.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -87,6 +90,44 @@ impl_struct_codec!(Proposal {
     recipient_shard
 });
 
+/// An unsigned proposal for `header.view` that extends the block of the view before it (O2).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EarlyProposal {
+    pub header: Header,
+    pub recipient_shard: Option<Shard>,
+}
+
+impl_struct_codec!(EarlyProposal {
+    header,
+    recipient_shard
+});
+
+/// The payload of block `digest`, from the leader of `view` to the next leader (O1).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Handoff {
+    pub view: View,
+    pub digest: Digest,
+    pub payload: Bytes,
+}
+
+impl Encode for Handoff {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.view.encode(output);
+        self.digest.encode(output);
+        write_bytes(output, &self.payload);
+    }
+}
+
+impl Decode for Handoff {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            view: reader.read()?,
+            digest: reader.read()?,
+            payload: reader.read_bytes("handoff payload size", MAX_HANDOFF_BYTES)?,
+        })
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Body {
     /// Nothing but the message's status.
@@ -119,6 +160,8 @@ pub enum Body {
         nonce: u128,
         latest_vote: Option<SignedVote>,
     },
+    EarlyProposal(Box<EarlyProposal>),
+    Handoff(Handoff),
 }
 
 impl Body {
@@ -134,6 +177,8 @@ impl Body {
             Self::Shards { .. } => "shards",
             Self::RecoveryRequest { .. } => "recovery_request",
             Self::RecoveryResponse { .. } => "recovery_response",
+            Self::EarlyProposal(_) => "early_proposal",
+            Self::Handoff(_) => "handoff",
         }
     }
 }
@@ -162,6 +207,8 @@ impl Encode for Body {
             }
             Self::RecoveryRequest { nonce } => write_fields(7, &[nonce]),
             Self::RecoveryResponse { nonce, latest_vote } => write_fields(8, &[nonce, latest_vote]),
+            Self::EarlyProposal(proposal) => write_fields(9, &[&**proposal]),
+            Self::Handoff(handoff) => write_fields(10, &[handoff]),
         }
     }
 }
@@ -192,6 +239,8 @@ impl Decode for Body {
                 nonce: reader.read()?,
                 latest_vote: reader.read()?,
             },
+            9 => Self::EarlyProposal(Box::new(reader.read()?)),
+            10 => Self::Handoff(reader.read()?),
             tag => return Err(DecodeError::unsupported("message type", tag)),
         })
     }

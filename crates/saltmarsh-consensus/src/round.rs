@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltmarsh_types::{Bitmap, Certificate, Digest, Header, ValidatorIndex, View, VoteKind};
 
+use crate::machine::{HandoffState, Withdrawal};
 use crate::tally::Tally;
 use crate::{Dispersal, Shard, VoteMessage};
 
-/// The first validly signed proposal of a view.
+/// A proposal from a view's leader.
 pub(crate) struct StoredProposal {
     pub header: Header,
     pub digest: Digest,
@@ -23,11 +24,23 @@ pub(crate) struct StoredProposal {
     pub own_payload: Option<(Bytes, Dispersal)>,
 }
 
+impl StoredProposal {
+    /// Returns the shard of validator `index`, if this validator built the block.
+    pub fn get_shard(&self, index: ValidatorIndex) -> Option<Shard> {
+        self.own_payload.as_ref()?.1.get_shard(index)
+    }
+}
+
 /// Messages of a view that is near the current one.
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub tallies: [Tally; 3],
+    /// The first validly signed proposal, or the early one that this validator voted for.
     pub proposal: Option<StoredProposal>,
+    /// The first early proposal, until this validator votes for it.
+    pub early_proposal: Option<StoredProposal>,
+    pub handoff: HandoffState,
+    pub withdrawal: Option<Withdrawal>,
     /// Each voter's unverified shard, with the digest that it voted for.
     pub shards: BTreeMap<ValidatorIndex, (Digest, Shard)>,
     /// Signers for which evidence was already reported.

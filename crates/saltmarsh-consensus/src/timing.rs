@@ -40,6 +40,10 @@ impl Timing {
         self.delay = sorted[sorted.len() / 2];
     }
 
+    pub fn get_delay(&self) -> Duration {
+        self.delay
+    }
+
     pub fn record_timeout(&mut self) {
         self.timeouts_since_finalization = self.timeouts_since_finalization.saturating_add(1);
     }

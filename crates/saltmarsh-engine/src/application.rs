@@ -34,7 +34,7 @@ impl Application for LedgerApplication<'_> {
             Ok(Validity::Valid(_)) => Verdict::Valid,
             Ok(Validity::Pending) => Verdict::Pending,
             Err(cause) => {
-                tracing::warn!(view = block.header.view.0, %cause, "a notarized block is invalid");
+                tracing::warn!(view = block.header.view.0, %cause, "a proposed block is invalid");
                 Verdict::Invalid
             }
         }

@@ -146,6 +146,8 @@ fn register_counters(registry: &mut Registry, status: &ConsensusStatus, transpor
         ("invalid_blocks", "Certified blocks that were invalid", counters.invalid_blocks),
         ("repair_requests", "Certificate and block requests sent", counters.repair_requests),
         ("refused_repair_requests", "Peer requests over the limit", counters.refused_requests),
+        ("early_proposals", "Proposals sent before their view", counters.early_proposals),
+        ("replaced_early_proposals", "Early proposals replaced", counters.replaced_early_proposals),
         ("completed_handshakes", "Peer handshakes completed", transport.completed_handshakes),
         ("refused_handshakes", "Peer handshakes refused", transport.refused_handshakes),
     ] {

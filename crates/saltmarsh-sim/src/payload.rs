@@ -86,6 +86,13 @@ fn describe_body(body: &Body) -> String {
             proposal.header.payload_size,
             proposal.header.is_epoch_boundary(),
         ),
+        Body::EarlyProposal(proposal) => format!(
+            "{:.6} view={} parent={:.6}",
+            proposal.header.compute_digest(),
+            proposal.header.view,
+            proposal.header.parent,
+        ),
+        Body::Handoff(handoff) => format!("{:.6} view={}", handoff.digest, handoff.view),
         Body::CertificateRequest { vote, held_signers } => {
             format!("{} held={}", describe_vote(vote), held_signers.len())
         }

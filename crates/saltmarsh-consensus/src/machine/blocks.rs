@@ -1,7 +1,8 @@
 //! Decoding, validating and journaling certified blocks (V3).
 //!
 //! A block becomes a candidate only through a certificate for it or for a descendant, so a leader
-//! cannot make validators decode or execute anything that a quorum did not vote for.
+//! cannot make validators decode or execute anything that a quorum did not vote for. The one
+//! exception is the handoff that the next leader executes (O2).
 
 use std::collections::BTreeMap;
 
@@ -134,7 +135,7 @@ impl Consensus {
         let mut proposals = self
             .inboxes
             .values()
-            .filter_map(|inbox| inbox.proposal.as_ref());
+            .flat_map(|inbox| inbox.proposal.iter().chain(&inbox.early_proposal));
         if self.candidates[digest].header.is_none()
             && let Some(proposal) = proposals.find(|proposal| proposal.digest == *digest)
         {

@@ -66,10 +66,16 @@ impl Consensus {
             && live_validators.count() >= self.quorum()
     }
 
-    /// Returns up to `count` views with live leaders, starting at the current view.
+    /// Returns up to `count` views with live leaders, starting at the current view. While proposals
+    /// are pipelined, it returns one more, starting at the first view without a proposal (O5).
     pub fn list_upcoming_leaders(&self, count: usize) -> Vec<(View, ValidatorIndex)> {
         let lowest_live_view = self.get_lowest_live_view();
-        (self.view.0..self.view.0 + count as u64 + MAX_IMMEDIATE_SKIP_VIEWS)
+        let (mut first_view, is_pipelining) = (self.view, self.is_pipelining());
+        while is_pipelining && self.has_seen_proposal(first_view) {
+            first_view = first_view.next();
+        }
+        let count = count + usize::from(is_pipelining);
+        (first_view.0..first_view.0 + count as u64 + MAX_IMMEDIATE_SKIP_VIEWS)
             .map(|view| (View(view), self.schedule.get_leader(View(view))))
             .filter(|(_, leader)| self.is_live(*leader, lowest_live_view))
             .take(count)

@@ -7,6 +7,7 @@ mod advertise;
 mod blocks;
 mod certificates;
 mod leaders;
+mod pipeline;
 mod progress;
 mod propose;
 mod receive;
@@ -23,6 +24,7 @@ use saltmarsh_types::{Block, Certificate, Digest, Epoch, Header, ValidatorIndex,
 
 use self::advertise::Advertiser;
 use self::blocks::Candidate;
+pub(crate) use self::pipeline::{HandoffState, Withdrawal};
 use self::recovery::Recovery;
 use self::repair::Repair;
 use crate::peer::Peer;
@@ -159,6 +161,7 @@ impl Consensus {
             }
             self.try_propose(application);
             self.try_nullify();
+            self.try_propose_early(application);
             if progress == (self.view, self.records.len()) {
                 break;
             }

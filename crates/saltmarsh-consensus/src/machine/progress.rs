@@ -38,8 +38,10 @@ impl Consensus {
 
     /// Returns the block that this validator would extend as the leader.
     pub fn get_tip_digest(&self) -> Digest {
-        self.get_complete_block(self.complete_view)
-            .map_or(self.finalized_digest, |(digest, _)| digest)
+        self.get_speculative_parent().unwrap_or_else(|| {
+            self.get_complete_block(self.complete_view)
+                .map_or(self.finalized_digest, |(digest, _)| digest)
+        })
     }
 
     /// Leaves every view that has a newly complete block, and votes to finalize it (V4).

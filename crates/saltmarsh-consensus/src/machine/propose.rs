@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::{Header, ValidatorIndex, View, Vote, VoteKind};
+use saltmarsh_types::{Digest, Header, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, MAX_UNFINALIZED_DEPTH};
 use crate::round::StoredProposal;
@@ -41,54 +41,30 @@ impl Consensus {
         };
         let parent = parent.clone();
 
-        let (header, own_payload) = if self.is_last_of_epoch(&parent) {
+        let extends_parent = |early: &StoredProposal| early.header.parent == parent_digest;
+        let proposal = if self.get_early_proposal(view).is_some_and(extends_parent) {
+            self.take_early_proposal()
+        } else if !self.poll_withdrawal() {
+            None
+        } else if self.is_last_of_epoch(&parent) {
             // E1: its finalization usually arrives first and ends the epoch.
             let due_at = self.view_entered_at + self.timing.get_timeout() / 2;
-            if !self.poll_timer(due_at.max(self.get_proposal_time())) {
-                return;
-            }
-            (parent, None)
+            self.poll_timer(due_at.max(self.get_proposal_time()))
+                .then(|| self.wrap_own_header(parent, parent_view))
+        } else if self.poll_timer(self.get_proposal_time())
+            || (!self.requires_empty_child(&parent) && application.has_full_block(&parent_digest))
+        {
+            self.build_proposal(application, view, parent_view, parent_digest, &parent)
         } else {
-            let must_be_empty = parent.height.0 >= self.finalized.height.0 + MAX_PROPOSED_DEPTH;
-            // L5: the parent's timestamp is accepted whatever the clocks show.
-            let clock_ms = if self.timing.is_stalled() {
-                0
-            } else {
-                self.now.unix_ms
-            };
-            let is_due = self.poll_timer(self.get_proposal_time())
-                || (!must_be_empty && application.has_full_block(&parent_digest));
-            let request = BuildRequest {
-                parent: parent_digest,
-                view,
-                timestamp_ms: clock_ms.max(parent.timestamp_ms),
-                must_be_empty,
-            };
-            let Some(mut block) = is_due.then(|| application.build_block(request)).flatten() else {
-                return;
-            };
-            let dispersal = self.coder.encode_payload(&block.payload);
-            block.header.shard_root = dispersal.root();
-            (block.header, Some((block.payload, dispersal)))
+            None
         };
+        let Some(proposal) = proposal else { return };
+        self.counters.replaced_early_proposals += u64::from(self.take_early_proposal().is_some());
 
-        let (digest, now) = (header.compute_digest(), self.now.monotonic);
-        let own_shard = own_payload
-            .as_ref()
-            .and_then(|(_, dispersal)| dispersal.get_shard(own_index));
         let leader_vote = self.sign_vote(
-            Vote::notarize(self.epoch(), view, digest),
-            own_shard.clone(),
+            Vote::notarize(self.epoch(), view, proposal.digest),
+            proposal.own_shard.clone(),
         );
-        let proposal = StoredProposal {
-            header,
-            digest,
-            parent_view,
-            own_shard,
-            received_at: now,
-            proposed_at: now,
-            own_payload,
-        };
         self.inboxes.entry(view).or_default().proposal = Some(proposal);
         self.send_proposals(view, leader_vote);
     }
@@ -114,6 +90,53 @@ impl Consensus {
         self.record_broadcast();
     }
 
+    pub(super) fn requires_empty_child(&self, parent: &Header) -> bool {
+        parent.height.0 >= self.finalized.height.0 + MAX_PROPOSED_DEPTH
+    }
+
+    /// Builds the child of `parent` for `view`, and hands it to the next leader if O1 applies.
+    pub(super) fn build_proposal(
+        &mut self,
+        application: &mut dyn Application,
+        view: View,
+        parent_view: View,
+        parent_digest: Digest,
+        parent: &Header,
+    ) -> Option<StoredProposal> {
+        // L5: the parent's timestamp is accepted whatever the clocks show.
+        let clock_ms = if self.timing.is_stalled() {
+            0
+        } else {
+            self.now.unix_ms
+        };
+        let mut block = application.build_block(BuildRequest {
+            parent: parent_digest,
+            view,
+            timestamp_ms: clock_ms.max(parent.timestamp_ms),
+            must_be_empty: self.requires_empty_child(parent),
+        })?;
+        let dispersal = self.coder.encode_payload(&block.payload);
+        block.header.shard_root = dispersal.root();
+        let mut proposal = self.wrap_own_header(block.header.clone(), parent_view);
+        self.send_handoff(proposal.digest, &block);
+        proposal.own_shard = dispersal.get_shard(self.config.own_index);
+        proposal.own_payload = Some((block.payload, dispersal));
+        Some(proposal)
+    }
+
+    /// Returns a proposal of `header` without shards.
+    fn wrap_own_header(&self, header: Header, parent_view: View) -> StoredProposal {
+        StoredProposal {
+            digest: header.compute_digest(),
+            header,
+            parent_view,
+            own_shard: None,
+            received_at: self.now.monotonic,
+            proposed_at: self.now.monotonic,
+            own_payload: None,
+        }
+    }
+
     /// Returns the message that carries an own vote of `view` to `peer`: a leader's notarize vote
     /// travels in its proposal.
     pub(super) fn build_vote_body(
@@ -129,10 +152,7 @@ impl Consensus {
                 leader_vote: message.clone(),
                 header: proposal.header.clone(),
                 parent_view: proposal.parent_view,
-                recipient_shard: proposal
-                    .own_payload
-                    .as_ref()
-                    .and_then(|(_, dispersal)| dispersal.get_shard(peer)),
+                recipient_shard: proposal.get_shard(peer),
             })),
             None => Body::Vote(message.clone()),
         }

@@ -1,7 +1,7 @@
 //! Admission of peers' messages (C6), and the response to offenses (C7, C8).
 
 use saltmarsh_types::{
-    Evidence, MAX_PAYLOAD_BYTES, SignedVote, ValidatorIndex, View, Vote, VoteKind,
+    Digest, Evidence, Header, MAX_PAYLOAD_BYTES, SignedVote, ValidatorIndex, View, Vote, VoteKind,
 };
 
 use super::{Consensus, VIEW_WINDOW};
@@ -35,6 +35,8 @@ impl Consensus {
         let result = match message.body {
             Body::Status => Ok(()),
             Body::Proposal(proposal) => self.handle_proposal(sender, *proposal),
+            Body::EarlyProposal(proposal) => self.handle_early_proposal(sender, *proposal),
+            Body::Handoff(handoff) => self.handle_handoff(sender, handoff),
             Body::Vote(message) => self.handle_vote(sender, message),
             Body::CertificateRequest { vote, held_signers } => {
                 return self.send_signatures(sender, vote, &held_signers);
@@ -101,7 +103,7 @@ impl Consensus {
         Ok(())
     }
 
-    fn is_in_window(&self, view: View) -> bool {
+    pub(super) fn is_in_window(&self, view: View) -> bool {
         view > self.finalized.view && view.0.abs_diff(self.view.0) <= VIEW_WINDOW
     }
 
@@ -201,13 +203,9 @@ impl Consensus {
             return Ok(());
         }
         let digest = header.compute_digest();
-        let needs_shard = header.view == vote.view && header.payload_size > 0;
-        let is_well_formed = sender == self.schedule.get_leader(vote.view)
-            && vote == Vote::notarize(header.epoch, vote.view, digest)
+        let is_well_formed = vote == Vote::notarize(header.epoch, vote.view, digest)
             && parent_view < vote.view
-            && header.payload_size as usize <= MAX_PAYLOAD_BYTES
-            && recipient_shard.as_ref().map(|shard| shard.index)
-                == needs_shard.then_some(self.config.own_index);
+            && self.is_well_formed_proposal(sender, vote.view, &header, recipient_shard.as_ref());
         if !is_well_formed {
             return Err(Offense::MalformedMessage);
         }
@@ -215,13 +213,40 @@ impl Consensus {
             // The leader's first notarize vote in this view was for another block.
             return Ok(());
         }
+        let proposal = self.verify_proposal_shard(digest, header, parent_view, recipient_shard)?;
+        self.inboxes.entry(vote.view).or_default().proposal = Some(proposal);
+        Ok(())
+    }
+
+    pub(super) fn is_well_formed_proposal(
+        &self,
+        sender: ValidatorIndex,
+        view: View,
+        header: &Header,
+        recipient_shard: Option<&Shard>,
+    ) -> bool {
+        let needs_shard = header.view == view && header.payload_size > 0;
+        sender == self.schedule.get_leader(view)
+            && header.payload_size as usize <= MAX_PAYLOAD_BYTES
+            && recipient_shard.map(|shard| shard.index)
+                == needs_shard.then_some(self.config.own_index)
+    }
+
+    /// Returns the proposal to store, if `header` commits to `recipient_shard`.
+    pub(super) fn verify_proposal_shard(
+        &self,
+        digest: Digest,
+        header: Header,
+        parent_view: View,
+        recipient_shard: Option<Shard>,
+    ) -> Result<StoredProposal, Offense> {
         if recipient_shard
             .as_ref()
             .is_some_and(|shard| !self.coder.verify_shard(&header, shard))
         {
             return Err(Offense::InvalidShard);
         }
-        let proposal = StoredProposal {
+        Ok(StoredProposal {
             received_at: self.now.monotonic,
             proposed_at: self.estimate_proposal_time(&header),
             header,
@@ -229,8 +254,6 @@ impl Consensus {
             parent_view,
             own_shard: recipient_shard,
             own_payload: None,
-        };
-        self.inboxes.entry(vote.view).or_default().proposal = Some(proposal);
-        Ok(())
+        })
     }
 }

@@ -22,7 +22,7 @@ const MAX_CONCURRENT_ITEMS: usize = 4;
 const BLOCK_TURN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Item {
+pub(super) enum Item {
     Certificate(VoteKind, View),
     Block(View, Digest),
 }
@@ -252,7 +252,7 @@ impl Consensus {
     }
 
     /// Asks `peer` for the parts of `item` that this validator has not verified (C3).
-    fn request_item(&mut self, peer: ValidatorIndex, item: Item) {
+    pub(super) fn request_item(&mut self, peer: ValidatorIndex, item: Item) {
         let body = match item {
             Item::Certificate(kind, view) => {
                 let placeholder = Vote {

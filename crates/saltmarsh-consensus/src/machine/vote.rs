@@ -60,8 +60,11 @@ impl Consensus {
 
     /// Votes for the current view's proposal once it is acceptable (V2).
     pub(super) fn try_notarize(&mut self) {
-        if self.may_vote(VoteKind::Notarize, self.view)
-            && let Some(proposal) = self.get_proposal(self.view)
+        if !self.may_vote(VoteKind::Notarize, self.view) {
+            return;
+        }
+        self.adopt_early_proposal();
+        if let Some(proposal) = self.get_proposal(self.view)
             && self.is_acceptable(proposal)
         {
             self.broadcast_vote(
@@ -71,7 +74,7 @@ impl Consensus {
         }
     }
 
-    fn is_acceptable(&self, proposal: &StoredProposal) -> bool {
+    pub(super) fn is_acceptable(&self, proposal: &StoredProposal) -> bool {
         let Some((parent_digest, parent)) = self.get_complete_block(proposal.parent_view) else {
             return false;
         };

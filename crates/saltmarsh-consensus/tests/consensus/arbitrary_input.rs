@@ -9,7 +9,8 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::TestRunner;
 use saltmarsh_consensus::{
-    Body, Counters, Message, Proposal, Record, Shard, Status, VoteHistory, VoteMessage,
+    Body, Counters, EarlyProposal, Handoff, Message, Proposal, Record, Shard, Status, VoteHistory,
+    VoteMessage,
 };
 use saltmarsh_crypto::Scheme;
 use saltmarsh_types::{
@@ -202,6 +203,22 @@ fn generate_message() -> impl Strategy<Value = Message> {
                     recipient_shard,
                 }))
             }),
+        (generate_header(), option::of(generate_shard())).prop_map(|(header, recipient_shard)| {
+            Body::EarlyProposal(Box::new(EarlyProposal {
+                header,
+                recipient_shard,
+            }))
+        }),
+        (
+            generate_number(),
+            generate_digest(),
+            vec(any::<u8>(), 0..50)
+        )
+            .prop_map(|(view, digest, payload)| Body::Handoff(Handoff {
+                view: View(view),
+                digest,
+                payload: payload.into(),
+            })),
         generate_vote_message().prop_map(Body::Vote),
         (generate_vote(), generate_bitmap())
             .prop_map(|(vote, held_signers)| Body::CertificateRequest { vote, held_signers }),

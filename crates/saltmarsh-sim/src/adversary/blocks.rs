@@ -56,30 +56,35 @@ impl BlockTree {
         self.blocks.get(digest)?.1.get(&index).cloned()
     }
 
+    pub fn decode_block(&self, cluster: &Cluster, digest: &Digest) -> Option<Block> {
+        let (header, shards) = self.blocks.get(digest)?;
+        if header.epoch > cluster.chain().get_latest_validator_set().epoch() {
+            return None;
+        }
+        let shards = shards
+            .iter()
+            .map(|(&index, shard)| (index, shard.data.clone()))
+            .collect();
+        let validator_count = cluster
+            .chain()
+            .get_validator_set(header.epoch)
+            .validator_count();
+        let payload = Coder::new(validator_count).decode_payload(header, &shards)?;
+        Some(Block {
+            header: (**header).clone(),
+            payload,
+        })
+    }
+
     /// Returns a ledger that has executed block `digest`, unless it or an ancestor is invalid.
     pub fn execute_chain(&mut self, cluster: &Cluster, mut digest: Digest) -> Option<&Ledger> {
         let mut pending_blocks = Vec::new();
         while digest != self.ledger.get_finalized_digest()
             && self.ledger.get_block(&digest).is_none()
         {
-            let (header, shards) = self.blocks.get(&digest)?;
-            if header.epoch > cluster.chain().get_latest_validator_set().epoch() {
-                return None;
-            }
-            let shards = shards
-                .iter()
-                .map(|(&index, shard)| (index, shard.data.clone()))
-                .collect();
-            let validator_count = cluster
-                .chain()
-                .get_validator_set(header.epoch)
-                .validator_count();
-            let payload = Coder::new(validator_count).decode_payload(header, &shards)?;
-            pending_blocks.push(Block {
-                header: (**header).clone(),
-                payload,
-            });
-            digest = header.parent;
+            let block = self.decode_block(cluster, &digest)?;
+            digest = block.header.parent;
+            pending_blocks.push(block);
         }
         for block in pending_blocks.iter().rev() {
             self.ledger.validate_block(block).ok()?;

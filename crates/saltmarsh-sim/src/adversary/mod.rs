@@ -33,6 +33,10 @@ pub(crate) enum Behavior {
     FutureTimestamp,
     /// Proposes a child of an epoch's last block in the same epoch.
     EpochOverrun,
+    /// Sends an unsigned proposal before, or instead of, the signed one.
+    UnsignedProposal,
+    /// Hands the next leader the payload of the forged block that it got, or a corrupted one.
+    ForgedHandoff,
     /// Answers each honest vote with an equal one, whatever it has signed before.
     MirroredVote,
     DroppedMessage,
@@ -102,6 +106,10 @@ impl Adversary {
                 self.statuses.insert(sent.sender, message.status);
                 if let Body::Proposal(proposal) = &message.body {
                     self.blocks.record_proposal(proposal);
+                } else if let Body::EarlyProposal(proposal) = &message.body {
+                    let (header, shards) = (&proposal.header, proposal.recipient_shard.iter());
+                    self.blocks
+                        .record_shards(header.compute_digest(), header, shards.cloned());
                 }
             }
         }

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use saltmarsh_consensus::{Body, Coder, Dispersal, LeaderSchedule, Proposal};
+use saltmarsh_consensus::{
+    Body, Coder, Dispersal, EarlyProposal, Handoff, LeaderSchedule, Proposal,
+};
 use saltmarsh_crypto::{hash_bytes, merkle};
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
 use saltmarsh_types::{
@@ -61,11 +63,39 @@ impl Adversary {
             forged.leader,
             forged.blocks.choose(&mut self.random)?.clone(),
         );
+        let unsigned_header = forged.blocks.choose(&mut self.random)?.0.clone();
         let digest = header.compute_digest();
         let index = cluster
             .chain()
             .get_validator_set(epoch)
             .find_index(cluster.get_id(recipient))?;
+        if self.schedules[&epoch].get_leader(view.next()) == index
+            && self.draw_behavior(cluster, Behavior::ForgedHandoff)
+        {
+            let block = self.blocks.decode_block(cluster, &digest);
+            let mut payload = block.map(|block| block.payload).unwrap_or_default();
+            if self.random.random_ratio(1, 8) {
+                payload = flip_bit(&mut self.random, &payload);
+            }
+            let handoff = Handoff {
+                view,
+                digest,
+                payload,
+            };
+            self.send_body(cluster, leader, recipient, epoch, Body::Handoff(handoff));
+        }
+        if self.draw_behavior(cluster, Behavior::UnsignedProposal) {
+            let body = Body::EarlyProposal(Box::new(EarlyProposal {
+                recipient_shard: self
+                    .blocks
+                    .get_shard(&unsigned_header.compute_digest(), index),
+                header: unsigned_header,
+            }));
+            self.send_body(cluster, leader, recipient, epoch, body);
+            if self.random.random() {
+                return Some(());
+            }
+        }
         let mut leader_vote =
             self.build_vote_message(cluster, leader, Vote::notarize(epoch, view, digest));
         leader_vote.shard.take_if(|_| header.view != view);

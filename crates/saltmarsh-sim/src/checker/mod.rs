@@ -132,6 +132,18 @@ impl Checker {
         for (has_occurred, path) in [
             (counters.timeouts > earlier.timeouts, CodePath::Timeout),
             (
+                counters.early_proposals > earlier.early_proposals,
+                CodePath::EarlyProposal,
+            ),
+            (
+                counters.early_votes > earlier.early_votes,
+                CodePath::EarlyVote,
+            ),
+            (
+                counters.replaced_early_proposals > earlier.replaced_early_proposals,
+                CodePath::ReplacedEarlyProposal,
+            ),
+            (
                 counters.immediate_skips > earlier.immediate_skips,
                 CodePath::ImmediateSkip,
             ),

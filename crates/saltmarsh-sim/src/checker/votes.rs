@@ -48,6 +48,8 @@ impl Checker {
                 .is_none()
         {
             self.record_header(proposal.header.compute_digest(), &proposal.header);
+        } else if let Some(Body::EarlyProposal(early)) = payload.get_body() {
+            self.record_header(early.header.compute_digest(), &early.header);
         }
     }
 

@@ -104,7 +104,7 @@ impl Plan {
         let checkpoint_interval_blocks = choose_value(random, [2, 4, 8, 16]);
         config.genesis.network_name = config.seed.to_string();
         config.genesis.parameters = Parameters {
-            block_interval_ms: choose_value(random, [100, 200, 400]),
+            block_interval_ms: choose_value(random, [50, 100, 200, 400]),
             batch_ttl_ms: choose_value(random, [3000, 60_000]),
             max_clock_skew_ms: choose_value(random, [500, 5000]),
             checkpoint_interval_blocks,

@@ -145,6 +145,8 @@ impl Adversary {
             .iter()
             .map(|member| member.id)
             .filter(|&id| id != context.own_id);
+        // The behaviors act on signed proposals, which an early proposal would preempt.
+        messages.retain(|(_, message)| !matches!(message.body, Body::EarlyProposal(_)));
         let mut outbox = Outbox::new();
         for (destination, message) in messages.drain(..) {
             match destination {
