@@ -44,12 +44,11 @@ and `EINVAL` is injected rather than produced by a file system.
 
 ## Limits that remain
 
-- Merkle leaves have no salt, so a balance proof reveals the adjacent account's balance to an
-  exhaustive search. A salt needs a secret that all validators share, and a new format.
 - One token can occupy every API connection, and two participants together every other API resource.
-- The client does not check a feed entry against the `participant` filter, or a balance proof's
-  checkpoint against the latest one.
 - `ml-dsa` states that it has not been audited.
+
+The review also found unsalted Merkle leaves, and that the client checked neither the feed's
+`participant` filter nor a balance proof's checkpoint. See [leaf-salts.md](leaf-salts.md).
 
 ## Design
 

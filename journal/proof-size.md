@@ -41,3 +41,6 @@ block's receipts again, and 4.5-7 µs with a cached tree, so the builder accepts
 Every key rotation is an epoch. With the full next set, one transition at 151 validators measured
 545,802 bytes; yearly rotations by every member for 30 years would make a 2.5 GB file. Writing
 unchanged members as their IDs gives 71,570 bytes, or 324 MB, and 94% of that is signatures.
+
+[Salted leaves](leaf-salts.md) later removed the batch digest from receipts, and 15 bytes from each
+size in the table.

@@ -663,15 +663,51 @@ class Receipt:
     position: int
     participant: int
     batch_id: uuid.UUID
-    batch_digest: bytes
     index: int
-    transfer: Transfer | None
+    is_last: bool
+    subject: Transfer | bytes  # The batch digest for an operation.
     outcome: int
+    salt: bytes
+
+    @property
+    def transfer(self) -> Transfer | None:
+        return self.subject if isinstance(self.subject, Transfer) else None
+
+    @property
+    def batch_digest(self) -> bytes | None:
+        return self.subject if isinstance(self.subject, bytes) else None
 
     def encode(self) -> bytes:
-        identity = (self.participant, self.batch_id.bytes, self.batch_digest, self.index)
-        transfer = b"\1" + self.transfer.encoded if self.transfer else b"\0"
-        return struct.pack(">I16s32sH", *identity) + transfer + bytes([self.outcome])
+        """Return the `ReceiptLeaf`."""
+        identity = (self.participant, self.batch_id.bytes, self.index, self.is_last)
+        subject = self.subject
+        encoded = b"\1" + subject.encoded if isinstance(subject, Transfer) else b"\0" + subject
+        return struct.pack(">I16sH?", *identity) + encoded + bytes([self.outcome]) + self.salt
+
+
+SALT_BYTES = 16
+WORD_MASK = 2**32 - 1
+CHACHA_COLUMNS = ((0, 4, 8, 12), (1, 5, 9, 13), (2, 6, 10, 14), (3, 7, 11, 15))
+CHACHA_DIAGONALS = ((0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
+
+
+def compute_chacha20_block(key: bytes, counter: int) -> bytes:
+    """Apply RFC 8439, section 2.3, with a zero nonce."""
+    initial = (*struct.unpack("<12I", b"expand 32-byte k" + key), counter, 0, 0, 0)
+    state = list(initial)
+    for a, b, c, d in (CHACHA_COLUMNS + CHACHA_DIAGONALS) * 10:
+        for x, y, z, shift in ((a, b, d, 16), (c, d, b, 12), (a, b, d, 8), (c, d, b, 7)):
+            state[x] = (state[x] + state[y]) & WORD_MASK
+            word = state[z] ^ state[x]
+            state[z] = (word << shift | word >> (32 - shift)) & WORD_MASK
+    words = ((state[index] + initial[index]) & WORD_MASK for index in range(16))
+    return struct.pack("<16I", *words)
+
+
+def generate_salts(key: bytes, salt_count: int) -> list[bytes]:
+    counters = range((salt_count * SALT_BYTES + 63) // 64)
+    keystream = b"".join(compute_chacha20_block(key, counter) for counter in counters)
+    return [keystream[index * SALT_BYTES : (index + 1) * SALT_BYTES] for index in range(salt_count)]
 
 
 def read_uuid(reader: Reader) -> uuid.UUID:
@@ -890,21 +926,24 @@ def read_receipt_claim(reader: Reader) -> tuple[list[Receipt], JsonObject | None
     start = reader.offset
     identity = reader.read_integer(4), read_batch_id(reader)
     if not is_batch:
-        digest, index = reader.read_digest(), reader.read_integer(2)
-        transfer = reader.read_option(read_transfer)
-        outcome = reader.read_kind("outcome", len(OUTCOMES))
-        return [Receipt(position, *identity, digest, index, transfer, outcome)], None
+        index, is_last = reader.read_integer(2), reader.read_kind("is_last", 2) == 1
+        subject = reader.read_option(read_transfer) or reader.read_digest()
+        outcome, salt = reader.read_kind("outcome", len(OUTCOMES)), reader.read_raw(SALT_BYTES)
+        return [Receipt(position, *identity, index, is_last, subject, outcome, salt)], None
     operation = read_operation(reader) if reader.read_kind("content kind", 2) else None
-    entries: Sequence[Transfer | None] = [None]
+    transfers: list[Transfer] = []
     if operation is None:
-        entries = reader.read_list(read_transfer, MAX_RECEIPT_COUNT)
-        require(entries, "a batch has no transfers")
+        transfers = reader.read_list(read_transfer, MAX_RECEIPT_COUNT)
+        require(transfers, "a batch has no transfers")
     digest = hash_parts(b"SM1:BODY", reader.get_bytes_since(start))
     require(not reader.read_bytes(2420), "a claimed batch has a signature")
-    outcomes = read_outcomes(reader, len(entries))
+    subjects: Sequence[Transfer | bytes] = transfers if operation is None else [digest]
+    salts = generate_salts(reader.read_digest(), len(subjects))
+    entries = zip(subjects, read_outcomes(reader, len(subjects)), salts, strict=True)
+    last_index = len(subjects) - 1
     receipts = [
-        Receipt(position + index, *identity, digest, index, entry, outcomes[index])
-        for index, entry in enumerate(entries)
+        Receipt(position + index, *identity, index, index == last_index, subject, outcome, salt)
+        for index, (subject, outcome, salt) in enumerate(entries)
     ]
     return receipts, operation
 
@@ -914,7 +953,7 @@ def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
     if header is None:
         raise VerificationError("a balance claim requires a full header")
     account_count, metadata_digest = reader.read_integer(8), reader.read_digest()
-    records = reader.read_list(lambda _: reader.read_raw(16), 2**20)
+    records = reader.read_list(lambda _: reader.read_raw(16 + SALT_BYTES), 2**20)
     leaves = [(int.from_bytes(record[:4], "big"), record) for record in records]
     accounts_root, _ = compute_root("account", leaves, account_count, reader.read_siblings())
     height = header.checkpoint_height
@@ -925,7 +964,7 @@ def read_balances(reader: Reader, header: Header | None) -> list[JsonObject]:
     )
     return [
         {"checkpoint_height": height, "account": account, "owner": owner, "balance": str(balance)}
-        for account, owner, balance in struct.iter_unpack(">IIQ", b"".join(records))
+        for account, owner, balance in struct.iter_unpack(">IIQ16x", b"".join(records))
     ]
 
 
@@ -1154,7 +1193,7 @@ def verify_proof(
                 "position": receipt.position,
                 "participant": receipt.participant,
                 "batch_id": str(receipt.batch_id),
-                "batch_digest": receipt.batch_digest.hex(),
+                "batch_digest": receipt.batch_digest.hex() if receipt.batch_digest else None,
                 "index": receipt.index,
                 "transfer": receipt.transfer.fields if receipt.transfer else None,
                 "outcome": OUTCOMES[receipt.outcome],

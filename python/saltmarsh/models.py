@@ -156,13 +156,13 @@ class ProvenBlock:
 
 @dataclass(slots=True)
 class ProvenReceipt:
-    """`transfer` is None for an administrative operation."""
+    """`transfer` is None for an administrative operation, and `batch_digest` for a transfer."""
 
     outcome: Outcome
     height: int
     participant: int
     batch_id: UUID
-    batch_digest: str
+    batch_digest: str | None
     index: int
     transfer: Transfer | None
 

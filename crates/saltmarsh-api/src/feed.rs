@@ -122,7 +122,7 @@ impl FeedEntry {
             payee,
             amount,
             reference,
-        } = receipt.transfer?;
+        } = receipt.transfer()?;
         Some(Self {
             cursor,
             timestamp_ms,

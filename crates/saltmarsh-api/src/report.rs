@@ -39,7 +39,8 @@ pub struct ReceiptReport {
     pub position: usize,
     pub participant: ParticipantId,
     pub batch_id: BatchId,
-    pub batch_digest: Digest,
+    /// `None` for a transfer.
+    pub batch_digest: Option<Digest>,
     pub index: u16,
     pub transfer: Option<TransferJson>,
     /// Present only if the proof contains the operation's whole batch.
@@ -114,10 +115,12 @@ fn list_receipts(proof: &VerifiedProof) -> Vec<ReceiptReport> {
                 position: verified.position(),
                 participant: receipt.batch_key.participant,
                 batch_id: receipt.batch_key.id,
-                batch_digest: receipt.batch_digest,
+                batch_digest: receipt.batch_digest(),
                 index: receipt.index,
-                transfer: receipt.transfer.map(Into::into),
-                operation: operations.remove(&receipt.batch_digest),
+                transfer: receipt.transfer().map(Into::into),
+                operation: receipt
+                    .batch_digest()
+                    .and_then(|digest| operations.remove(&digest)),
             }
         })
         .collect()

@@ -10,6 +10,7 @@ use saltmarsh_api::{
 use saltmarsh_types::{AccountId, ParticipantId, VerifiedReceipt};
 
 use crate::hedge::ReadPolicy;
+use crate::participant_filter::ParticipantFilter;
 use crate::reads::MAX_BULK_RESPONSE_BYTES;
 use crate::{Client, ClientError, Request, Response};
 
@@ -40,6 +41,7 @@ pub struct Feed {
     client: Client,
     /// Its cursor is the first position that has not been scanned.
     options: FeedOptions,
+    participant_filter: Option<ParticipantFilter>,
     buffer: VecDeque<FeedEntry>,
 }
 
@@ -48,6 +50,9 @@ impl Client {
         Feed {
             client: self.clone(),
             options,
+            participant_filter: options
+                .participant
+                .map(|participant| ParticipantFilter::new(self.genesis(), participant)),
             buffer: VecDeque::new(),
         }
     }
@@ -82,6 +87,7 @@ impl Feed {
 
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {
         let (client, options) = (&self.client, &self.options);
+        let participant_filter = self.participant_filter.as_ref();
         let query = FeedQuery {
             cursor: Some(options.cursor),
             participant: options.participant,
@@ -114,7 +120,8 @@ impl Feed {
         };
         let check_response = |response: Response| async move {
             let page: FeedPage = response.parse_json()?;
-            check_page(options, &page).map_err(|reason| response.build_error(reason))?;
+            check_page(options, participant_filter, &page)
+                .map_err(|reason| response.build_error(reason))?;
             client
                 .accept_height(page.finalized_height, query.min_height, &response)
                 .await?;
@@ -152,7 +159,11 @@ impl Feed {
     }
 }
 
-fn check_page(options: &FeedOptions, page: &FeedPage) -> Result<(), String> {
+fn check_page(
+    options: &FeedOptions,
+    participant_filter: Option<&ParticipantFilter>,
+    page: &FeedPage,
+) -> Result<(), String> {
     let mut min_cursor = options.cursor;
     for entry in &page.entries {
         if entry.cursor < min_cursor {
@@ -164,7 +175,12 @@ fn check_page(options: &FeedOptions, page: &FeedPage) -> Result<(), String> {
         let matches_account = options
             .account
             .is_none_or(|account| [entry.payer, entry.payee].contains(&account));
-        if !matches_account || !(options.include_rejected || entry.outcome.is_settled()) {
+        let matches_participant =
+            participant_filter.is_none_or(|filter| filter.may_match_entry(entry));
+        if !matches_account
+            || !matches_participant
+            || !(options.include_rejected || entry.outcome.is_settled())
+        {
             return Err(format!("entry {} does not match the filter", entry.cursor));
         }
         min_cursor = entry.cursor.next();

@@ -20,6 +20,7 @@ mod message;
 mod observer;
 mod options;
 mod participant;
+mod participant_filter;
 mod pool;
 mod proofs;
 mod reads;

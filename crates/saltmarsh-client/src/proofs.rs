@@ -4,7 +4,9 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use saltmarsh_api::{BundleRequest, ClaimRequest, JSON_CONTENT_TYPE, ProofQuery, paths};
-use saltmarsh_types::{MAX_PROOF_FILE_BYTES, Proof, VerifiedFinalization, VerifiedProof};
+use saltmarsh_types::{
+    MAX_PROOF_FILE_BYTES, Parameters, Proof, VerifiedFinalization, VerifiedProof,
+};
 
 use crate::hedge::ReadPolicy;
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
@@ -36,6 +38,8 @@ impl Client {
                 .map_err(|error| response.build_error(error))?;
             check_coverage(&contents, claims, &response)?;
             // An old proof of a balance is valid too.
+            check_checkpoint_heights(&contents, self.genesis().parameters())
+                .map_err(|reason| response.build_error(reason))?;
             self.accept_height(finalization.header().height, min_height, &response)
                 .await?;
             Ok(CheckedProof {
@@ -135,6 +139,25 @@ fn build_proof_request(claims: &[ClaimRequest], query: ProofQuery) -> Request {
     .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
 }
 
+/// Requires balances of the certified header's checkpoint or of the previous one, which a validator
+/// serves while its latest snapshot is unfinished or damaged.
+fn check_checkpoint_heights(proof: &VerifiedProof, parameters: &Parameters) -> Result<(), String> {
+    let latest_height = proof.finalization().header().checkpoint_height;
+    let min_height = latest_height
+        .0
+        .saturating_sub(parameters.checkpoint_interval_blocks);
+    match proof
+        .list_balances()
+        .map(|balance| balance.checkpoint_height())
+        .min()
+    {
+        Some(height) if height.0 < min_height => Err(format!(
+            "checkpoint_height {height} of a balance is below the minimum {min_height}"
+        )),
+        _ => Ok(()),
+    }
+}
+
 fn check_coverage(
     proof: &VerifiedProof,
     claims: &[ClaimRequest],
@@ -164,5 +187,33 @@ fn check_coverage(
             "the proof does not contain the requested claim {claim:?}"
         ))),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::Height;
+    use saltmarsh_types::testing::SampleHistory;
+
+    use super::*;
+
+    #[test]
+    fn accepts_balances_of_the_latest_two_checkpoints_only() {
+        let mut sample = SampleHistory::build();
+        let error = "checkpoint_height 4 of a balance is below the minimum 8";
+        for (checkpoint_height, expected) in [(4, Ok(())), (8, Ok(())), (12, Err(error.into()))] {
+            let certified = sample
+                .chain
+                .append_block_with(Vec::new(), Vec::new(), |header| {
+                    header.checkpoint_height = Height(checkpoint_height);
+                });
+            let certified_height = certified.header.height.0;
+            let proof = sample.prove_balances(certified_height, 6, &[3]);
+            let verified = proof.verify(sample.chain.validators()).unwrap();
+            assert_eq!(
+                check_checkpoint_heights(&verified, sample.network.genesis.parameters()),
+                expected
+            );
+        }
     }
 }

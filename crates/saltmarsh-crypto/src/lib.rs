@@ -14,6 +14,7 @@ mod keys;
 pub mod merkle;
 mod ml_dsa;
 mod multi_buffer;
+mod salt;
 mod scheme;
 mod unroll;
 
@@ -23,5 +24,6 @@ pub use crate::hash::{Digest, Hasher, hash_bytes, hash_parts};
 pub use crate::keys::{PublicKey, SecretKey, Signature, VerifyItem, verify_batch};
 pub use crate::ml_dsa::MlDsa44;
 pub use crate::multi_buffer::Sha256Backend;
+pub use crate::salt::{SALT_BYTES, Salt, generate_salts};
 pub use crate::scheme::{Scheme, SignatureScheme, Signer, Verifier, register_scheme};
 pub use zeroize::Zeroizing;

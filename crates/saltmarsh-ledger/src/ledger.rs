@@ -71,6 +71,7 @@ impl Ledger {
                 ownership,
             },
             supply,
+            salt_seed: Digest::ZERO,
             window: DeduplicationWindow::default(),
             latest_checkpoint: Arc::default(),
         };
@@ -283,6 +284,7 @@ impl Ledger {
             validator_set: next_validator_set,
             registry: execution.registry,
             supply: execution.supply,
+            salt_seed: parent.derive_child_salt_seed(&block.batches),
             window: parent.window.apply_block(header.height, keys, |key| {
                 is_expired(parameters, key, header.timestamp_ms)
             }),

@@ -2,14 +2,17 @@
 
 use std::sync::{Arc, OnceLock};
 
+use saltmarsh_crypto::Hasher;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::{
-    BatchKey, Digest, Header, Height, Parameters, ValidatorSet, hash_history_leaf,
+    Batch, BatchKey, Digest, Header, Height, Parameters, ValidatorSet, hash_history_leaf,
     impl_struct_codec,
 };
 
 use crate::deduplication::DeduplicationWindow;
 use crate::registry::Registry;
+
+const SALT_SEED_TAG: &[u8; 8] = b"SM1:SEED";
 
 /// Cumulative amounts in minor units. Genesis balances count as issued.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -44,6 +47,8 @@ pub(crate) struct BlockState {
     pub validator_set: ValidatorSet,
     pub registry: Registry,
     pub supply: Supply,
+    /// The key of the account salts. Proofs and headers must not reveal it.
+    pub salt_seed: Digest,
     pub window: DeduplicationWindow,
     /// The latest checkpoint at or below this block.
     pub latest_checkpoint: Arc<CheckpointRoot>,
@@ -53,6 +58,17 @@ impl BlockState {
     /// Returns the height at which `key` executed, unless it has expired since.
     pub fn find_batch_height(&self, key: &BatchKey) -> Option<Height> {
         self.window.find_height(key, self.header.height)
+    }
+
+    /// Returns the `salt_seed` of a child that contains `batches`. An empty block changes it too.
+    pub fn derive_child_salt_seed(&self, batches: &[Batch]) -> Digest {
+        let mut hasher = Hasher::new();
+        hasher.update(SALT_SEED_TAG);
+        hasher.update(&self.salt_seed.0);
+        for batch in batches {
+            hasher.update(&batch.derive_salt_key().0);
+        }
+        hasher.finalize()
     }
 
     pub fn build_child_history(&self) -> Frontier {

@@ -15,6 +15,9 @@ pub const MAX_TRANSFERS: usize = 4000;
 
 const BODY_TAG: &[u8; 8] = b"SM1:BODY";
 const SIGNING_TAG: &[u8; 8] = b"SM1:BTCH";
+const SALT_KEY_TAG: &[u8; 8] = b"SM1:SALT";
+/// This prefix of a signature contains Falcon's nonce or ML-DSA's commitment hash.
+const RANDOM_PREFIX_BYTES: usize = 41;
 const TRANSFERS_KIND: u8 = 0;
 const OPERATION_KIND: u8 = 1;
 
@@ -175,6 +178,13 @@ impl Batch {
 
     pub fn signature(&self) -> &Signature {
         &self.0.signature
+    }
+
+    /// Returns the key of the receipts' salts. It depends on the signature, which no proof contains.
+    pub fn derive_salt_key(&self) -> Digest {
+        let signature = self.signature();
+        let prefix = &signature[..signature.len().min(RANDOM_PREFIX_BYTES)];
+        hash_parts(&[SALT_KEY_TAG, prefix])
     }
 
     /// The canonical encoding, signature included.

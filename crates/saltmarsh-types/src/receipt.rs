@@ -1,12 +1,15 @@
 //! Outcomes, and the receipts that are the leaves of a block's receipts tree.
+//!
+//! A leaf is a receipt followed by its salt. Nothing in a leaf allows testing a guess of another
+//! transfer, so the receipt of a transfer does not contain the batch digest.
 
-use saltmarsh_crypto::{Digest, merkle};
+use saltmarsh_crypto::{Digest, SALT_BYTES, Salt, generate_salts, merkle};
 use serde::{Deserialize, Serialize};
 
 use crate::{Batch, BatchKey, Decode, DecodeError, Encode, Reader, Transfer, impl_struct_codec};
 
 /// Largest encoded receipt, in bytes.
-pub const MAX_RECEIPT_BYTES: usize = 93;
+pub const MAX_RECEIPT_BYTES: usize = 62;
 
 /// The final result of one transfer or operation. Every value but `Settled` is a rejection, which
 /// changes nothing.
@@ -69,36 +72,93 @@ impl Decode for Outcome {
     }
 }
 
+/// What a receipt reports the outcome of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReceiptSubject {
+    Operation { batch_digest: Digest },
+    Transfer(Transfer),
+}
+
+impl Encode for ReceiptSubject {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Operation { batch_digest } => {
+                output.push(0);
+                batch_digest.encode(output);
+            }
+            Self::Transfer(transfer) => {
+                output.push(1);
+                transfer.encode(output);
+            }
+        }
+    }
+}
+
+impl Decode for ReceiptSubject {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.read::<u8>()? {
+            0 => Ok(Self::Operation {
+                batch_digest: reader.read()?,
+            }),
+            1 => Ok(Self::Transfer(reader.read()?)),
+            kind => Err(DecodeError::unsupported("receipt subject kind", kind)),
+        }
+    }
+}
+
 /// The record of one executed transfer or operation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Receipt {
     pub batch_key: BatchKey,
-    pub batch_digest: Digest,
     /// The transfer's index in its batch.
     pub index: u16,
-    /// `None` for an operation, which `batch_digest` identifies.
-    pub transfer: Option<Transfer>,
+    /// Whether this is the batch's last receipt. It prevents claiming a prefix as a whole batch.
+    pub is_last: bool,
+    pub subject: ReceiptSubject,
     pub outcome: Outcome,
 }
 
 impl Receipt {
     /// `index` is below the receipt count of `batch`.
-    pub(crate) fn new(batch: &Batch, index: usize, outcome: Outcome) -> Self {
+    #[inline]
+    pub fn new(batch: &Batch, index: usize, outcome: Outcome) -> Self {
         Self {
             batch_key: batch.key(),
-            batch_digest: batch.digest(),
             index: index as u16,
-            transfer: batch.transfers().get(index).copied(),
+            is_last: index + 1 == batch.receipt_count(),
+            subject: match batch.transfers().get(index) {
+                Some(&transfer) => ReceiptSubject::Transfer(transfer),
+                None => ReceiptSubject::Operation {
+                    batch_digest: batch.digest(),
+                },
+            },
             outcome,
+        }
+    }
+
+    /// `None` for an operation.
+    pub fn transfer(&self) -> Option<Transfer> {
+        match self.subject {
+            ReceiptSubject::Transfer(transfer) => Some(transfer),
+            ReceiptSubject::Operation { .. } => None,
+        }
+    }
+
+    /// `None` for a transfer.
+    pub fn batch_digest(&self) -> Option<Digest> {
+        match self.subject {
+            ReceiptSubject::Transfer(_) => None,
+            ReceiptSubject::Operation { batch_digest } => Some(batch_digest),
         }
     }
 }
 
 impl_struct_codec!(Receipt {
     batch_key,
-    batch_digest,
     index,
-    transfer,
+    is_last,
+    subject,
     outcome
 });
 
@@ -114,19 +174,32 @@ pub fn list_receipts<'a>(
         .map(|((batch, index), &outcome)| Receipt::new(batch, index, outcome))
 }
 
-/// Returns the Merkle leaf hash of each receipt of `batches`.
+/// Returns the Merkle leaf hash of each receipt of `batches`, which have their signatures.
 pub fn hash_receipts(batches: &[Batch], outcomes: &[Outcome]) -> Vec<Digest> {
+    let mut salts = Vec::with_capacity(outcomes.len());
+    for batch in batches {
+        salts.extend(generate_salts(batch.derive_salt_key(), 0).take(batch.receipt_count()));
+    }
+    hash_receipt_leaves(list_receipts(batches, outcomes), &salts)
+}
+
+/// Returns the Merkle leaf hash of each of `receipts`. `salts` has one item per receipt.
+pub(crate) fn hash_receipt_leaves(
+    mut receipts: impl Iterator<Item = Receipt>,
+    salts: &[Salt],
+) -> Vec<Digest> {
     // A chunk's encodings stay in the processor's cache until they are hashed.
     const CHUNK_RECEIPTS: usize = 256;
-    let mut leaf_hashes = Vec::with_capacity(outcomes.len());
-    let mut receipts = list_receipts(batches, outcomes).peekable();
-    let mut buffer = Vec::with_capacity(outcomes.len().min(CHUNK_RECEIPTS) * MAX_RECEIPT_BYTES);
+    const MAX_LEAF_BYTES: usize = MAX_RECEIPT_BYTES + SALT_BYTES;
+    let mut leaf_hashes = Vec::with_capacity(salts.len());
+    let mut buffer = Vec::with_capacity(salts.len().min(CHUNK_RECEIPTS) * MAX_LEAF_BYTES);
     let mut ranges = Vec::new();
-    while receipts.peek().is_some() {
+    for chunk in salts.chunks(CHUNK_RECEIPTS) {
         buffer.clear();
-        for receipt in receipts.by_ref().take(CHUNK_RECEIPTS) {
+        for (salt, receipt) in chunk.iter().zip(&mut receipts) {
             let start_offset = buffer.len();
             receipt.encode(&mut buffer);
+            salt.encode(&mut buffer);
             ranges.push(start_offset..buffer.len());
         }
         let leaves: Vec<&[u8]> = ranges.drain(..).map(|range| &buffer[range]).collect();

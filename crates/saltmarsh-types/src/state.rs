@@ -1,11 +1,11 @@
 //! The ledger state commitment: the preimage of a header's `state_root`.
 
-use saltmarsh_crypto::{Digest, hash_parts, merkle};
+use saltmarsh_crypto::{Digest, Salt, hash_parts, merkle};
 
 use crate::{AccountId, Encode, Height, ParticipantId, impl_struct_codec};
 
 /// Size of an encoded [`AccountRecord`], in bytes.
-pub const ACCOUNT_RECORD_BYTES: usize = 16;
+pub const ACCOUNT_RECORD_BYTES: usize = 32;
 
 const STATE_TAG: &[u8; 8] = b"SM1:STAT";
 
@@ -15,12 +15,15 @@ pub struct AccountRecord {
     pub account: AccountId,
     pub owner: ParticipantId,
     pub balance: u64,
+    /// Hides `balance` from the holder of an adjacent leaf's proof. It differs in each checkpoint.
+    pub salt: Salt,
 }
 
 impl_struct_codec!(AccountRecord {
     account,
     owner,
-    balance
+    balance,
+    salt
 });
 
 /// Returns the Merkle leaf hash of each element of `records`.

@@ -118,6 +118,6 @@ fn rejects_mutated_and_truncated_proofs() {
 fn size_bound_matches_the_documented_table() {
     assert_eq!(
         [4, 151, 601, 1000].map(compute_max_proof_bytes),
-        [4198, 69_484, 269_341, 446_546]
+        [4183, 69_469, 269_326, 446_531]
     );
 }

@@ -66,13 +66,7 @@ impl Analysis<'_> {
         let execution = self.get_execution(proof.sequence)?;
         let batch = self.rebuild_batch(proof.sequence)?;
         let index = usize::from(proof.transfer_index);
-        let receipt = Receipt {
-            batch_key: batch.key(),
-            batch_digest: batch.digest(),
-            index: proof.transfer_index,
-            transfer: Some(*batch.transfers().get(index)?),
-            outcome: *execution.outcomes.to_vec().get(index)?,
-        };
+        let receipt = Receipt::new(&batch, index, *execution.outcomes.to_vec().get(index)?);
         Some(hash_receipt(self.ledger[&execution.height].block, &receipt))
     }
 }

@@ -63,3 +63,18 @@ async fn confirmed_feed_has_the_entries_that_one_validator_omits() {
         .unwrap();
     assert_eq!(first_page.unwrap(), expected[..7]);
 }
+
+#[tokio::test]
+async fn rejects_proven_entries_that_the_participant_filter_excludes() {
+    let (fixture, entries) = start_with_entries().await;
+    fixture
+        .network
+        .set_behavior([0], Behavior::IgnoreParticipantFilter);
+    for (participant, expected) in [(0, &entries[..7]), (1, &[])] {
+        let mut feed = fixture.client.open_feed(FeedOptions {
+            participant: Some(saltmarsh_types::ParticipantId(participant)),
+            ..FeedOptions::default()
+        });
+        assert_eq!(feed.next_page(false).await.unwrap(), expected);
+    }
+}

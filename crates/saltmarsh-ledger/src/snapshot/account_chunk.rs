@@ -4,6 +4,7 @@
 //! length) runs, and the balances. With the group roots, a proof hashes one group only.
 
 use bytes::Bytes;
+use saltmarsh_crypto::generate_salts;
 use saltmarsh_crypto::merkle::{self, MerkleTree};
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
@@ -20,6 +21,7 @@ const GROUP_ACCOUNTS: usize = 1 << 10;
 
 pub(super) struct AccountChunk {
     first_account: u32,
+    salt_seed: Digest,
     group_roots: Vec<Digest>,
     /// Numbers accounts from the start of the chunk.
     pub ownership: Ownership,
@@ -28,7 +30,12 @@ pub(super) struct AccountChunk {
 
 impl AccountChunk {
     /// Builds and hashes chunk `chunk_index` from the ownership of all accounts.
-    pub fn new(chunk_index: usize, all_owners: &Ownership, balances: Vec<u64>) -> Self {
+    pub fn new(
+        chunk_index: usize,
+        salt_seed: Digest,
+        all_owners: &Ownership,
+        balances: Vec<u64>,
+    ) -> Self {
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
         let end = first_account + balances.len() as u32;
         let mut ownership = Ownership::default();
@@ -39,6 +46,7 @@ impl AccountChunk {
         }
         let mut chunk = Self {
             first_account,
+            salt_seed,
             group_roots: Vec::new(),
             ownership,
             balances,
@@ -49,6 +57,7 @@ impl AccountChunk {
 
     pub fn decode(
         chunk_index: usize,
+        salt_seed: Digest,
         account_count: usize,
         bytes: Bytes,
     ) -> Result<Self, DecodeError> {
@@ -85,6 +94,7 @@ impl AccountChunk {
         let first_account = (chunk_index * CHUNK_ACCOUNTS) as u32;
         Ok(Self {
             first_account,
+            salt_seed,
             group_roots,
             ownership,
             balances,
@@ -114,7 +124,8 @@ impl AccountChunk {
         let end = (start + GROUP_ACCOUNTS as u32).min(self.balances.len() as u32);
         let mut ranges = self.ownership.get_ranges_from(AccountId(start));
         (start..end)
-            .map(|index| {
+            .zip(generate_salts(self.salt_seed, self.first_account + start))
+            .map(|(index, salt)| {
                 if index == ranges[0].end() {
                     ranges = &ranges[1..];
                 }
@@ -122,6 +133,7 @@ impl AccountChunk {
                     account: AccountId(self.first_account + index),
                     owner: ranges[0].owner,
                     balance: self.balances[index as usize],
+                    salt,
                 }
             })
             .collect()

@@ -60,7 +60,9 @@ impl CheckpointJob {
         let (account_chunk_roots, mut chunks): (_, Vec<Bytes>) = balance_chunks
             .into_iter()
             .enumerate()
-            .map(|(chunk_index, balances)| AccountChunk::new(chunk_index, ownership, balances))
+            .map(|(chunk_index, balances)| {
+                AccountChunk::new(chunk_index, state.salt_seed, ownership, balances)
+            })
             .map(|chunk| (chunk.compute_root(), Bytes::from(chunk.to_bytes())))
             .unzip();
         let metadata_chunks = encode_metadata_chunks(&state);
@@ -70,6 +72,7 @@ impl CheckpointJob {
                 history: state.history.clone(),
                 validator_set: state.validator_set.clone(),
                 supply: state.supply,
+                salt_seed: state.salt_seed,
                 chunk_digests: metadata_chunks
                     .iter()
                     .map(|chunk| hash_bytes(chunk))

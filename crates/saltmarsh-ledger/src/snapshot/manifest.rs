@@ -23,6 +23,7 @@ pub(super) struct Metadata {
     pub history: Frontier,
     pub validator_set: ValidatorSet,
     pub supply: Supply,
+    pub salt_seed: Digest,
     /// SHA-256 of each metadata chunk.
     pub chunk_digests: Vec<Digest>,
 }
@@ -41,6 +42,7 @@ impl Encode for Metadata {
             .for_each(|peak| peak.encode(output));
         self.validator_set.encode(output);
         self.supply.encode(output);
+        self.salt_seed.encode(output);
         write_list(output, &self.chunk_digests);
     }
 }
@@ -56,6 +58,7 @@ impl Decode for Metadata {
             header,
             validator_set: reader.read()?,
             supply: reader.read()?,
+            salt_seed: reader.read()?,
             chunk_digests: reader.read_list("metadata chunk count", MAX_METADATA_CHUNKS)?,
         })
     }
@@ -163,7 +166,8 @@ impl SnapshotManifest {
         bytes: Bytes,
     ) -> Result<AccountChunk, SnapshotError> {
         let account_count = CHUNK_ACCOUNTS.min(self.account_count - chunk_index * CHUNK_ACCOUNTS);
-        let chunk = AccountChunk::decode(chunk_index, account_count, bytes)?;
+        let chunk =
+            AccountChunk::decode(chunk_index, self.metadata.salt_seed, account_count, bytes)?;
         if chunk.compute_root() != self.account_chunk_roots[chunk_index] {
             return Err(SnapshotError::ChunkMismatch(chunk_index));
         }

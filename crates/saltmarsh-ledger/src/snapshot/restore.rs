@@ -61,6 +61,7 @@ fn decode_state(
         history,
         validator_set,
         supply,
+        salt_seed,
         ..
     } = manifest.metadata.clone();
     let mut reader = Reader::new(metadata_bytes);
@@ -83,6 +84,7 @@ fn decode_state(
         validator_set,
         registry,
         supply,
+        salt_seed,
         window,
         latest_checkpoint,
     })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use saltmarsh_crypto::merkle::MerkleTree;
+use saltmarsh_crypto::{Digest, generate_salts, hash_parts};
 use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotError, SnapshotManifest, Validity};
 use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{AccountId, AccountRecord, Decode, Encode, Height, hash_account_leaves};
@@ -18,13 +19,31 @@ fn finalize_blocks(fixture: &mut Fixture, block_count: u64) {
 }
 
 fn create_checkpoint(account_count: u32) -> (Fixture, Checkpoint) {
+    let (fixture, checkpoint, _) = create_checkpoint_with_seed(account_count);
+    (fixture, checkpoint)
+}
+
+/// Also returns the salt seed that the specification defines. The second block is empty.
+fn create_checkpoint_with_seed(account_count: u32) -> (Fixture, Checkpoint, Digest) {
     let mut fixture = Fixture::new(&TestConfig {
         account_count,
         ..build_checkpoint_config(3, 1)
     });
-    finalize_blocks(&mut fixture, 3);
+    let mut salt_seed = Digest::ZERO;
+    for batch_count in [2, 0, 1] {
+        let batches: Vec<_> = (0..batch_count)
+            .map(|_| fixture.sign_transfers(0, &[(0, 19, 1)]))
+            .collect();
+        fixture.finalize_batches(&batches);
+        // The fixture's signatures are shorter than the 41-byte prefix.
+        let salt_keys: Vec<_> = batches
+            .iter()
+            .flat_map(|batch| hash_parts(&[b"SM1:SALT", batch.signature()]).0)
+            .collect();
+        salt_seed = hash_parts(&[b"SM1:SEED", &salt_seed.0, &salt_keys]);
+    }
     let checkpoint = fixture.ledger.take_checkpoint_jobs().remove(0).run();
-    (fixture, checkpoint)
+    (fixture, checkpoint, salt_seed)
 }
 
 #[test]
@@ -100,7 +119,7 @@ fn drops_jobs_of_pruned_forks() {
 #[test]
 fn account_paths_equal_those_of_one_tree_over_all_accounts() {
     for account_count in [1, 20, 1025, 131_072, 263_200] {
-        let (fixture, checkpoint) = create_checkpoint(account_count);
+        let (fixture, checkpoint, salt_seed) = create_checkpoint_with_seed(account_count);
         let (manifest, restored) = (
             checkpoint.manifest(),
             fixture.restore_checkpoint(&checkpoint).get_reader(),
@@ -111,10 +130,12 @@ fn account_paths_equal_those_of_one_tree_over_all_accounts() {
         );
         let records: Vec<_> = (0..)
             .zip(fixture.network.list_owners())
-            .map(|(index, owner)| AccountRecord {
+            .zip(generate_salts(salt_seed, 0))
+            .map(|((index, owner), salt)| AccountRecord {
                 account: AccountId(index),
                 owner,
                 balance: fixture.get_balance(index),
+                salt,
             })
             .collect();
         let tree = MerkleTree::new(hash_account_leaves(&records));

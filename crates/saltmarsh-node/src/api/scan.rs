@@ -217,18 +217,12 @@ pub(super) fn list_entries(
             .filter(move |(_, (transfer, outcome))| {
                 is_match(batch_key.participant, transfer, **outcome)
             })
-            .filter_map(move |(index, (&transfer, &outcome))| {
+            .filter_map(move |(index, (_, &outcome))| {
                 let cursor = Cursor {
                     height: block.header.height,
                     index: (executed.first_receipt_index + index) as u16,
                 };
-                let receipt = Receipt {
-                    batch_key,
-                    batch_digest: executed.batch.digest(),
-                    index: index as u16,
-                    transfer: Some(transfer),
-                    outcome,
-                };
+                let receipt = Receipt::new(executed.batch, index, outcome);
                 FeedEntry::from_receipt(cursor, block.header.timestamp_ms, &receipt)
             })
     })

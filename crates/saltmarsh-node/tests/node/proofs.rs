@@ -24,7 +24,7 @@ async fn proves_transfers_batches_blocks_and_bundles() {
     let verified = proof.verify(validators).unwrap();
     let transfers: Vec<_> = verified
         .list_receipts()
-        .map(|receipt| receipt.receipt().transfer)
+        .map(|receipt| receipt.receipt().transfer())
         .collect();
     assert_eq!(transfers, [Some(batch.transfers()[1])]);
 

@@ -196,6 +196,9 @@ fn write_encoding_mutations(writer: &mut Writer, sample: &SampleHistory) {
     let end = bytes.len();
     let scheme = 9 + HEADER_BYTES + proof.finalization.certificate.vote.to_bytes().len();
     let block_count = end - proof.claims.to_bytes().len() + 8;
+    // Two counts, two kinds, the position, the batch key and the index precede it.
+    let is_last = block_count + 2 + 2 + 2 + 20 + 2;
+    let outcome = end - 4 - saltmarsh_crypto::SALT_BYTES;
     let edits: [(_, _, &[u8]); _] = [
         ("empty-file", 0..end, &[]),
         ("wrong-magic", 0..8, b"SALTCHAN"),
@@ -218,7 +221,8 @@ fn write_encoding_mutations(writer: &mut Writer, sample: &SampleHistory) {
             block_count + 1..block_count + 2,
             &[3],
         ),
-        ("unknown-outcome", end - 4..end - 3, &[0xff]),
+        ("invalid-last-flag", is_last..is_last + 1, &[2]),
+        ("unknown-outcome", outcome..outcome + 1, &[0xff]),
         ("invalid-option-flag", end - 2..end - 1, &[2]),
         ("truncated", end - 1..end, &[]),
         ("trailing-byte", end..end, &[0]),

@@ -3,7 +3,7 @@
 use saltmarsh_types::testing::SampleHistory;
 use saltmarsh_types::{
     BalanceClaims, Batch, BatchContent, BlockClaim, ClaimedHeader, ClaimedReceipts, Digest,
-    HeaderSummary, Outcome, Proof, Receipt, Transfer,
+    HeaderSummary, Outcome, Proof, Receipt, ReceiptSubject, Transfer,
 };
 
 use crate::writer::{VALID, Writer};
@@ -77,16 +77,24 @@ fn get_block(proof: &mut Proof) -> &mut BlockClaim {
 
 fn get_receipt(proof: &mut Proof) -> &mut Receipt {
     match &mut get_block(proof).receipts[0].content {
-        ClaimedReceipts::Single(receipt) => receipt,
+        ClaimedReceipts::Single { receipt, .. } => receipt,
         ClaimedReceipts::Batch { .. } => panic!("the first claim is a batch"),
     }
 }
 
 fn get_transfer(proof: &mut Proof) -> &mut Transfer {
-    get_receipt(proof)
-        .transfer
-        .as_mut()
-        .expect("the first receipt is a transfer")
+    match &mut get_receipt(proof).subject {
+        ReceiptSubject::Transfer(transfer) => transfer,
+        ReceiptSubject::Operation { .. } => panic!("the first receipt is an operation"),
+    }
+}
+
+/// Flips a bit of the first claim's salt or salt key.
+fn flip_salt_bit(proof: &mut Proof) {
+    match &mut get_block(proof).receipts[0].content {
+        ClaimedReceipts::Single { salt, .. } => salt[0] ^= 1,
+        ClaimedReceipts::Batch { salt_key, .. } => salt_key.0[0] ^= 1,
+    }
 }
 
 fn get_summary(proof: &mut Proof) -> &mut HeaderSummary {
@@ -119,6 +127,10 @@ fn write_receipt_mutations(writer: &mut Writer, sample: &SampleHistory) {
             }),
             ("changed-participant", RECEIPTS, &|proof| {
                 get_receipt(proof).batch_key.participant.0 += 1
+            }),
+            ("changed-receipt-salt", RECEIPTS, &flip_salt_bit),
+            ("changed-last-flag", RECEIPTS, &|proof| {
+                get_receipt(proof).is_last = true
             }),
             ("changed-position", RECEIPTS, &|proof| {
                 get_block(proof).receipts[0].position = 2
@@ -238,6 +250,7 @@ fn write_batch_mutations(writer: &mut Writer, sample: &SampleHistory) {
     let set_batch = |proof: &mut Proof, batch, outcomes: &[Outcome]| {
         get_block(proof).receipts[0].content = ClaimedReceipts::Batch {
             batch,
+            salt_key: signed.derive_salt_key(),
             outcomes: outcomes.to_vec(),
         };
     };
@@ -247,6 +260,7 @@ fn write_batch_mutations(writer: &mut Writer, sample: &SampleHistory) {
             ("batch-with-changed-outcome", RECEIPTS, &|proof| {
                 set_batch(proof, build_prefix(5), &[Outcome::Settled; 5])
             }),
+            ("batch-with-changed-salt-key", RECEIPTS, &flip_salt_bit),
             ("batch-with-signature", MALFORMED, &|proof| {
                 set_batch(proof, signed.clone(), &block.outcomes[..5])
             }),
@@ -271,6 +285,9 @@ fn write_balance_mutations(writer: &mut Writer, sample: &SampleHistory) {
             }),
             ("changed-account", STATE, &|proof| {
                 get_balances(proof).records[0].account.0 = 2
+            }),
+            ("changed-account-salt", STATE, &|proof| {
+                get_balances(proof).records[0].salt[0] ^= 1
             }),
             ("changed-owner", STATE, &|proof| {
                 get_balances(proof).records[0].owner.0 = 1

@@ -187,10 +187,10 @@ fn describe_proof(proof: &VerifiedProof) -> Value {
             "position": verified.position(),
             "participant": receipt.batch_key.participant,
             "batch_id": receipt.batch_key.id,
-            "batch_digest": receipt.batch_digest,
+            "batch_digest": receipt.batch_digest(),
             "index": receipt.index,
             "outcome": receipt.outcome,
-            "transfer": receipt.transfer.map(|transfer| json!({
+            "transfer": receipt.transfer().map(|transfer| json!({
                 "payer": transfer.payer,
                 "payee": transfer.payee,
                 "amount": transfer.amount.to_string(),

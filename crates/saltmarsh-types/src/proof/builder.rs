@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_crypto::merkle::{self, MerkleTree};
-use saltmarsh_crypto::{Digest, Signature};
+use saltmarsh_crypto::{Digest, Signature, generate_salts};
 
 use super::multiproof::PathNodes;
 use crate::{
@@ -91,15 +91,14 @@ impl ClaimsBuilder {
         position: usize,
         receipts_tree: Option<&MerkleTree>,
     ) -> Result<(), ClaimsBuilderError> {
-        let receipt = block
+        let content = block
             .list_batches()
             .find_map(|executed| {
                 let index = position.checked_sub(executed.first_receipt_index)?;
-                Some(Receipt::new(
-                    executed.batch,
-                    index,
-                    *executed.outcomes.get(index)?,
-                ))
+                Some(ClaimedReceipts::Single {
+                    receipt: Receipt::new(executed.batch, index, *executed.outcomes.get(index)?),
+                    salt: generate_salts(executed.batch.derive_salt_key(), index as u32).next()?,
+                })
             })
             .ok_or(ClaimsBuilderError::UnknownReceipt {
                 height: block.header.height,
@@ -107,7 +106,7 @@ impl ClaimsBuilder {
             })?;
         let claim = ReceiptClaim {
             position: position as u16,
-            content: ClaimedReceipts::Single(receipt),
+            content,
         };
         self.insert_receipts(block, history_path, claim, receipts_tree)
     }
@@ -133,6 +132,7 @@ impl ClaimsBuilder {
             position: executed.first_receipt_index as u16,
             content: ClaimedReceipts::Batch {
                 batch,
+                salt_key: executed.batch.derive_salt_key(),
                 outcomes: executed.outcomes.to_vec(),
             },
         };

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use saltmarsh_crypto::Digest;
+use saltmarsh_crypto::{Digest, Salt};
 
 use crate::codec::write_list;
 use crate::{
@@ -126,7 +126,7 @@ impl_struct_codec!(ReceiptClaim { position, content });
 impl ReceiptClaim {
     pub(super) fn list_positions(&self) -> Range<u64> {
         let receipt_count = match &self.content {
-            ClaimedReceipts::Single(_) => 1,
+            ClaimedReceipts::Single { .. } => 1,
             ClaimedReceipts::Batch { batch, .. } => batch.receipt_count() as u64,
         };
         u64::from(self.position)..u64::from(self.position) + receipt_count
@@ -135,10 +135,15 @@ impl ReceiptClaim {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ClaimedReceipts {
-    Single(Receipt),
+    Single {
+        receipt: Receipt,
+        salt: Salt,
+    },
     /// All receipts of `batch`. Its signature is empty, because no receipt authenticates it.
     Batch {
         batch: Batch,
+        /// [`Batch::derive_salt_key`] of the signed batch.
+        salt_key: Digest,
         outcomes: Vec<Outcome>,
     },
 }
@@ -146,13 +151,19 @@ pub enum ClaimedReceipts {
 impl Encode for ClaimedReceipts {
     fn encode(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Single(receipt) => {
+            Self::Single { receipt, salt } => {
                 output.push(0);
                 receipt.encode(output);
+                salt.encode(output);
             }
-            Self::Batch { batch, outcomes } => {
+            Self::Batch {
+                batch,
+                salt_key,
+                outcomes,
+            } => {
                 output.push(1);
                 batch.encode(output);
+                salt_key.encode(output);
                 write_outcomes(output, outcomes);
             }
         }
@@ -162,11 +173,19 @@ impl Encode for ClaimedReceipts {
 impl Decode for ClaimedReceipts {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read::<u8>()? {
-            0 => Ok(Self::Single(reader.read()?)),
+            0 => Ok(Self::Single {
+                receipt: reader.read()?,
+                salt: reader.read()?,
+            }),
             1 => {
                 let batch: Batch = reader.read()?;
+                let salt_key = reader.read()?;
                 let outcomes = read_outcomes(reader, batch.receipt_count())?;
-                Ok(Self::Batch { batch, outcomes })
+                Ok(Self::Batch {
+                    batch,
+                    salt_key,
+                    outcomes,
+                })
             }
             kind => Err(DecodeError::unsupported("receipt claim kind", kind)),
         }

@@ -1,6 +1,6 @@
 //! The binary files that an auditor receives, and their size bounds.
 
-use saltmarsh_crypto::Scheme;
+use saltmarsh_crypto::{SALT_BYTES, Scheme};
 
 use crate::{
     Claims, Decode, DecodeError, Encode, Evidence, Finalization, FormatVersion, HEADER_BYTES,
@@ -30,6 +30,7 @@ pub fn get_max_proof_bytes(validator_count: usize, scheme: Scheme) -> usize {
         + VOTE_BYTES
         + HEADER_SUMMARY_BYTES
         + MAX_RECEIPT_BYTES
+        + SALT_BYTES
         + 32 * (HISTORY_DEPTH + RECEIPTS_DEPTH)
         + bitmap_bytes
         + get_quorum(validator_count) * scheme.signature_size()

@@ -30,10 +30,10 @@ impl VerifiedProof {
     pub fn list_receipts(&self) -> impl Iterator<Item = VerifiedReceipt<'_>> {
         self.list_receipt_claims().flat_map(|(block, claim)| {
             let receipts = match &claim.content {
-                ClaimedReceipts::Single(receipt) => vec![*receipt],
-                ClaimedReceipts::Batch { batch, outcomes } => {
-                    list_receipts(std::slice::from_ref(batch), outcomes).collect()
-                }
+                ClaimedReceipts::Single { receipt, .. } => vec![*receipt],
+                ClaimedReceipts::Batch {
+                    batch, outcomes, ..
+                } => list_receipts(std::slice::from_ref(batch), outcomes).collect(),
             };
             (usize::from(claim.position)..)
                 .zip(receipts)
@@ -49,8 +49,10 @@ impl VerifiedProof {
     pub fn list_batches(&self) -> impl Iterator<Item = VerifiedBatch<'_>> {
         self.list_receipt_claims()
             .filter_map(|(block, claim)| match &claim.content {
-                ClaimedReceipts::Single(_) => None,
-                ClaimedReceipts::Batch { batch, outcomes } => Some(VerifiedBatch {
+                ClaimedReceipts::Single { .. } => None,
+                ClaimedReceipts::Batch {
+                    batch, outcomes, ..
+                } => Some(VerifiedBatch {
                     block,
                     first_position: claim.position.into(),
                     batch,

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use saltmarsh_crypto::{Digest, merkle};
+use saltmarsh_crypto::{Digest, generate_salts, merkle};
 
 use super::multiproof::compute_root;
 use crate::{
-    BalanceClaims, BlockClaim, ClaimedHeader, ClaimedReceipts, Claims, Encode, Finalization,
-    Header, HeaderSummary, NetworkId, Proof, ProofError, StateSummary, ValidatorSet,
-    VerifiedBalance, VerifiedBlock, VerifiedProof, hash_account_leaves, hash_history_leaf,
-    hash_receipts,
+    BalanceClaims, BlockClaim, ClaimedHeader, ClaimedReceipts, Claims, Finalization, Header,
+    HeaderSummary, NetworkId, Proof, ProofError, StateSummary, ValidatorSet, VerifiedBalance,
+    VerifiedBlock, VerifiedProof, hash_account_leaves, hash_history_leaf, hash_receipt_leaves,
+    list_receipts,
 };
 
 impl Proof {
@@ -160,13 +160,20 @@ fn derive_receipts_root(
     let mut leaves = Vec::new();
     for receipts in &claim.receipts {
         let leaf_hashes = match &receipts.content {
-            ClaimedReceipts::Single(receipt) => vec![merkle::hash_leaf(&receipt.to_bytes())],
-            ClaimedReceipts::Batch { batch, outcomes } => {
+            ClaimedReceipts::Single { receipt, salt } => {
+                hash_receipt_leaves(std::iter::once(*receipt), &[*salt])
+            }
+            ClaimedReceipts::Batch {
+                batch,
+                salt_key,
+                outcomes,
+            } => {
                 if !batch.signature().is_empty() || outcomes.len() != batch.receipt_count() {
                     let reason = "a batch requires an empty signature and one outcome per receipt";
                     return Err(ProofError::MalformedClaim { height, reason });
                 }
-                hash_receipts(std::slice::from_ref(batch), outcomes)
+                let salts: Vec<_> = generate_salts(*salt_key, 0).take(outcomes.len()).collect();
+                hash_receipt_leaves(list_receipts(std::slice::from_ref(batch), outcomes), &salts)
             }
         };
         leaves.extend(receipts.list_positions().zip(leaf_hashes));

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use saltmarsh_crypto::merkle::{self, Frontier, MerkleTree};
-use saltmarsh_crypto::{Digest, Scheme, hash_bytes, hash_parts};
+use saltmarsh_crypto::{Digest, Scheme, generate_salts, hash_bytes, hash_parts};
 use uuid::Uuid;
 
 use super::{
@@ -49,10 +49,12 @@ impl SampleHistory {
         });
         let records: Vec<_> = (0..)
             .zip(network.list_owners())
-            .map(|(account, owner)| AccountRecord {
+            .zip(generate_salts(Digest([4; 32]), 0))
+            .map(|((account, owner), salt)| AccountRecord {
                 account: AccountId(account),
                 owner,
                 balance: 7_u64.pow(account),
+                salt,
             })
             .collect();
         let accounts_tree = MerkleTree::new(hash_account_leaves(&records));

@@ -1,6 +1,6 @@
 //! Limits and invariants of batches, blocks, genesis and validator sets.
 
-use saltmarsh_crypto::{Scheme, merkle};
+use saltmarsh_crypto::{Scheme, generate_salts, merkle};
 use saltmarsh_types::testing::*;
 use saltmarsh_types::*;
 
@@ -66,8 +66,12 @@ fn batch_ids_are_version_7_and_sort_by_time() {
 fn chunked_leaf_hashing_equals_hashing_each_leaf() {
     let batches = [300, 1, 250].map(|count| assemble_batch(count).unwrap());
     let outcomes: Vec<_> = Outcome::ALL.into_iter().cycle().take(551).collect();
-    let expected =
-        list_receipts(&batches, &outcomes).map(|receipt| merkle::hash_leaf(&receipt.to_bytes()));
+    let salts = batches
+        .iter()
+        .flat_map(|batch| generate_salts(batch.derive_salt_key(), 0).take(batch.receipt_count()));
+    let expected = list_receipts(&batches, &outcomes)
+        .zip(salts)
+        .map(|(receipt, salt)| merkle::hash_leaf(&[&receipt.to_bytes()[..], &salt].concat()));
     assert!(expected.eq(hash_receipts(&batches, &outcomes)));
 
     let records: Vec<_> = SAMPLE.records.iter().copied().cycle().take(2500).collect();

@@ -203,10 +203,10 @@ fn measure_largest_proof(network: &TestNetwork, certified_height: u64, heights: 
 #[test]
 fn largest_transfer_proof_meets_the_stated_bound_exactly() {
     for (validator_count, scheme, expected) in [
-        (4, Scheme::falcon512(), 4_198),
-        (4, Scheme::ml_dsa44(), 9_460),
-        (151, Scheme::falcon512(), 69_484),
-        (151, Scheme::ml_dsa44(), 246_638),
+        (4, Scheme::falcon512(), 4_183),
+        (4, Scheme::ml_dsa44(), 9_445),
+        (151, Scheme::falcon512(), 69_469),
+        (151, Scheme::ml_dsa44(), 246_623),
     ] {
         let network = TestNetwork::new(&TestConfig {
             validator_count,
@@ -236,8 +236,8 @@ fn each_further_transfer_of_a_bundle_meets_the_stated_bound() {
             .map(|count| measure_largest_proof(&SAMPLE.network, 1 << depth, &heights[..count]))
             .collect();
         let largest_increase = sizes.windows(2).map(|pair| pair[1] - pair[0]).max();
-        // The other 4 bytes allow for longer list lengths in larger bundles.
-        assert_eq!(largest_increase, Some(limit - 4), "{sizes:?}");
+        // Longer list lengths in larger bundles need up to 4 of the other 19 bytes.
+        assert_eq!(largest_increase, Some(limit - 19), "{sizes:?}");
     }
 }
 

@@ -29,7 +29,7 @@ fn every_vector_has_its_recorded_verdict() {
         .iter()
         .filter(|vector| matches!(vector.verdict, Verdict::Error(_)))
         .count();
-    assert_eq!((vectors.len(), invalid_count), (150, 110));
+    assert_eq!((vectors.len(), invalid_count), (155, 115));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::format::batch::BatchKey;
 use crate::format::proof::{AccountState, compute_max_proof_bytes};
 
 /// What a balance under an ancestor's header may add to the size bound.
-const ANCESTOR_BALANCE_BYTES: usize = 735;
+const ANCESTOR_BALANCE_BYTES: usize = 766;
 
 pub fn check_answers(record: &Record, ledger: &Ledger, report: &mut Report) {
     let batches: HashMap<_, _> = record

@@ -4,6 +4,8 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use uuid::Uuid;
 
 use super::codec::{Reader, write_list, write_varint};
@@ -163,16 +165,29 @@ impl Batch {
         self.transfers.len().max(1)
     }
 
-    pub fn build_receipts(&self, outcomes: &[Outcome]) -> impl Iterator<Item = Receipt> {
+    pub fn derive_salt_key(&self) -> Digest {
+        hash_parts(&[b"SM1:SALT", &self.signature[..self.signature.len().min(41)]])
+    }
+
+    pub fn build_receipts(
+        &self,
+        salt_key: Digest,
+        outcomes: &[Outcome],
+    ) -> impl Iterator<Item = Receipt> {
+        let mut salts = vec![[0; 16]; outcomes.len()];
+        ChaCha20Rng::from_seed(salt_key).fill_bytes(salts.as_flattened_mut());
         outcomes
             .iter()
+            .zip(salts)
             .enumerate()
-            .map(|(index, &outcome)| Receipt {
+            .map(|(index, (&outcome, salt))| Receipt {
                 key: self.key,
-                batch_digest: self.digest,
+                batch_digest: Some(self.digest),
                 index: index as u16,
+                is_last: index + 1 == self.count_receipts(),
                 transfer: self.transfers.get(index).copied(),
                 outcome,
+                salt,
             })
     }
 }
@@ -218,33 +233,50 @@ fn decode_outcome(reader: &mut Reader) -> Result<Outcome> {
 
 pub struct Receipt {
     pub key: BatchKey,
-    pub batch_digest: Digest,
+    /// `None` for a transfer that is claimed without its batch.
+    pub batch_digest: Option<Digest>,
     pub index: u16,
+    pub is_last: bool,
     pub transfer: Option<Transfer>,
     pub outcome: Outcome,
+    pub salt: [u8; 16],
 }
 
 impl Receipt {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
+        let (key, index, is_last) = (
+            BatchKey::decode(reader)?,
+            reader.read_u16()?,
+            reader.read_u8()?,
+        );
+        ensure!(is_last <= 1, "is_last {is_last} is neither 0 nor 1");
+        let transfer = reader.read_option(Transfer::decode)?;
         Ok(Self {
-            key: BatchKey::decode(reader)?,
-            batch_digest: reader.read_array()?,
-            index: reader.read_u16()?,
-            transfer: reader.read_option(Transfer::decode)?,
+            key,
+            batch_digest: transfer
+                .is_none()
+                .then(|| reader.read_array())
+                .transpose()?,
+            index,
+            is_last: is_last == 1,
+            transfer,
             outcome: decode_outcome(reader)?,
+            salt: reader.read_array()?,
         })
     }
 
     pub fn compute_leaf_hash(&self) -> Digest {
         let mut leaf = Vec::with_capacity(96);
         self.key.encode(&mut leaf);
-        leaf.extend(self.batch_digest);
         leaf.extend(self.index.to_be_bytes());
+        leaf.push(self.is_last.into());
         leaf.push(self.transfer.is_some().into());
-        if let Some(transfer) = &self.transfer {
-            transfer.encode(&mut leaf);
+        match &self.transfer {
+            Some(transfer) => transfer.encode(&mut leaf),
+            None => leaf.extend(self.batch_digest.iter().flatten()),
         }
         leaf.push(self.outcome);
+        leaf.extend(self.salt);
         hash_leaf(&leaf)
     }
 }

@@ -134,7 +134,7 @@ impl Block {
                 .by_ref()
                 .take(batch.count_receipts())
                 .collect();
-            for receipt in batch.build_receipts(&outcomes) {
+            for receipt in batch.build_receipts(batch.derive_salt_key(), &outcomes) {
                 receipts.push_leaf(receipt.compute_leaf_hash());
             }
             batches.push((batch, outcomes));

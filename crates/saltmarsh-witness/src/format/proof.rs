@@ -28,7 +28,7 @@ pub struct VerifiedClaims {
 
 /// Returns the documented size bound for a proof of one transfer or block.
 pub fn compute_max_proof_bytes(validator_count: usize) -> usize {
-    2199 + validator_count.div_ceil(8) + FALCON_SIGNATURE_BYTES * compute_quorum(validator_count)
+    2184 + validator_count.div_ceil(8) + FALCON_SIGNATURE_BYTES * compute_quorum(validator_count)
 }
 
 fn strip_proof_tag(proof: &[u8]) -> Result<&[u8]> {
@@ -166,8 +166,12 @@ fn read_receipt_claims(
                     "claimed batch {} has a signature",
                     batch.key
                 );
+                let salt_key = reader.read_array()?;
                 receipts.extend(
-                    batch.build_receipts(&decode_outcomes(reader, batch.count_receipts())?),
+                    batch.build_receipts(
+                        salt_key,
+                        &decode_outcomes(reader, batch.count_receipts())?,
+                    ),
                 );
             }
         }
@@ -200,6 +204,7 @@ fn read_balance_claims(reader: &mut Reader, header: &Header) -> Result<Vec<Accou
             owner: reader.read_u32()?,
             balance: reader.read_u64()?,
         };
+        let _salt = reader.read_slice(16)?;
         leaves.push((
             state.account.into(),
             hash_leaf(reader.get_consumed_bytes(start)),

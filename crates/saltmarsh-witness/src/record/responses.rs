@@ -233,7 +233,7 @@ async fn parse_batch_status(
                 ensure!(
                     proven_receipts.eq(outcomes.iter().map(|&outcome| (
                         key,
-                        json.digest.0,
+                        Some(json.digest.0),
                         outcome
                     ))),
                     "the claims do not prove the reported digest and outcomes"

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use saltmarsh_node::read_json;
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Encode, list_receipts};
+use saltmarsh_types::{Decode, Encode, Proof, list_receipts};
 use serde_json::Value;
 
 use crate::support::{Network, run_command};
@@ -83,6 +83,13 @@ async fn rejects_a_transfer_with_the_valid_proof_of_another() {
         .map(|receipt| receipt.to_bytes())
         .collect();
     let mut proof = fs::read(network.get_path("proof.bin")).unwrap();
+    // An ancestor's summary has no receipts root, so its mismatch appears in the history root.
+    let claims = Proof::from_slice(&proof).unwrap().claims;
+    let expected_root = if claims.certified_height == execution.height {
+        "receipts_root"
+    } else {
+        "history_root"
+    };
     let offset = proof
         .windows(receipts[0].len())
         .position(|window| window == receipts[0])
@@ -90,6 +97,6 @@ async fn rejects_a_transfer_with_the_valid_proof_of_another() {
     proof[offset..][..receipts[0].len()].copy_from_slice(&receipts[1]);
     fs::write(network.get_path("proof.bin"), proof).unwrap();
     let output = network.run_command("verify proof.bin --genesis genesis.json");
-    output.assert_result(1, "receipts_root");
+    output.assert_result(1, expected_root);
     assert_eq!(output.stdout, "");
 }

@@ -48,6 +48,7 @@ pub enum Behavior {
     FalseHeight(u64),
     /// Serves genuine proofs that are certified at this height, whatever `min_height` is.
     StaleProof(u64),
+    IgnoreParticipantFilter,
     InflateFeedAmounts,
     OmitFeedEntries,
     RepeatFeedEntries,

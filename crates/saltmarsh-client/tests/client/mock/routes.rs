@@ -290,6 +290,14 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>) -> Json<FeedPag
     let state = validator.ledger.state();
     let mut entries = state.list_entries();
     entries.retain(|entry| Some(entry.cursor) >= query.cursor);
+    if validator.get_behavior() != Behavior::IgnoreParticipantFilter {
+        // In the feed tests, the signer of a transfer also owns its accounts.
+        entries.retain(|entry| {
+            query
+                .participant
+                .is_none_or(|participant| participant == entry.participant)
+        });
+    }
     let end_cursor = Cursor::from_height(state.get_height().next());
     let next_cursor = entries
         .get(FEED_PAGE_ENTRIES)

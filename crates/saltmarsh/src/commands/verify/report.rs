@@ -77,7 +77,12 @@ fn print_receipt(report: &ReceiptReport) -> Result<()> {
             )
         }
         (_, Some(OperationJson::ChangeValidators { .. })) => "validator set change".into(),
-        (None, None) => format!("operation with batch digest {}", report.batch_digest),
+        (None, None) => format!(
+            "operation with batch digest {}",
+            report
+                .batch_digest
+                .expect("the receipt of an operation has a batch digest")
+        ),
     };
     print_line!(
         "  {}\n    {description}\n    index {} of batch {} signed by {}",
