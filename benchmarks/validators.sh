@@ -20,8 +20,8 @@ DATA_DIRECTORY/N/ holds the node.toml, keys/ and data/ of validator N.
   start-saved  Kill, restore the saved data and start.
   rotate       Rotate the voting and transport keys, which ends the epoch. The new keys exist only
                in DATA_DIRECTORY/N/keys.
-  set-chain    Export the current transition chain as transition_chain_file for the next start. An
-               empty or old disk needs it once every running peer has rotated its keys.
+  set-chain    Export the current transition chain as transition_chain_file for the next start. A
+               validator needs it if every running peer rotated its keys while it was down.
   status       Print each validator that is not running, with the end of its log; exit with 1 if any.
 
 Environment: SALTMARSH is the program (default: saltmarsh); LOG_DIRECTORY receives

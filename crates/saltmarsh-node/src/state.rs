@@ -192,11 +192,16 @@ impl NodeState {
                 "key_directory lacks the voting key that the validator set names",
             ),
         };
-        let peer_count = self.transport.get_statistics().consensus.connected_peers;
-        (
-            readiness,
-            format!("{reason}; connected peers: {peer_count}"),
-        )
+        (readiness, format!("{reason}; {}", self.describe_peers()))
+    }
+
+    fn describe_peers(&self) -> String {
+        match self.transport.get_statistics().consensus.connected_peers {
+            0 => "connected peers: 0; if the peers have changed their keys or addresses, set \
+                  transition_chain_file to a current chain"
+                .to_owned(),
+            peer_count => format!("connected peers: {peer_count}"),
+        }
     }
 
     pub fn count_blocks_behind(&self, progress: &CatchUpProgress) -> u64 {
@@ -229,10 +234,8 @@ impl NodeState {
         } else if let Some(reason) = self.describe_low_disk_space() {
             (Readiness::LowDiskSpace, reason)
         } else if idle_ms > stall_timeout_ms {
-            let peer_count = self.transport.get_statistics().consensus.connected_peers;
-            let reason = format!(
-                "no block has become final for {idle_ms} ms; connected peers: {peer_count}"
-            );
+            let peers = self.describe_peers();
+            let reason = format!("no block has become final for {idle_ms} ms; {peers}");
             (Readiness::Stalled, reason)
         } else {
             return (Readiness::Ready, None);

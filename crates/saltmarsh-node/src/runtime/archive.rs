@@ -58,10 +58,14 @@ pub(super) fn run_archive_loop(
         let deadline = archiver.step(read_clocks())?;
         node.measure_free_space()?;
         membership.refresh_key(&node.services);
+        membership.save_peers();
         match checkpoints.recv_timeout(deadline.saturating_sub(read_clocks().monotonic)) {
             Ok(checkpoint) => archiver.add_checkpoint(checkpoint),
             Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return Ok(archiver.flush()?),
+            Err(RecvTimeoutError::Disconnected) => {
+                membership.save_peers();
+                return Ok(archiver.flush()?);
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ use saltmarsh_engine::Services;
 use saltmarsh_net::{Lanes, Peer, PeerId, Transport, TransportConfig, start_transport};
 use saltmarsh_types::{Decode, Epoch, Genesis, TransitionChain, ValidatorId, ValidatorSet};
 
+use super::peer_cache::PeerCache;
 use super::transport_keys::TransportKeys;
 use crate::clock::read_clocks;
 use crate::config::NodeConfig;
@@ -110,10 +111,11 @@ pub(super) struct Membership {
     keys: Mutex<TransportKeys>,
     transport: Transport,
     sets: Mutex<LatestSets>,
+    peer_cache: Mutex<PeerCache>,
 }
 
 impl Membership {
-    /// Starts the transport with the latest of `known_sets` and of the stored sets.
+    /// Starts the transport with the latest of `known_sets`, the cached set and the stored sets.
     pub fn start_transport(
         config: &NodeConfig,
         own_id: ValidatorId,
@@ -121,6 +123,9 @@ impl Membership {
         mut known_sets: Vec<ValidatorSet>,
         services: &Services,
     ) -> Result<(Self, Lanes)> {
+        let (peer_cache, cached_set) = PeerCache::load(&keys, &services.genesis);
+        // A verified set of the same epoch is inserted later, and so replaces `cached_set`.
+        known_sets.insert(0, cached_set);
         known_sets.push(services.ledger.get_state().validator_set().clone());
         let tip_epoch = services.block_store.get_tip().epoch;
         for epoch in [tip_epoch.previous(), tip_epoch, tip_epoch.next()] {
@@ -147,6 +152,7 @@ impl Membership {
             keys: Mutex::new(keys),
             transport,
             sets: Mutex::new(sets),
+            peer_cache: Mutex::new(peer_cache),
         };
         Ok((membership, lanes))
     }
@@ -160,6 +166,14 @@ impl Membership {
         let mut sets = self.sets.lock();
         sets.insert_sets([set]);
         self.transport.set_peers(sets.list_peers());
+    }
+
+    /// Saves the latest set if it has changed. Call it periodically; it may write and sync a file.
+    pub fn save_peers(&self) {
+        let latest_set = self.sets.lock().0.values().next_back().cloned();
+        if let Some(set) = latest_set {
+            self.peer_cache.lock().save_set(&set);
+        }
     }
 
     /// Selects the key of future handshakes. Call it periodically; it may read the key directory.

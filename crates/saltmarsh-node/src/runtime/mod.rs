@@ -8,6 +8,7 @@ mod batch;
 mod consensus;
 mod indexer;
 mod membership;
+mod peer_cache;
 mod process;
 mod publisher;
 mod sync;

@@ -1,10 +1,13 @@
 //! Changes that need approvals, and validators that start several epochs behind.
 
+use std::time::Duration;
+
 use saltmarsh_crypto::Scheme;
 use saltmarsh_node::NodeConfig;
 use saltmarsh_types::get_max_proof_bytes;
 
 use crate::load::Load;
+use crate::network::wait_until;
 use crate::{start_network, wait_until_auditable};
 
 #[test]
@@ -61,8 +64,18 @@ fn catches_up_from_a_chain_file_after_every_peer_rotated() {
     for index in 0..4 {
         network.rotate_keys(index);
     }
-    network.prepend_config(3, "transition_chain_file = '../../chain.bin'");
     network.cluster.start_validator(3).unwrap();
+    wait_until("the readiness reason names transition_chain_file", || {
+        let result = network
+            .cluster
+            .wait_until_validator_ready(3, Duration::ZERO);
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("set transition_chain_file")
+    });
+    network.prepend_config(3, "transition_chain_file = '../../chain.bin'");
+    network.cluster.restart_validator(3).unwrap();
     network.wait_until_voting(3, 4);
     network.cluster.kill_validator(0);
     network.prove_new_transfer("proof.bin");

@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use saltmarsh_node::NodeConfig;
+use saltmarsh_node::{NodeConfig, read_json};
 
 use crate::load::Load;
-use crate::network::select_validator;
+use crate::network::{select_validator, wait_until};
 use crate::{start_network, wait_until_auditable};
 
 #[test]
@@ -39,6 +39,40 @@ fn restarts_after_the_retired_keys_are_deleted() {
     );
     network.cluster.restart_validator(0).unwrap();
     network.wait_until_voting(0, 1);
+    network.cluster.kill_validator(1);
+    network.prove_new_transfer("proof.bin");
+}
+
+#[test]
+fn rejoins_from_an_empty_disk_after_every_peer_rotated() {
+    let mut network = start_network(16);
+    for index in 0..4 {
+        network.rotate_keys(index);
+    }
+    let cache_file = network.workspace.get_path("validators/3/keys/peers.json");
+    wait_until("validator 3 has cached epoch 4", || {
+        read_json(&cache_file).ok() == Some(network.read_validators())
+    });
+    network.cluster.kill_validator(3);
+    fs::remove_dir_all(network.workspace.get_path("validators/3/data")).unwrap();
+    network.cluster.start_validator(3).unwrap();
+    network.wait_until_voting(3, 4);
+    network.cluster.kill_validator(0);
+    network.prove_new_transfer("proof.bin");
+    wait_until_auditable(&network, 3, 4);
+}
+
+#[test]
+fn warns_and_votes_if_the_peer_cache_cannot_be_written() {
+    let mut network = start_network(16);
+    // Unlike a read-only mode, a directory at the file's path also fails the writes of root.
+    fs::create_dir(network.workspace.get_path("validators/3/keys/peers.json")).unwrap();
+    network.rotate_keys(0);
+    wait_until("validator 3 logs the failed write", || {
+        String::from_utf8_lossy(&network.workspace.read_file("validators/3/node.log"))
+            .contains("cannot save the peer cache")
+    });
+    network.wait_until_voting(3, 1);
     network.cluster.kill_validator(1);
     network.prove_new_transfer("proof.bin");
 }
