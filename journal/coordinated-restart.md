@@ -33,9 +33,11 @@ downloads the chain without voting, so the procedure starts by running it.
 
 ## What remains
 
-- If the highest block ends an epoch, it can have no child, and the next epoch's first view is fixed. A
-  forgotten vote in that view is not excluded. With f + 1 intact members of the new set that never
-  entered the epoch, no certificate can include it.
+- If the highest block ends an epoch, it can have no child, and the next epoch's first view is fixed. With
+  f + 1 intact members of the new set that never entered the epoch, a forgotten vote can only be a
+  notarize or nullify vote in that view. The first version permitted a second notarize vote there.
+  Abstaining would stall as in option 3, so a lost signer now journals a nullify vote, and V2 permits no
+  notarize vote after it in that view. `--accept-data-loss` waives the f + 1, and with it this guarantee.
 - A signer cannot withdraw its vote, so operators compare the digest before signing.
 - The exhaustive models do not cover this procedure. `saltmarsh-sim/tests/restart.rs` and
   `saltmarsh/tests/cli/disk_loss.rs` do.

@@ -83,3 +83,53 @@ impl ResponseLimiter {
         self.charged_until = self.charged_until.max(now) + cost;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Returns the number of responses to 60 s of requests for a certificate of `byte_count`.
+    fn count_responses(
+        limiter: &mut ResponseLimiter,
+        interval_ms: usize,
+        byte_count: usize,
+    ) -> usize {
+        let mut response_count = 0;
+        for now in (0..60_000).step_by(interval_ms).map(Duration::from_millis) {
+            if limiter.admit_request(now) {
+                limiter.charge_bytes(now, byte_count);
+                response_count += 1;
+            }
+        }
+        response_count
+    }
+
+    #[test]
+    fn flood_gets_only_the_burst_and_its_penalty_is_bounded() {
+        let mut limiter = ResponseLimiter::default();
+        assert_eq!(count_responses(&mut limiter, 1, 64 << 10), 9);
+        assert!(limiter.admit_request(Duration::from_millis(60_320)));
+    }
+
+    #[test]
+    fn honest_retries_get_most_of_the_sustained_rate() {
+        let response_count = count_responses(&mut ResponseLimiter::default(), 100, 128 << 10);
+        assert!(
+            (50..=64).contains(&response_count),
+            "response_count {response_count}"
+        );
+    }
+
+    #[test]
+    fn block_is_charged_by_size_up_to_the_cost_limit() {
+        for (byte_count, expected_cost_s) in [(768 << 10, 6), (usize::MAX, 9)] {
+            let mut limiter = ResponseLimiter::default();
+            limiter.charge_bytes_up_to(SECOND, byte_count, 9);
+            let refused_until = SECOND + expected_cost_s * SECOND - RESPONSE_BURST;
+            assert!(!limiter.has_capacity(refused_until));
+            assert!(limiter.has_capacity(refused_until + Duration::from_micros(1)));
+        }
+    }
+}

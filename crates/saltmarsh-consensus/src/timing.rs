@@ -20,6 +20,7 @@ pub(crate) struct Timing {
     /// The median time from a block's proposal to its completion.
     delay: Duration,
     timeouts_since_finalization: u32,
+    has_failed_proposal: bool,
 }
 
 impl Timing {
@@ -29,11 +30,15 @@ impl Timing {
             delay_samples: [INITIAL_DELAY; 2].into(),
             delay: INITIAL_DELAY,
             timeouts_since_finalization: 0,
+            has_failed_proposal: false,
         }
     }
 
+    /// `sample` counts as at most the current timeout. An outage delays few blocks by much, and so
+    /// has little effect. On a slow network, backoff and the growing median raise that limit.
     pub fn record_delay(&mut self, sample: Duration) {
-        self.delay_samples.push_front(sample.min(MAX_DELAY_SAMPLE));
+        let limit = self.get_timeout().min(MAX_DELAY_SAMPLE);
+        self.delay_samples.push_front(sample.min(limit));
         self.delay_samples.truncate(DELAY_SAMPLE_COUNT);
         let mut sorted = Vec::from(self.delay_samples.clone());
         sorted.sort_unstable();
@@ -50,6 +55,16 @@ impl Timing {
 
     pub fn record_finalization(&mut self) {
         self.timeouts_since_finalization = 0;
+        self.has_failed_proposal = false;
+    }
+
+    pub fn record_failed_proposal(&mut self) {
+        self.has_failed_proposal = true;
+    }
+
+    /// Whether wrong clocks may be what prevents a finalization (L5).
+    pub fn requires_parent_timestamp(&self) -> bool {
+        self.has_failed_proposal || self.is_stalled()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -93,6 +108,18 @@ mod tests {
             let timing = build_timing([50; 8].into_iter().chain([extreme_ms; 7]));
             assert_eq!(timing.get_timeout(), Duration::from_millis(300));
         }
+    }
+
+    #[test]
+    fn sample_is_limited_to_the_timeout_including_its_backoff() {
+        assert_eq!(
+            build_timing([u64::MAX; 2]).get_timeout(),
+            Duration::from_secs(1)
+        );
+        let mut timing = build_timing([]);
+        (0..8).for_each(|_| timing.record_timeout());
+        (0..2).for_each(|_| timing.record_delay(MAX_DELAY_SAMPLE));
+        assert_eq!(timing.get_delay(), MAX_DELAY_SAMPLE);
     }
 
     #[test]

@@ -11,6 +11,9 @@ use std::time::Duration;
 use crate::swarm::list_coverage_names;
 use crate::{RunOptions, RunReport, run_seed};
 
+/// The number of seeds with the longest resumption times that a report lists.
+const REPORTED_SEED_COUNT: usize = 5;
+
 #[derive(Debug, Clone)]
 pub struct Campaign {
     pub seeds: Range<u64>,
@@ -111,15 +114,18 @@ impl fmt::Display for CampaignReport {
             }
             writeln!(formatter)?;
         }
-        if let Some((max_time, max_seed)) = self.resumption_times.last() {
-            let get_percentile = |percent: usize| {
-                self.resumption_times[self.resumption_times.len() * percent / 100].0
+        if !self.resumption_times.is_empty() {
+            let slowest_runs = self.resumption_times.iter().rev().take(REPORTED_SEED_COUNT);
+            let get_quantile = |per_mille: usize| {
+                self.resumption_times[self.resumption_times.len() * per_mille / 1000].0
             };
             writeln!(
                 formatter,
-                "time for exactly a quorum to resume: p50 {:?}, p99 {:?}, maximum {max_time:?} (seed {max_seed})",
-                get_percentile(50),
-                get_percentile(99),
+                "time for exactly a quorum to resume: p50 {:?}, p99 {:?}, p99.9 {:?}; slowest (time, seed): {:?}",
+                get_quantile(500),
+                get_quantile(990),
+                get_quantile(999),
+                Vec::from_iter(slowest_runs),
             )?;
         }
         write!(

@@ -1,14 +1,16 @@
 //! The coordinated restart (R6), on disks from schedules that real processes cannot reproduce.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use saltmarsh_consensus::Body;
 use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
-use saltmarsh_engine::{Now, open_engine};
+use saltmarsh_engine::{Destination, Now, open_engine};
 use saltmarsh_sim::{Cluster, FilterAction};
 use saltmarsh_storage::{FileSystem, MemoryFileSystem};
 use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
-use saltmarsh_types::{Batch, Header, Height, SignedVote, ValidatorId, VoteKind};
+use saltmarsh_types::{Batch, Encode, Header, Height, SignedVote, ValidatorId, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const NOW: Now = Now {
@@ -164,6 +166,52 @@ fn keeps_a_block_whose_finalization_only_a_lost_validator_held() {
 fn last_block_of_an_epoch_is_finalized_without_a_child() {
     let network = StoppedNetwork::with_removal(ValidatorId(2));
     assert_eq!(network.finish_restart(), network.header.height);
+}
+
+#[test]
+fn lost_validator_only_nullifies_the_first_view_of_the_next_epoch() {
+    let network = StoppedNetwork::with_removal(ValidatorId(2));
+    network.finish_restart();
+    let mut validators = [0, 1, 3].map(|node| {
+        let config = network.cluster.get_engine_config(node).clone();
+        let disk = Arc::new(network.disks[node].clone());
+        (
+            config.own_id,
+            open_engine(config, disk, 1, NOW).unwrap().validator,
+        )
+    });
+    let mut votes = BTreeSet::new();
+    for elapsed_ms in (0..3000).step_by(10) {
+        let now = Now {
+            monotonic: Duration::from_millis(elapsed_ms),
+            unix_ms: network.cluster.get_true_unix_ms() + elapsed_ms,
+        };
+        for index in 0..validators.len() {
+            let (sender, ref mut validator) = validators[index];
+            for (destination, message) in validator.step(now).unwrap().messages {
+                match &message.body {
+                    _ if sender != ValidatorId(3) => {}
+                    Body::Vote(message) => votes.extend([message.signed.vote]),
+                    Body::Proposal(proposal) => votes.extend([proposal.leader_vote.signed.vote]),
+                    _ => {}
+                }
+                for (id, recipient) in &mut validators {
+                    if *id != sender
+                        && !matches!(destination, Destination::Peer(peer) if peer != *id)
+                    {
+                        recipient.handle_message(now, sender, message.to_bytes().into());
+                    }
+                }
+            }
+        }
+    }
+    let first_view = network.header.view.next();
+    let first_votes = votes.iter().filter(|vote| vote.view == first_view);
+    assert_eq!(
+        Vec::from_iter(first_votes.map(|vote| vote.kind)),
+        [VoteKind::Nullify]
+    );
+    assert!(votes.iter().any(|vote| vote.kind == VoteKind::Finalize));
 }
 
 #[test]

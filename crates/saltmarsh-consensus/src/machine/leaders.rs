@@ -51,9 +51,7 @@ impl Consensus {
             return false;
         }
         // Validators enter an epoch at different times, and its first leader may be among the last.
-        let is_first_view =
-            self.finalized.epoch != self.epoch() && self.view == self.finalized.view.next();
-        if is_first_view && !self.poll_timer(self.get_proposal_time()) {
+        if self.is_first_view_after_epoch_change() && !self.poll_timer(self.get_proposal_time()) {
             return false;
         }
         let lowest_live_view = self.get_lowest_live_view();

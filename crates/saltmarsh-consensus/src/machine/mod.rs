@@ -203,6 +203,10 @@ impl Consensus {
         self.is_last_of_epoch(&self.finalized)
     }
 
+    fn is_first_view_after_epoch_change(&self) -> bool {
+        self.finalized.epoch != self.epoch() && self.view == self.finalized.view.next()
+    }
+
     fn is_last_of_epoch(&self, header: &Header) -> bool {
         header.epoch == self.epoch() && header.is_epoch_boundary()
     }

@@ -104,7 +104,7 @@ impl Consensus {
         parent: &Header,
     ) -> Option<StoredProposal> {
         // L5: the parent's timestamp is accepted whatever the clocks show.
-        let clock_ms = if self.timing.is_stalled() {
+        let clock_ms = if self.timing.requires_parent_timestamp() {
             0
         } else {
             self.now.unix_ms

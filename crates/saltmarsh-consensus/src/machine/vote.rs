@@ -60,7 +60,11 @@ impl Consensus {
 
     /// Votes for the current view's proposal once it is acceptable (V2).
     pub(super) fn try_notarize(&mut self) {
-        if !self.may_vote(VoteKind::Notarize, self.view) {
+        // R6: in this view, a journaled nullify vote may follow a forgotten notarize vote.
+        if !self.may_vote(VoteKind::Notarize, self.view)
+            || (self.is_first_view_after_epoch_change()
+                && self.has_voted(VoteKind::Nullify, self.view))
+        {
             return;
         }
         self.adopt_early_proposal();
@@ -120,6 +124,9 @@ impl Consensus {
             self.timing.record_timeout();
         } else {
             return;
+        }
+        if self.get_proposal(self.view).is_some() {
+            self.timing.record_failed_proposal();
         }
         self.broadcast_vote(Vote::nullify(self.epoch(), self.view), None);
     }

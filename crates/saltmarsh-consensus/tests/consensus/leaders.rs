@@ -245,3 +245,33 @@ fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
     };
     assert_eq!(measure_timeout(true), measure_timeout(false));
 }
+
+#[test]
+fn leader_uses_the_parent_timestamp_only_after_a_failed_proposal() {
+    for has_proposal in [false, true] {
+        let mut fixture = Fixture::start_leader(4, 2);
+        if has_proposal {
+            fixture.deliver_proposal(&fixture.build_first_block(PAYLOAD));
+        }
+        fixture.advance_time(VIEW_TIMEOUT);
+        fixture.deliver_quorum(build_nullify_vote(1));
+        let timestamp_ms = fixture.take_proposal().unwrap().header.timestamp_ms;
+        assert_eq!(timestamp_ms == fixture.genesis.timestamp_ms, has_proposal);
+    }
+}
+
+#[test]
+fn leader_uses_its_clock_again_after_a_finalization() {
+    let mut fixture = Fixture::start_leader(4, 3);
+    fixture.deliver_proposal(&fixture.build_first_block(PAYLOAD));
+    fixture.advance_time(VIEW_TIMEOUT);
+    fixture.deliver_quorum(build_nullify_vote(1));
+    let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
+    fixture.deliver_notarized_block(&block);
+    fixture.deliver_quorum(block.get_finalize_vote());
+    fixture.advance_time(BLOCK_INTERVAL);
+    assert_eq!(
+        fixture.take_proposal().unwrap().header.timestamp_ms,
+        fixture.now.unix_ms
+    );
+}

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_consensus::LeaderSchedule;
-use saltmarsh_engine::sync::SyncProgress;
 use saltmarsh_engine::{EngineConfig, EngineError, Services, Validator};
 use saltmarsh_types::testing::{TestNetwork, build_batch_id, sign_vote};
 use saltmarsh_types::{Batch, Digest, Height, SignedVote, Transfer, ValidatorId, View, Vote};
@@ -86,16 +85,6 @@ impl Cluster {
 
     pub fn get_services(&self, node: NodeIndex) -> Option<&Arc<Services>> {
         Some(&self.nodes[node].process.as_ref()?.services)
-    }
-
-    pub fn get_sync_progress(&self, node: NodeIndex) -> Option<SyncProgress> {
-        Some(
-            self.nodes[node]
-                .process
-                .as_ref()?
-                .synchronizer
-                .get_progress(),
-        )
     }
 
     pub fn get_view(&self, node: NodeIndex) -> Option<View> {

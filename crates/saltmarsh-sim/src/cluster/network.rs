@@ -238,10 +238,6 @@ impl Cluster {
         self.network.is_muted[node] = is_muted;
     }
 
-    pub fn list_held_messages(&self) -> &[Envelope] {
-        &self.network.held_messages
-    }
-
     /// Removes and returns the held messages that match `predicate`, oldest first.
     pub fn take_held_messages(
         &mut self,

@@ -20,8 +20,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The largest timeout of L3, plus the delay of the nullify votes.
 const MAX_VIEW_TIMEOUT: Duration = Duration::from_millis(4500);
-/// L5 applies after four rejected proposals, each of which takes two timeouts.
-const WRONG_CLOCK_TIMEOUT_COUNT: u32 = 8;
 /// The time for each stage of the recovery of all validators, with the adversary active.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -205,7 +203,9 @@ impl Run {
                 .iter()
                 .filter_map(|&node| self.cluster.get_view(node))
                 .max();
-            let timeout = self.compute_resumption_timeout(quorum, validator_count);
+            // Silent leaders can end one cycle of the schedule and begin the next.
+            let timeout_count = 2 * compute_fault_budget(validator_count) as u32;
+            let timeout = RESUMPTION_TIMEOUT + MAX_VIEW_TIMEOUT * timeout_count;
             let has_epoch_ended =
                 |run: &Self| quorum.iter().any(|&node| run.get_epoch(node) > epoch);
             self.wait_until(
@@ -223,19 +223,6 @@ impl Run {
                 return Ok(true);
             }
         }
-    }
-
-    /// Allows for every view that L1, L3 and L5 permit to time out.
-    fn compute_resumption_timeout(&self, quorum: &[NodeIndex], validator_count: usize) -> Duration {
-        // Silent leaders can end one cycle of the schedule and begin the next.
-        let mut timeout_count = 2 * compute_fault_budget(validator_count) as u32;
-        if quorum
-            .iter()
-            .any(|&node| self.cluster.get_unix_ms(node) != self.cluster.get_true_unix_ms())
-        {
-            timeout_count += WRONG_CLOCK_TIMEOUT_COUNT;
-        }
-        RESUMPTION_TIMEOUT + MAX_VIEW_TIMEOUT * timeout_count
     }
 
     fn has_intact_quorum(&self) -> bool {

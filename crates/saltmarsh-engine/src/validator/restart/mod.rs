@@ -17,7 +17,7 @@ use saltmarsh_crypto::SecretKey;
 use saltmarsh_storage::FileSystem;
 use saltmarsh_types::{
     Block, Certificate, Encode, Finalization, Header, SignedVote, ValidatorId, ValidatorIndex,
-    ValidatorSet, VoteKind,
+    ValidatorSet, Vote, VoteKind,
 };
 
 pub use self::error::RestartError;
@@ -42,20 +42,14 @@ impl StoppedValidator {
     ) -> Result<Self, RestartError> {
         // Without a voting key no state machine starts, so the WAL's records stay unreplayed.
         let find_voting_key = mem::replace(&mut config.find_voting_key, Arc::new(|_| None));
-        let validator = open_engine(config, file_system, 0, now)?.validator;
+        let mut validator = open_engine(config, file_system, 0, now)?.validator;
+        validator.config.find_voting_key = find_voting_key;
         let height = validator.ledger.get_finalized_header().height;
         if height < validator.services.block_store.get_tip().height {
             return Err(RestartError::MissingBlock(height.next()));
         }
         let validators = &validator.validators;
-        let (own_index, voting_key) = validators
-            .find_index(validator.config.own_id)
-            .and_then(|index| {
-                Some((
-                    index,
-                    find_voting_key(&validators.get_member(index)?.voting_key)?,
-                ))
-            })
+        let (own_index, voting_key) = find_signer(&validator.config, validators)
             .ok_or(RestartError::MissingVotingKey(validators.epoch()))?;
         Ok(Self {
             validator,
@@ -167,22 +161,48 @@ impl StoppedValidator {
             self.own_index,
             &self.voting_key,
         );
-        let vote_record = Record::Vote(VoteMessage {
-            signed: signed.clone(),
-            shard: None,
-        });
         let block_records = plan
             .blocks
             .into_iter()
             .map(|block| Record::Block(Box::new(block)));
+        self.journal_vote(block_records, signed.clone())?;
+        Ok(signed)
+    }
+
+    fn journal_vote(
+        &mut self,
+        preceding_records: impl IntoIterator<Item = Record>,
+        signed: SignedVote,
+    ) -> Result<(), RestartError> {
+        let vote_record = Record::Vote(VoteMessage {
+            signed,
+            shard: None,
+        });
         let wal = &mut self.validator.wal;
-        for record in block_records.chain([vote_record]) {
+        for record in preceding_records.into_iter().chain([vote_record]) {
             wal.append(get_retention_key(record.get_position()), |output| {
                 record.encode(output)
             });
         }
-        wal.sync()?;
-        Ok(signed)
+        Ok(wal.sync()?)
+    }
+
+    /// Journals `vote`, which nullifies the first view after a restart block that ended its epoch.
+    ///
+    /// No certificate of the new epoch exists, so a forgotten vote is a notarize or nullify vote in
+    /// that view. `vote` conflicts with neither, and V1, V2 and S2 permit no other vote after it.
+    fn nullify_first_view(&mut self, vote: Vote) -> Result<(), RestartError> {
+        let (config, validators) = (
+            &self.validator.config,
+            self.validator.ledger.get_validator_set(),
+        );
+        if validators.find_index(config.own_id).is_none() {
+            return Ok(());
+        }
+        let (own_index, voting_key) =
+            find_signer(config, validators).ok_or(RestartError::MissingVotingKey(vote.epoch))?;
+        let signed = vote.sign(validators.network_id(), own_index, &voting_key);
+        self.journal_vote([], signed)
     }
 
     /// Finalizes the signed block with a quorum of `votes`, lets the validator vote again, and
@@ -192,12 +212,11 @@ impl StoppedValidator {
             .find_latest_finalize_vote()
             .ok_or(RestartError::NotSigned)?
             .vote;
-        let mut positions = self
-            .validator
-            .unreplayed_records
-            .iter()
-            .map(Record::get_position);
-        let has_later_record = positions.any(|position| position > (vote.epoch, vote.view));
+        let build_nullify_vote = |tip: &Header| Vote::nullify(vote.epoch.next(), tip.view.next());
+        let has_later_record = self.validator.unreplayed_records.iter().any(|record| {
+            let is_from_earlier_call = matches!(record, Record::Vote(message) if message.signed.vote == build_nullify_vote(self.get_tip()));
+            record.get_position() > (vote.epoch, vote.view) && !is_from_earlier_call
+        });
         let blocks = self
             .find_chain(&index_blocks(self.list_blocks()), vote.digest)
             .filter(|_| !has_later_record)
@@ -245,7 +264,20 @@ impl StoppedValidator {
             })?;
             block_store.flush()?;
         }
+        if self.validator.wal.is_lost() && self.get_tip().is_epoch_boundary() {
+            self.nullify_first_view(build_nullify_vote(self.get_tip()))?;
+        }
         self.validator.wal.clear_lost()?;
         Ok(self.get_tip().clone())
     }
+}
+
+/// Returns the own index and voting key in `validators`.
+fn find_signer(
+    config: &EngineConfig,
+    validators: &ValidatorSet,
+) -> Option<(ValidatorIndex, SecretKey)> {
+    let index = validators.find_index(config.own_id)?;
+    let voting_key = (config.find_voting_key)(&validators.get_member(index)?.voting_key)?;
+    Some((index, voting_key))
 }
