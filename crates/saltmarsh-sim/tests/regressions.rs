@@ -10,7 +10,7 @@ use saltmarsh_storage::FileSystem;
 use saltmarsh_types::testing::{
     build_batch_id, build_key_rotation, build_membership_change, build_transfer,
 };
-use saltmarsh_types::{Height, ValidatorChange, ValidatorId, VoteKind};
+use saltmarsh_types::{Height, ValidatorChange, ValidatorId, View, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -280,4 +280,22 @@ fn first_segment_that_is_lost_with_both_commits_is_repaired() {
     cluster.wait_until(TIMEOUT, |_| {
         (1..20).all(|height| store.get_block(Height(height)).unwrap().is_available())
     });
+}
+
+#[test]
+fn validator_that_starts_after_its_skipped_view_serves_from_the_next_block() {
+    let mut config = ClusterConfig::new(4);
+    config.genesis.parameters.block_interval_ms = 60_000;
+    config.genesis.parameters.batch_ttl_ms = 600_000;
+    let mut cluster = Cluster::new(config);
+    let leader = cluster.get_leader(View(1));
+    for node in (0..4).filter(|&node| node != leader) {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    cluster.start_node(leader);
+    cluster.run_for(Duration::from_secs(58));
+    assert_eq!(cluster.get_view(leader), Some(View(2)));
+    assert_eq!(cluster.get_served_height(leader), None);
+    cluster.wait_for_height(Duration::from_secs(2), &[leader], Height(1));
 }

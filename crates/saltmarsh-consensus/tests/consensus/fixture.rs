@@ -77,6 +77,7 @@ impl TestBlock {
 #[derive(Default)]
 pub struct TestApplication {
     headers: BTreeMap<Digest, Header>,
+    pub payload: Bytes,
     pub validation_count: usize,
     pub built_block_count: usize,
 }
@@ -88,7 +89,11 @@ impl Application for TestApplication {
 
     fn build_block(&mut self, request: BuildRequest) -> Option<Block> {
         self.built_block_count += 1;
-        let payload = Bytes::from_static(if request.must_be_empty { b"" } else { PAYLOAD });
+        let payload = if request.must_be_empty {
+            Bytes::new()
+        } else {
+            self.payload.clone()
+        };
         let mut header = build_child_header(&self.headers[&request.parent], request.view, &payload);
         header.timestamp_ms = request.timestamp_ms;
         Some(Block { header, payload })
@@ -159,6 +164,7 @@ impl Fixture {
             consensus: build_consensus(&config, &genesis, &[], VoteHistory::Unconfirmed, now),
             application: TestApplication {
                 headers: [(genesis.compute_digest(), genesis.clone())].into(),
+                payload: Bytes::from_static(PAYLOAD),
                 ..TestApplication::default()
             },
             config,
@@ -222,11 +228,14 @@ impl Fixture {
                 Body::Proposal(proposal) => &proposal.leader_vote,
                 _ => continue,
             };
-            assert!(
-                self.wal.contains(&Record::Vote(vote.clone())),
-                "{:?} is not journaled",
-                vote.signed.vote
-            );
+            let is_shard_deferred =
+                matches!(message.body, Body::Proposal(_)) && vote.shard.is_none();
+            let is_journaled = self.wal.iter().any(|record| match record {
+                Record::Vote(journaled) if is_shard_deferred => journaled.signed == vote.signed,
+                Record::Vote(journaled) => journaled == vote,
+                _ => false,
+            });
+            assert!(is_journaled, "{:?} is not journaled", vote.signed.vote);
         }
         self.effects.messages.extend(effects.messages);
         self.effects.finalized.extend(effects.finalized);

@@ -5,6 +5,7 @@ mod arbitrary_input;
 mod dispersal;
 mod fixture;
 mod leaders;
+mod limits;
 mod pipelining;
 mod recovery;
 mod repair;

@@ -128,19 +128,28 @@ async fn accepts_concurrent_json_batches_on_one_cleartext_http2_connection() {
 
 #[tokio::test]
 async fn full_block_is_forwarded_and_proposed_before_the_interval_ends() {
-    // All three form the quorum. One that started after a skipped view would not be ready until a
-    // block is final (R3).
-    let cluster = TestCluster::start(3, |spec| {
+    let mut cluster = TestCluster::generate(4, |spec| {
         spec.parameters.block_interval_ms = 60_000;
         spec.parameters.batch_ttl_ms = 600_000;
-    })
-    .await;
+    });
+    // A validator that starts after a skipped view is not ready until a block is final (R3), so the
+    // ingress must be in the first quorum.
+    (0..3).for_each(|index| cluster.start_validator(index));
+    cluster
+        .get_endpoint(0)
+        .wait_for_readiness(Readiness::Ready)
+        .await;
+    cluster.start_validator(3);
     for _ in 0..4 {
         let execution = cluster
             .get_endpoint(0)
             .finalize_batch(&cluster.sign_batch(&[(0, 1, 0); 4000]))
             .await;
         assert_eq!(execution.outcomes.len(), 4000);
+        cluster
+            .get_endpoint(3)
+            .wait_for_readiness(Readiness::Ready)
+            .await;
     }
 }
 
