@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ pub(crate) struct SharedState {
     pub budgets: HedgeBudgets,
     /// The latest start of a submission that is now final.
     pub last_delivery_at: Mutex<Option<Instant>>,
+    /// The moving average of the latency of submissions that needed one attempt.
+    pub mean_latency: Mutex<Duration>,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -45,6 +47,7 @@ impl Client {
             options,
             budgets: HedgeBudgets::new(Instant::now()),
             last_delivery_at: Mutex::default(),
+            mean_latency: Mutex::default(),
             min_height: AtomicU64::new(0),
         };
         Ok(Self {

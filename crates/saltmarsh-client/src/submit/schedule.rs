@@ -23,6 +23,11 @@ use crate::{ClientError, SubmitError};
 
 /// Added to the block interval: the time to reach a leader and finalize a block across continents.
 const FINALITY_ALLOWANCE: Duration = Duration::from_millis(350);
+/// The finality timeout is at least this multiple of the mean latency, so that a network that is
+/// slow for every batch does not get every batch twice.
+const LATENCY_TIMEOUT_FACTOR: f64 = 1.7;
+/// The number of samples over which the mean latency decays.
+const LATENCY_SAMPLE_COUNT: u32 = 256;
 /// The finality timeout doubles up to this multiple of its initial value.
 const MAX_FINALITY_BACKOFF_FACTOR: u32 = 16;
 /// Beyond this, the least promising inactive attempt is cancelled.
@@ -35,6 +40,8 @@ const REPEAT_DELAY: Duration = Duration::from_millis(250);
 
 /// Exceeds the difference between validators' delays in forwarding a batch to a leader.
 const REORDERING_MARGIN: Duration = Duration::from_millis(150);
+/// Exceeds the difference between the times at which validators acknowledge the same block.
+const ACKNOWLEDGEMENT_SPREAD: Duration = Duration::from_millis(200);
 /// How often a batch older than the block interval checks whether a later one is already final.
 const REORDERING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -54,6 +61,8 @@ struct Attempt<'a> {
     finality_deadline: Instant,
     /// Only the first accepted attempt is checked: a batch that is late again is the likely cause.
     reordering_check_at: Option<Instant>,
+    /// When a later batch was first seen to be final.
+    reordered_at: Option<Instant>,
     is_active: bool,
 }
 
@@ -238,6 +247,7 @@ impl<'a> Submission<'a> {
             finality_deadline: sent_at + self.get_finality_timeout(),
             reordering_check_at: (target.batch.is_some() && self.finality_timeout_count == 0)
                 .then(|| sent_at + self.get_block_interval()),
+            reordered_at: None,
             is_active: true,
         }
     }
@@ -246,8 +256,14 @@ impl<'a> Submission<'a> {
         Duration::from_millis(self.target.client.genesis().parameters().block_interval_ms)
     }
 
+    fn get_min_finality_timeout(&self) -> Duration {
+        self.get_block_interval() + FINALITY_ALLOWANCE
+    }
+
     fn get_finality_timeout(&self) -> Duration {
-        let initial = self.get_block_interval() + FINALITY_ALLOWANCE;
+        let minimum = self.get_min_finality_timeout();
+        let mean_latency = *self.target.client.shared.mean_latency.lock();
+        let initial = mean_latency.mul_f64(LATENCY_TIMEOUT_FACTOR).max(minimum);
         self.finality_timeout_count
             .checked_sub(1)
             .map_or(initial, |exponent| {
@@ -288,6 +304,11 @@ impl<'a> Submission<'a> {
     }
 
     fn handle_overdue_attempt(&mut self, index: usize, now: Instant) {
+        let is_dropped = self.is_reordered(&self.attempts[index]) && {
+            let attempt = &mut self.attempts[index];
+            let confirmed_at = *attempt.reordered_at.get_or_insert(now) + ACKNOWLEDGEMENT_SPREAD;
+            now >= confirmed_at.min(attempt.finality_deadline)
+        };
         let attempt = &self.attempts[index];
         match attempt.get_acceptance() {
             _ if attempt.has_validator_failed() => {}
@@ -295,7 +316,7 @@ impl<'a> Submission<'a> {
                 self.acceptance_timeout_count += 1;
                 attempt.endpoint.record_timeout(attempt.started_at);
             }
-            Some(acceptance) if self.is_dropped(attempt, acceptance) => {
+            Some(_) if is_dropped => {
                 self.finality_timeout_count += 1;
                 let client = &self.target.client;
                 client
@@ -327,7 +348,7 @@ impl<'a> Submission<'a> {
         };
         let last_delivery_at = *self.target.client.shared.last_delivery_at.lock();
         if let Some(time) =
-            last_delivery_at.and_then(|time| time.checked_sub(self.get_block_interval()))
+            last_delivery_at.and_then(|time| time.checked_sub(self.get_min_finality_timeout()))
         {
             self.retry.prefer_deliveries_since(time);
         }
@@ -343,9 +364,12 @@ impl<'a> Submission<'a> {
         attempt.reordering_check_at = None;
     }
 
-    /// Whether a batch submitted well after `acceptance` is final, which rules out a stall, although
+    /// Whether a batch submitted well after `attempt` is final, which rules out a stall, although
     /// no later batch became final through the validator of `attempt`.
-    fn is_dropped(&self, attempt: &Attempt<'_>, acceptance: Acceptance) -> bool {
+    fn is_reordered(&self, attempt: &Attempt<'_>) -> bool {
+        let Some(acceptance) = attempt.get_acceptance() else {
+            return false;
+        };
         let forwarded_at = acceptance.time + self.target.request.service_time + REORDERING_MARGIN;
         attempt.reordering_check_at.is_some()
             && *self.target.client.shared.last_delivery_at.lock() > Some(forwarded_at)
@@ -400,6 +424,13 @@ impl<'a> Submission<'a> {
                 .endpoint
                 .health()
                 .record_delivery(attempt.started_at);
+            let latency = attempt
+                .started_at
+                .elapsed()
+                .min(2 * self.get_min_finality_timeout());
+            let mut mean_latency = shared.mean_latency.lock();
+            *mean_latency =
+                (*mean_latency * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT;
             let mut last_delivery_at = shared.last_delivery_at.lock();
             *last_delivery_at = last_delivery_at.max(Some(attempt.started_at));
         }
