@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use load_model::{Traffic, register_hash_scheme, simulate_load};
+use load_model::{Traffic, register_hash_scheme, simulate_load, simulate_load_with_retries};
 use saltmarsh_crypto::{Scheme, hash_bytes, merkle};
 use saltmarsh_ledger::{Ledger, Mempool, MempoolLimits};
 use saltmarsh_types::{AccountId, MAX_TRANSFERS, Parameters, View, decode_payload, hash_receipts};
@@ -168,5 +168,11 @@ fn main() {
                 simulate_load(transfers_per_second, 60_000, outage_ms)
             );
         }
+    }
+    if "load_retries".contains(&filter) {
+        println!(
+            "load_retries: {:.1?}",
+            simulate_load_with_retries(80_000, 20_000)
+        );
     }
 }

@@ -8,12 +8,11 @@ use saltmarsh_types::{Batch, MAX_TRANSFERS, ParticipantId};
 
 /// The queue age above which the network counts as saturated.
 const SATURATED_AGE: usize = 12 * MAX_TRANSFERS;
-/// The admitted share halves with each such increase of the queue age above [`SATURATED_AGE`].
-const SHARE_HALVING_AGE: usize = 12 * MAX_TRANSFERS;
-/// The share has a minimum, so that a small participant is admitted at any queue age.
-const MAX_SHARE_HALVINGS: usize = 1;
+/// The admitted share falls linearly to half over this increase of the queue age above
+/// [`SATURATED_AGE`]. It falls no further, so that a small participant is admitted at any queue age.
+const SHARE_HALVING_AGE: usize = 100 * MAX_TRANSFERS;
 /// The recorded usage is halved when it reaches this number of transfers.
-const USAGE_DECAY_TRANSFERS: usize = 32 * MAX_TRANSFERS;
+const USAGE_DECAY_TRANSFERS: usize = 64 * MAX_TRANSFERS;
 /// The forwarding quota without overload, in transfers.
 pub(super) const MAX_FORWARDING_QUOTA: usize = 2 * MAX_TRANSFERS;
 /// The queue age above which the forwarding quota shrinks.
@@ -55,6 +54,10 @@ impl RecentUsage {
         }
     }
 
+    pub fn get_transfer_count(&self, participant: ParticipantId) -> usize {
+        self.transfer_counts.get(&participant).copied().unwrap_or(0)
+    }
+
     /// Whether the usage of `participant` plus its `queued_count` transfers is at most the mean
     /// usage, or a fraction of the mean at a high `queue_age`.
     pub fn is_within_share(
@@ -64,10 +67,11 @@ impl RecentUsage {
         queue_age: usize,
     ) -> bool {
         let mean_count = self.total_transfer_count / self.transfer_counts.len().max(1);
-        let halving_count =
-            (queue_age.saturating_sub(SATURATED_AGE) / SHARE_HALVING_AGE).min(MAX_SHARE_HALVINGS);
-        let used_count = self.transfer_counts.get(&participant).copied().unwrap_or(0);
-        used_count + queued_count <= mean_count >> halving_count
+        let excess_age = queue_age
+            .saturating_sub(SATURATED_AGE)
+            .min(SHARE_HALVING_AGE);
+        let share = mean_count - mean_count * excess_age / (2 * SHARE_HALVING_AGE);
+        self.get_transfer_count(participant) + queued_count <= share
     }
 }
 

@@ -131,6 +131,9 @@ impl Pool {
             .filter(|entry| entry.is_eligible)
             .map(|entry| Candidate {
                 submitted_ms: entry.submitted_ms,
+                used_count: self
+                    .usage
+                    .get_transfer_count(entry.batch().key().participant),
                 verified: entry.verified.clone(),
             })
             .collect()

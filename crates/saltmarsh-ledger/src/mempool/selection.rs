@@ -19,6 +19,8 @@ const LARGEST_FIRST_INTERVAL_VIEWS: u64 = 8;
 
 pub(super) struct Candidate {
     pub submitted_ms: u64,
+    /// The participant's transfers in recent blocks.
+    pub used_count: usize,
     pub verified: VerifiedBatch,
 }
 
@@ -56,7 +58,7 @@ pub(super) fn order_candidates(mut candidates: Vec<Candidate>, view: View) -> Ve
 }
 
 /// Keeps the first [`OLDEST_FIRST_TRANSFERS`] of `candidates`, and sorts the others by the number
-/// of their participant's earlier transfers, then by their participant's backlog.
+/// of their participant's earlier transfers, then by its recent usage plus its backlog.
 fn interleave_participants(candidates: &mut Vec<Candidate>) {
     let mut backlogs: HashMap<ParticipantId, usize> = HashMap::default();
     for candidate in candidates.iter() {
@@ -66,8 +68,12 @@ fn interleave_participants(candidates: &mut Vec<Candidate>) {
     let mut total_count = 0;
     let rank_candidate = |candidate: Candidate| {
         let earlier_count = earlier_counts.entry(candidate.participant()).or_default();
-        let rank = (total_count >= OLDEST_FIRST_TRANSFERS)
-            .then(|| (*earlier_count, backlogs[&candidate.participant()]));
+        let rank = (total_count >= OLDEST_FIRST_TRANSFERS).then(|| {
+            (
+                *earlier_count,
+                candidate.used_count + backlogs[&candidate.participant()],
+            )
+        });
         *earlier_count += candidate.transfer_count();
         total_count += candidate.transfer_count();
         (rank, candidate)

@@ -23,6 +23,8 @@ const FORWARDING_DELAY_MS: u64 = 40;
 /// Limits throughput to 40,000 transfers/s.
 const MIN_VIEW_MS: u64 = 100;
 const BLOCK_INTERVAL_MS: u64 = 400;
+/// The SDK's delays after the first, second and any later refusal.
+const RETRY_DELAYS_MS: [u64; 3] = [1, 225, 450];
 
 /// An insecure, fast scheme: a signature is the hash of the public key and the message.
 struct HashScheme;
@@ -136,6 +138,8 @@ pub struct LoadReport {
     /// Counts the 50 least active participants, as does `small_p90_delay_ms`.
     pub small_refused_percent: usize,
     pub small_p90_delay_ms: u64,
+    /// Over transfers, and from the first submission, so it includes retries.
+    pub small_p99_latency_ms: u64,
     pub p99_delay_ms: u64,
     pub max_delay_ms: u64,
     pub executed_per_second: u64,
@@ -159,6 +163,20 @@ pub fn simulate_load(
     duration_ms: u64,
     outage_ms: Range<u64>,
 ) -> LoadReport {
+    run_model(transfers_per_second, duration_ms, outage_ms, false)
+}
+
+/// Like [`simulate_load`], but until `duration_ms` a refused batch is retried at a random validator.
+pub fn simulate_load_with_retries(transfers_per_second: u64, duration_ms: u64) -> LoadReport {
+    run_model(transfers_per_second, duration_ms, 0..0, true)
+}
+
+fn run_model(
+    transfers_per_second: u64,
+    duration_ms: u64,
+    outage_ms: Range<u64>,
+    has_retries: bool,
+) -> LoadReport {
     let mut traffic = Traffic::new(register_hash_scheme(), 20_000, Parameters::default());
     let mut ledger = traffic.build_ledger();
     let start_ms = ledger.get_finalized_header().timestamp_ms;
@@ -176,6 +194,9 @@ pub fn simulate_load(
     let mut bytes_by_view: BTreeMap<View, usize> = BTreeMap::new();
     let (mut delays, mut small_delays) = (Vec::new(), Vec::new());
     let (mut small_refused_count, mut forwarded_count) = (0, 0);
+    let mut small_latencies = Vec::new();
+    // By time: the batch, its ingress validator and the number of its refusals.
+    let mut submissions: BTreeMap<u64, Vec<(Batch, u32, usize)>> = BTreeMap::new();
     let (mut view, mut view_start_ms, mut offered_count) = (1, 0, 0);
     for elapsed_ms in 0.. {
         let now_ms = start_ms + elapsed_ms;
@@ -183,12 +204,28 @@ pub fn simulate_load(
             let transfer_count = 1 + (traffic.rng.sample::<f64, _>(Exp1) * 39.5) as usize;
             offered_count += transfer_count as u64;
             let batch = traffic.generate_batch(now_ms, transfer_count);
-            let ingress = traffic.sample_rank(VALIDATOR_COUNT, 0.8) as usize;
-            match validators[ingress].0.submit_batch(&batch, now_ms) {
+            let ingress = traffic.sample_rank(VALIDATOR_COUNT, 0.8);
+            submissions
+                .entry(elapsed_ms)
+                .or_default()
+                .push((batch, ingress, 0));
+        }
+        for (batch, ingress, refusal_count) in submissions.remove(&elapsed_ms).unwrap_or_default() {
+            match validators[ingress as usize].0.submit_batch(&batch, now_ms) {
                 Ok(_) => assert!(admission_times.insert(batch.key(), now_ms).is_none()),
                 Err(SubmitError::Overloaded { .. }) => {
                     report.refused_batch_count += 1;
-                    small_refused_count += usize::from(is_small_participant(&batch));
+                    small_refused_count +=
+                        usize::from(refusal_count == 0 && is_small_participant(&batch));
+                    let retry_ms = elapsed_ms + RETRY_DELAYS_MS[refusal_count.min(2)];
+                    if has_retries && retry_ms < duration_ms {
+                        let ingress = traffic.rng.random_range(0..VALIDATOR_COUNT);
+                        submissions.entry(retry_ms).or_default().push((
+                            batch,
+                            ingress,
+                            refusal_count + 1,
+                        ));
+                    }
                 }
                 Err(error) => panic!("{error}"),
             }
@@ -219,7 +256,12 @@ pub fn simulate_load(
                 {
                     let delay_ms = now_ms - admission_times.remove(&batch.key()).unwrap();
                     delays.push(delay_ms);
-                    small_delays.extend(is_small_participant(batch).then_some(delay_ms));
+                    if is_small_participant(batch) {
+                        small_delays.push(delay_ms);
+                        let latency_ms = now_ms - batch.key().id.timestamp_ms();
+                        small_latencies
+                            .extend(std::iter::repeat_n(latency_ms, batch.receipt_count()));
+                    }
                 }
             }
             (view, view_start_ms) = (view + 1, elapsed_ms);
@@ -253,6 +295,8 @@ pub fn simulate_load(
     }
     delays.sort_unstable();
     small_delays.sort_unstable();
+    small_latencies.sort_unstable();
+    report.small_p99_latency_ms = small_latencies[small_latencies.len() * 99 / 100];
     report.small_refused_percent =
         100 * small_refused_count / (small_refused_count + small_delays.len());
     report.small_p90_delay_ms = small_delays[small_delays.len() * 9 / 10];
