@@ -144,9 +144,7 @@ fn build_proof_response(
     )?;
     let certified = reader.get_header(query.certified_height.unwrap_or(reader.height()))?;
     let mut prover = Prover::new(reader, &certified);
-    claims
-        .into_iter()
-        .try_for_each(|claim| prover.add_claim(claim))?;
+    prover.add_claims(claims)?;
     let claims = prover.build_claims();
     if query.certified_height.is_some() {
         return context.build_binary_response(&claims);

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use saltmarsh_api::{ClaimRequest, ErrorCode};
@@ -69,6 +70,8 @@ pub(super) struct Prover<'a> {
     /// Consecutive claims usually share their batch and block, and both lookups may read the disk.
     last_batch: Option<(BatchKey, Rc<FoundBatch>)>,
     last_history_path: Option<(Height, Vec<Digest>)>,
+    /// With the height of its snapshot and its index.
+    last_chunk: Option<((Height, usize), Bytes)>,
 }
 
 impl<'a> Prover<'a> {
@@ -80,6 +83,7 @@ impl<'a> Prover<'a> {
             claimed_batch_bytes: 0,
             last_batch: None,
             last_history_path: None,
+            last_chunk: None,
         }
     }
 
@@ -87,8 +91,22 @@ impl<'a> Prover<'a> {
         self.builder.build()
     }
 
+    /// Adds `claims` in the order of the stored data, so that each block and chunk is read about once.
+    pub fn add_claims(&mut self, mut claims: Vec<ClaimRequest>) -> ApiResult<()> {
+        claims.sort_by_key(|claim| match *claim {
+            ClaimRequest::Transfer { batch_id, .. } | ClaimRequest::Batch { batch_id, .. } => {
+                (Some(batch_id), None)
+            }
+            ClaimRequest::Balance { account } => (None, Some(account)),
+            ClaimRequest::Block { .. } => (None, None),
+        });
+        claims
+            .into_iter()
+            .try_for_each(|claim| self.add_claim(claim))
+    }
+
     /// Adds `claim` if the request's access token may see it.
-    pub fn add_claim(&mut self, claim: ClaimRequest) -> ApiResult<()> {
+    fn add_claim(&mut self, claim: ClaimRequest) -> ApiResult<()> {
         match claim {
             ClaimRequest::Transfer {
                 participant,
@@ -177,24 +195,7 @@ impl<'a> Prover<'a> {
         let chunk_index = manifest.find_account_chunk(account);
         let chunk_index =
             chunk_index.map_err(|error| ApiError::new(ErrorCode::CheckpointNotFound, error))?;
-        let chunk = match snapshot.read_chunk(chunk_index as u32) {
-            Err(error) if error.is_corrupt() => {
-                tracing::warn!(%error, "removing a damaged snapshot");
-                let result = self
-                    .reader
-                    .context
-                    .node()
-                    .services
-                    .snapshots
-                    .remove_snapshot(snapshot.height());
-                result.map_err(|error| self.reader.handle_storage_error(error))?;
-                return Err(ApiError::new(
-                    ErrorCode::HistoryUnavailable,
-                    "this validator's snapshot is damaged",
-                ));
-            }
-            result => result.map_err(|error| self.reader.handle_storage_error(error))?,
-        };
+        let chunk = self.read_chunk(&snapshot, chunk_index)?;
         let inclusion = manifest
             .build_account_path(account, chunk)
             .map_err(ApiError::from_internal_error)?;
@@ -220,6 +221,34 @@ impl<'a> Prover<'a> {
                 &inclusion.path,
             )
             .map_err(ApiError::from_internal_error)
+    }
+
+    fn read_chunk(&mut self, snapshot: &PinnedSnapshot, chunk_index: usize) -> ApiResult<Bytes> {
+        let key = (snapshot.height(), chunk_index);
+        if let Some((last_key, chunk)) = &self.last_chunk
+            && *last_key == key
+        {
+            return Ok(chunk.clone());
+        }
+        let chunk = match snapshot.read_chunk(chunk_index as u32) {
+            Err(error) if error.is_corrupt() => {
+                tracing::warn!(%error, "removing a damaged snapshot");
+                let result = self
+                    .reader
+                    .context
+                    .node()
+                    .services
+                    .snapshots
+                    .remove_snapshot(snapshot.height());
+                result.map_err(|error| self.reader.handle_storage_error(error))?;
+                return Err(ApiError::new(
+                    ErrorCode::HistoryUnavailable,
+                    "this validator's snapshot is damaged",
+                ));
+            }
+            result => result.map_err(|error| self.reader.handle_storage_error(error))?,
+        };
+        Ok(self.last_chunk.insert((key, chunk)).1.clone())
     }
 
     /// Returns the latest snapshot whose state root is in the certified header or an ancestor.
