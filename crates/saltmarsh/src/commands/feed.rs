@@ -58,16 +58,21 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             }
             result => result?,
         };
+        let mut lines = Vec::new();
         for entry in entries {
-            if arguments.output.json {
-                print_line!("{}", serde_json::to_string(&entry)?)?;
+            lines.push(if arguments.output.json {
+                serde_json::to_string(&entry)?
             } else {
-                print_line!(
+                format!(
                     "{}: {}",
                     format_entry(client.genesis(), &entry),
                     format_outcome(entry.outcome)
-                )?;
-            }
+                )
+            });
+        }
+        // Standard output makes a system call for each write that ends a line.
+        if !lines.is_empty() {
+            print_line!("{}", lines.join("\n"))?;
         }
     }
     eprintln!("To continue, pass --cursor {}", feed.cursor());
