@@ -34,6 +34,7 @@ power loss or partition.
 **An empty disk did not rejoin once every running peer had rotated its keys.** It knew only the
 transport keys of genesis, and refused every handshake. The procedure for a replaced disk did not mention
 `transition_chain_file`, which resolves it. With four validators: rotate 0 to 2, then wipe 3.
+The [peer cache](peer-cache.md) fixed it.
 
 ## Gaps in the documents
 
