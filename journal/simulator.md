@@ -47,7 +47,8 @@ took more than 100,000 seeds. The first and fourth appeared only at n = 1, where
 
 - The first resumption timeout, 20 s plus 9 s per tolerated fault, ignored L5. If clocks stay wrong
   by more than `max_clock_skew_ms` and the faults have raised T to 4.2 s, four proposals must each time
-  out after 8.4 s. The timeout now allows for this, only in runs with wrong clocks. Over 100,000 seeds,
+  out after 8.4 s. Extending the timeout by 36 s for such runs hid a defect, since
+  [fixed](resumption-tail.md). Over 100,000 seeds,
   resumption took 0.75 s at p50, 4.8 s at p99 and 35.5 s at most. Nullifying a future-dated proposal at
   once would not help with exactly a quorum, because its leader still waits.
 - Independent random faults did not reach the states in which R4 is tight: neither of its two

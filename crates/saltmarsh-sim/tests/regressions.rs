@@ -299,3 +299,17 @@ fn validator_that_starts_after_its_skipped_view_serves_from_the_next_block() {
     assert_eq!(cluster.get_served_height(leader), None);
     cluster.wait_for_height(Duration::from_secs(2), &[leader], Height(1));
 }
+
+#[test]
+fn lost_target_requests_are_repeated_before_the_request_timeout() {
+    let mut cluster = run_without_last_node(ClusterConfig::new(4), 7);
+    cluster.kill_node(2);
+    let filter_id = cluster.add_filter(|envelope| match envelope.payload.decode_sync_message() {
+        Some(_) => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    cluster.start_node(3);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.remove_filter(filter_id);
+    cluster.wait_for_height(Duration::from_secs(4), &[3], Height(8));
+}

@@ -17,6 +17,7 @@ use super::{Step, SyncConfig};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
 const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
+const TARGET_TIMEOUT_DOUBLINGS: u32 = 2;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
 const MAX_TARGET_FANOUT: usize = 16;
@@ -131,10 +132,25 @@ impl Requester {
         }
     }
 
+    /// A target request can occupy every peer, and its response is small. Its timeout therefore
+    /// starts at a fraction of `request_timeout`, and doubles with each failure of `peer`.
+    fn compute_timeout(&self, peer: ValidatorId, purpose: Purpose) -> Duration {
+        let max_timeout = self.config.request_timeout;
+        if purpose != Purpose::Target {
+            return max_timeout;
+        }
+        let failure_count = self
+            .get_record(peer, purpose)
+            .map_or(0, |record| record.failure_count);
+        let divisor = 1 << TARGET_TIMEOUT_DOUBLINGS.saturating_sub(failure_count);
+        (self.get_median_response_time() * 4).clamp(max_timeout / divisor, max_timeout)
+    }
+
     pub fn expire_requests(&mut self, step: &Step) {
         let mut failed_peers = Vec::new();
         for (&peer, request) in &self.outstanding {
-            let is_expired = step.now >= request.sent_at + self.config.request_timeout;
+            let is_expired =
+                step.now >= request.sent_at + self.compute_timeout(peer, request.task.purpose);
             if is_expired && !request.is_superseded {
                 self.window_size = self.window_size.div_ceil(2);
             }
