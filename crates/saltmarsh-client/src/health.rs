@@ -21,6 +21,10 @@ const MAX_SUSPICION_DOUBLINGS: u32 = 4;
 const SLOW_COST: Duration = Duration::from_millis(300);
 const DEGRADED_COST: Duration = Duration::from_secs(2);
 const SUSPECTED_COST: Duration = Duration::from_secs(4);
+/// Each selection by rank adds this much cost, which drains in real time. Redirected batches thus
+/// spread out, instead of exceeding what one validator's connection to a leader can carry.
+const SELECTION_COST: Duration = Duration::from_millis(5);
+const MAX_SELECTION_COST: Duration = Duration::from_millis(500);
 
 /// The estimator of RFC 6298.
 #[derive(Debug, Clone, Copy)]
@@ -39,6 +43,7 @@ pub(crate) struct Health {
     is_degraded: bool,
     throttled_until: Option<Instant>,
     slow_until: Option<Instant>,
+    selection_cost_until: Option<Instant>,
     suspected_until: Option<Instant>,
     suspicion_count: u32,
     /// The latest start of a submission that became final through this validator alone.
@@ -88,6 +93,16 @@ impl Health {
 
     pub fn mark_throttled(&mut self, until: Instant) {
         self.throttled_until = Some(until);
+    }
+
+    pub fn record_selection(&mut self, now: Instant) {
+        let cost = (self.get_selection_cost(now) + SELECTION_COST).min(MAX_SELECTION_COST);
+        self.selection_cost_until = Some(now + cost);
+    }
+
+    pub fn get_selection_cost(&self, now: Instant) -> Duration {
+        self.selection_cost_until
+            .map_or(Duration::ZERO, |time| time.saturating_duration_since(now))
     }
 
     pub fn mark_slow(&mut self, now: Instant) {

@@ -180,7 +180,9 @@ impl Pool {
             let mut cost = health.get_penalty(now) + get_extra_cost(endpoint.validator, &health)?;
             if preferred != Some(endpoint.validator) {
                 let jitter_us = random.random_range(0..SELECTION_JITTER_US);
-                cost += health.get_expected_delay(now) + Duration::from_micros(jitter_us.into());
+                cost += health.get_expected_delay(now)
+                    + health.get_selection_cost(now)
+                    + Duration::from_micros(jitter_us.into());
             }
             Some(cost)
         };
@@ -189,6 +191,7 @@ impl Pool {
             .filter_map(|endpoint| Some((get_cost(endpoint)?, endpoint)))
             .min_by_key(|(cost, _)| *cost)
             .map(|(_, endpoint)| endpoint.clone())
+            .inspect(|endpoint| endpoint.health().record_selection(now))
     }
 
     /// Returns why a validator is down, if none is available.
