@@ -13,6 +13,9 @@ use crate::{TransportConfig, TransportError};
 pub(crate) use platform::{get_minimum_round_trip, set_retransmission_limits};
 
 const LISTEN_BACKLOG: i32 = 4096;
+/// A connection that carries only votes keeps its initial window, by default 64 KB. A larger message
+/// would then cost a further round trip.
+const INITIAL_RECEIVE_WINDOW_BYTES: i32 = 384 << 10;
 
 /// Accepted sockets inherit these options from the listener.
 fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket, TransportError> {
@@ -21,6 +24,7 @@ fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket
     // On an outgoing socket, this lets another process listen on the socket's ephemeral port.
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
+    platform::raise_receive_window(&socket, INITIAL_RECEIVE_WINDOW_BYTES);
     if let Some(name) = &config.congestion_control {
         platform::set_congestion_control(&socket, name).map_err(|source| {
             TransportError::CongestionControl {
@@ -163,6 +167,14 @@ mod platform {
         socket.set_tcp_congestion(name.as_bytes())
     }
 
+    /// Raising `SO_RCVLOWAT` grows the receive buffer to match, and restoring it keeps that size.
+    /// `SO_RCVBUF` would disable the kernel's tuning, and is limited by `net.core.rmem_max`.
+    pub fn raise_receive_window(socket: &Socket, window_bytes: c_int) {
+        for byte_count in [window_bytes, 1] {
+            try_set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, byte_count);
+        }
+    }
+
     /// Lets sockets that are bound to one source address share ports across destinations.
     pub fn defer_port_allocation(socket: &Socket) {
         try_set_option(socket, IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
@@ -211,6 +223,8 @@ mod platform {
     pub fn set_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
+
+    pub fn raise_receive_window(_: &Socket, _: i32) {}
 
     pub fn defer_port_allocation(_: &Socket) {}
 
