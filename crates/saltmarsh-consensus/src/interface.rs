@@ -11,7 +11,7 @@ use saltmarsh_types::{
 use crate::{Message, Record};
 
 /// The smallest time that a connected leader may be late before its view is nullified.
-pub const DEFAULT_TIMEOUT_FLOOR: Duration = Duration::from_millis(200);
+pub const DEFAULT_TIMEOUT_FLOOR: Duration = Duration::from_millis(120);
 
 /// A reading of both clocks.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

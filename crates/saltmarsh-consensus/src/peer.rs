@@ -24,6 +24,8 @@ const MAX_REFUSAL_PENALTY: Duration = Duration::from_millis(300);
 pub(crate) struct Peer {
     /// The latest advertisement for this epoch on the current connection.
     pub status: Option<Status>,
+    /// When `status` arrived.
+    pub status_received_at: Duration,
     /// `status` at the previous repair tick.
     pub earlier_status: Option<Status>,
     /// The peer's latest vote, unverified: only the peer itself ever receives it (R2).

@@ -92,10 +92,11 @@ impl Timing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::DEFAULT_TIMEOUT_FLOOR;
+
+    const TIMEOUT_FLOOR: Duration = Duration::from_millis(200);
 
     fn build_timing(delays_ms: impl IntoIterator<Item = u64>) -> Timing {
-        let mut timing = Timing::new(DEFAULT_TIMEOUT_FLOOR);
+        let mut timing = Timing::new(TIMEOUT_FLOOR);
         for delay_ms in delays_ms {
             timing.record_delay(Duration::from_millis(delay_ms));
         }
@@ -125,12 +126,9 @@ mod tests {
     #[test]
     fn old_samples_expire_and_large_ones_are_limited() {
         let timing = build_timing([u64::MAX; 100]);
-        assert_eq!(
-            timing.get_timeout(),
-            DEFAULT_TIMEOUT_FLOOR + 2 * MAX_DELAY_SAMPLE
-        );
+        assert_eq!(timing.get_timeout(), TIMEOUT_FLOOR + 2 * MAX_DELAY_SAMPLE);
         let timing = build_timing([u64::MAX; 100].into_iter().chain([0; 8]));
-        assert_eq!(timing.get_timeout(), DEFAULT_TIMEOUT_FLOOR);
+        assert_eq!(timing.get_timeout(), TIMEOUT_FLOOR);
         assert_eq!(timing.get_repair_interval(), MIN_REPAIR_INTERVAL);
     }
 

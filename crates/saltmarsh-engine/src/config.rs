@@ -12,6 +12,9 @@ use saltmarsh_types::{Digest, Genesis, ValidatorId};
 use crate::ArchiverConfig;
 use crate::sync::SyncConfig;
 
+/// With fewer targets, a failed leader or a slow connection more often delays a batch by a block.
+pub const DEFAULT_FORWARD_TARGET_COUNT: usize = 3;
+
 /// Returns the secret half of a voting key. It is called at the start of each epoch, and every
 /// second while it returns `None`.
 pub type VotingKeyLookup = Arc<dyn Fn(&PublicKey) -> Option<SecretKey> + Send + Sync>;
@@ -47,7 +50,7 @@ impl EngineConfig {
             wal_owner,
             find_voting_key,
             timeout_floor: DEFAULT_TIMEOUT_FLOOR,
-            forward_target_count: 2,
+            forward_target_count: DEFAULT_FORWARD_TARGET_COUNT,
             wal: WalConfig::default(),
             block_store: BlockStoreConfig::default(),
             mempool: MempoolLimits::default(),

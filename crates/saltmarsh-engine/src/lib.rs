@@ -12,7 +12,7 @@ pub mod sync;
 mod validator;
 
 pub use archiver::{Archiver, ArchiverConfig};
-pub use config::{EngineConfig, VotingKeyLookup};
+pub use config::{DEFAULT_FORWARD_TARGET_COUNT, EngineConfig, VotingKeyLookup};
 pub use error::EngineError;
 pub use saltmarsh_consensus::Now;
 pub use services::{PeerPosition, Services};

@@ -74,7 +74,7 @@ impl Default for PeerConfig {
             source_address: None,
             congestion_control: None,
             timeout_floor_ms: DEFAULT_TIMEOUT_FLOOR.as_millis() as u64,
-            forward_target_count: 2,
+            forward_target_count: saltmarsh_engine::DEFAULT_FORWARD_TARGET_COUNT,
         }
     }
 }

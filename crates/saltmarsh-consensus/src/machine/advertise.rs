@@ -38,6 +38,7 @@ impl Consensus {
     }
 
     pub(super) fn handle_status(&mut self, sender: ValidatorIndex, status: Status) {
+        self.peers[sender.as_usize()].status_received_at = self.now.monotonic;
         let previous = self.peers[sender.as_usize()].status.replace(status);
         let accepts_votes =
             |status: Status| status.view.0.saturating_add(VIEW_WINDOW) >= self.view.0;
@@ -89,8 +90,12 @@ impl Consensus {
     pub(super) fn record_broadcast(&mut self) {
         self.advertiser.broadcast_view = self.view;
         self.advertiser.has_declined_to_lead = false;
-        self.advertiser.next_broadcast_at =
-            self.now.monotonic + (self.block_interval() + STATUS_DELAY).min(MAX_STATUS_INTERVAL);
+        self.advertiser.next_broadcast_at = self.now.monotonic + self.get_status_interval();
+    }
+
+    /// Returns the longest time for which a running validator sends nothing to its peers.
+    pub(super) fn get_status_interval(&self) -> Duration {
+        (self.block_interval() + STATUS_DELAY).min(MAX_STATUS_INTERVAL)
     }
 
     /// Returns the status for this step's messages, and sends it alone if no vote carries it in time.

@@ -28,9 +28,12 @@ impl Consensus {
         if validator == self.config.own_index {
             return self.can_lead();
         }
-        self.peers[validator.as_usize()]
-            .status
-            .is_some_and(|status| status.can_lead && status.view >= lowest_live_view)
+        let peer = &self.peers[validator.as_usize()];
+        let max_silence = self.get_status_interval() + self.timing.get_timeout() / 3;
+        self.now.monotonic <= peer.status_received_at + max_silence
+            && peer
+                .status
+                .is_some_and(|status| status.can_lead && status.view >= lowest_live_view)
     }
 
     /// One missing block is repaired in time, and the previous leader alone can cause it.
