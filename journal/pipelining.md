@@ -62,3 +62,19 @@ proposal. The repair model has one block per view and no timers, so it does not 
 tests and the simulator do. The simulator gained an interval of 50 ms, unsigned Byzantine proposals and
 forged handoffs. 40,000 seeds pass. Of the first 20,000, 8,861 have an honest early proposal and 1,982
 a replaced one. The simulator checks safety and progress, not that each honest leader's view succeeds.
+
+## On the real WAN
+
+The simulator has no TCP, and its estimate was wrong. One 20 to 25 s run per row:
+
+| Version | Blocks/s | p99, ms |
+|---|---|---|
+| No pipelining, drifted clocks | not recorded | 508 |
+| Pipelining, drifted clocks (three runs) | 7.7 to 8.2 | 540 to 582 |
+| Clocks aligned, with BBR and with CUBIC | 8.6, 8.6 | 546, 494 |
+| Transfers without references, so payloads of about 26 KB | 9.8 | 419 |
+
+Most blocks were 100 ms apart, but some took 210 to 300 ms, and smaller payloads removed those. The
+consensus connections showed a receive window of 57 KB: they carry only votes, so the kernel never
+grows it, and a larger handoff waited a round trip. Commit `9054747` starts every connection with
+384 KiB. `docs/performance.md` has the result.
