@@ -5,7 +5,7 @@
 A validator that missed an hour lacks 9,000 blocks, or about 1.5 GB. It must vote again within 10 s,
 although 50 of its peers may lie, and the others' p99 latency may rise by at most 10%.
 
-Every figure below comes from `saltmarsh-bench` on a 32-core machine that other jobs saturated (load
+Unless a section says otherwise, every figure comes from `saltmarsh-bench` on a 32-core machine that other jobs saturated (load
 average 90 to 220). Each configuration ran once unless a range is given.
 
 ## Replay against a snapshot
@@ -42,11 +42,41 @@ Every run acknowledged every transfer and passed the history check. The rows are
 commits. **No run with 151 validators met the 10 s target**, and none can show the effect on p99,
 which was 0.7 to 7 s before the rejoin began. With 50 rejoining, finality never stopped, but
 throughput fell to 4,100 transfers/s. With 31 validators, p99 was 674 ms during the rejoin and 677 ms
-over the whole run. These runs must be repeated on an idle machine and on a WAN.
+over the whole run.
 
-If the target is still missed there, the first things to examine are the download limit (the 808
-blocks take about 2 s at 64 MiB/s), the flush of every 3 MiB import, and downloading blocks during
-the snapshot instead of after it.
+## The same on a quieter machine
+
+The suspects were the download limit, the flush of every 3 MiB import, and downloading blocks only
+after the snapshot. None was the cause: the validators had lacked CPU time. The download code did not
+change between these rows. The load average includes the run itself; a range runs from start to end.
+
+| Chain | Other jobs | Load average | 5 old disks | 5 empty disks | 50 empty disks: time, longest gap, p99 |
+|---|---|---|---|---|---|
+| 1,832 | many | 100 to 132 | | 11.0 s | |
+| 1,832 | some | 38 to 69 | 3.3 s | 4.0 s | 25.6 s, 0.95 s, 2.1 s |
+| 10,024 | many | 35 to 92 | 11.1 s | 8.6 s | |
+| 1,832 | not recorded | 46 to 75 | | | 20.8 s, 0.70 s, 10 s (generator delay 4 s) |
+
+The runs with few or no other jobs are in [the manual](../docs/catch-up.md#speed). Of 3.3 s, 2.6 s are the
+download at its limit of 64 MiB/s. Fifty validators need about 10 GB, which takes 13 s at the
+servers' total limit (calculated).
+
+## Request floods
+
+Every requester had a burst of 1 GiB and 8 MiB/s. Only catch-up needs a burst, so a peer that claims to
+be current now has none. Its guaranteed rate is 1 MiB/s, and a shared 12 MiB/s keeps backfill at full speed
+while nobody floods. A fixed 1 MiB/s would never catch up with a chain of single-transfer batches
+(7 MB/s), so a lagging peer also gets three times the chain's growth.
+
+| 8 flooders for 20 s, 151 validators | Sync bytes per honest validator and block | Per second | Load average |
+|---|---|---|---|
+| Before | 2,082 KB | 3.0 MB | 132 to 183 |
+| After | 135 KB | 0.36 MB | 80 |
+
+Reserving the burst for recent heights was rejected: a flooder would request those at no cost. It can
+also claim to lag, and then gets the old burst and, at the reference load, about half the old rate
+(calculated for 8). In the second run the same flooders' consensus repair requests cost another 1.0 MB per
+block.
 
 ## Cost over time
 
@@ -71,8 +101,7 @@ Only the block proof grows, with the logarithmic length of its history path.
 - **Tasks are derived in every step** from the tip, the target and the store's missing ranges. There
   is no retry queue from which a failure could lose a range.
 - **Server limits are divided by n − 1.** A fixed limit per peer that suits four validators lets eight
-  flooders take megabytes per second from each of 151. Now they get 0.45 MB/s after a burst of 57 MB
-  (calculated). That burst is the price of a fast rejoin: a server cannot distinguish the two.
+  flooders take megabytes per second from each of 151.
 - **Giving up on payloads is reversible.** Waiting until all peers say "pruned" lets one silent peer
   block header backfill forever. Accepting f + 1 such answers for good loses the payloads if their
   only holder is down. The validator does the latter but keeps asking.
