@@ -38,11 +38,14 @@ impl Candidate {
 }
 
 impl Consensus {
+    /// Adds the block `digest`, whose own view is at most `view`. The lowest bound is kept, because
+    /// repair asks only peers whose complete view reaches it (C3).
     pub(super) fn add_candidate(&mut self, digest: Digest, view: View) {
-        self.candidates.entry(digest).or_insert_with(|| Candidate {
+        let candidate = self.candidates.entry(digest).or_insert_with(|| Candidate {
             view,
             ..Candidate::default()
         });
+        candidate.view = candidate.view.min(view);
     }
 
     fn get_candidate_mut(&mut self, digest: &Digest) -> &mut Candidate {

@@ -1,6 +1,6 @@
 //! Brings the tip and the ledger up to a verified finalization, by blocks or by a snapshot.
 //!
-//! Peers' claims decide only when to ask, and whom. Only a verified certificate raises the target.
+//! Peers' claims decide only when to ask, and whom. Only a verified certificate sets the target.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +35,8 @@ struct Download {
     /// Whether `stall_timeout` has ever passed without progress.
     has_stalled: bool,
     needs_newer_target: bool,
+    /// Whether the next verified finalization replaces the target even if it is lower.
+    accepts_lower_target: bool,
 }
 
 pub(super) struct CatchUp {
@@ -42,7 +44,7 @@ pub(super) struct CatchUp {
     /// The latest authenticated validator set.
     validators: ValidatorSet,
     unreported_validators: Option<ValidatorSet>,
-    /// The highest verified finalization, until the tip has reached it.
+    /// The highest verified finalization, until the tip has reached it or a stall replaces it.
     target: Option<Arc<Finalization>>,
     download: Option<Download>,
     /// Since when some peer has continuously claimed a finalization that this validator lacks.
@@ -95,7 +97,7 @@ impl CatchUp {
         verified: Verified,
     ) -> Result<()> {
         if let Verified::Finalization(finalization, next_validators) = verified {
-            return self.raise_target(now, services, finalization, next_validators);
+            return self.update_target(now, services, finalization, next_validators);
         }
         let Some(download) = &mut self.download else {
             return Ok(());
@@ -121,7 +123,7 @@ impl CatchUp {
         Ok(())
     }
 
-    fn raise_target(
+    fn update_target(
         &mut self,
         now: Duration,
         services: &Services,
@@ -132,6 +134,9 @@ impl CatchUp {
             return Ok(());
         }
         if let Some(download) = &mut self.download {
+            if std::mem::take(&mut download.accepts_lower_target) {
+                self.target = None;
+            }
             download.needs_newer_target &= next_validators.is_some();
             if next_validators.is_some() {
                 download.progressed_at = now;
@@ -185,6 +190,12 @@ impl CatchUp {
                 download.progressed_at = step.now;
                 download.has_stalled = true;
                 download.needs_newer_target = true;
+                if self.should_try_lower_target(step) {
+                    download.accepts_lower_target = true;
+                    // The lower target may precede a transition that is already authenticated.
+                    self.validators = step.validators.clone();
+                    requester.deprioritize_target_source();
+                }
             }
             // The choice between blocks and a snapshot waits for a recent target.
             let is_target_old = step
@@ -230,6 +241,14 @@ impl CatchUp {
             .map_or(step.tip.height, |target| target.header.height)
     }
 
+    /// Whether a peer claims a useful height below the target, while at most f claim the target.
+    /// Those may have failed, and the others may need this validator's vote to reach the target.
+    fn should_try_lower_target(&self, step: &Step) -> bool {
+        let heights = step.get_uncertified_height()..self.get_target_height(step);
+        step.credible_height < heights.end
+            && step.claims.values().any(|height| heights.contains(height))
+    }
+
     /// Whether peers' claims justify a request. While the tip advances, f peers cannot cause one.
     fn detect_lag(&mut self, step: &Step) -> bool {
         let uncertified_height = step.get_uncertified_height();
@@ -249,9 +268,14 @@ impl CatchUp {
     }
 
     fn request_target(&self, step: &mut Step, requester: &mut Requester) {
+        let accepts_lower_target = self
+            .download
+            .as_ref()
+            .is_some_and(|download| download.accepts_lower_target);
         let useful_height = self
             .target
             .as_ref()
+            .filter(|_| !accepts_lower_target)
             .map_or(step.get_uncertified_height(), |target| {
                 target.header.height.next()
             });
@@ -343,15 +367,15 @@ impl CatchUp {
             }
         }
         let should_start = match &download.snapshot {
+            _ if skipped_count == 0 => false,
             Some(snapshot) => {
                 let exponent = download
                     .abandoned_snapshot_count
                     .min(MAX_SNAPSHOT_TIMEOUT_EXPONENT);
-                snapshot.checkpoint_height() < anchor.checkpoint_height
+                snapshot.checkpoint_height() != anchor.checkpoint_height
                     && step.now
                         >= snapshot.progressed_at + self.config.stall_timeout * (1 << exponent)
             }
-            None if skipped_count == 0 => false,
             None => {
                 skipped_count >= self.config.snapshot_threshold_blocks
                     || download.has_stalled
@@ -422,7 +446,9 @@ impl CatchUp {
             }
         }
         while self.permits.get_pending_count() < MAX_PENDING_IMPORTS {
-            let blocks = window.take_blocks(&self.config, self.queued_height.next());
+            let mut blocks = window.take_blocks(&self.config, self.queued_height.next());
+            // A range that was requested for a higher, replaced target may extend past `anchor`.
+            blocks.retain(|block| block.header.height <= anchor.header.height);
             let Some(height) = blocks.last().map(|block| block.header.height) else {
                 break;
             };

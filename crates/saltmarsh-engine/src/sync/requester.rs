@@ -92,6 +92,8 @@ pub(super) struct Requester {
     response_times: BTreeMap<ValidatorId, Duration>,
     recent_response_times: VecDeque<Duration>,
     window_size: usize,
+    /// The peer that last answered a target request.
+    target_source: Option<ValidatorId>,
 }
 
 impl Requester {
@@ -104,6 +106,7 @@ impl Requester {
             response_times: BTreeMap::new(),
             recent_response_times: VecDeque::new(),
             window_size: INITIAL_WINDOW_SIZE.min(config.max_window_size),
+            target_source: None,
         }
     }
 
@@ -170,7 +173,25 @@ impl Requester {
         record.failure_count = record.failure_count.saturating_add(1);
     }
 
+    /// Ranks the peer that supplied the latest target below every other peer for target requests.
+    pub fn deprioritize_target_source(&mut self) {
+        let Some(peer) = self.target_source.take() else {
+            return;
+        };
+        let max_failure_count = self
+            .records
+            .iter()
+            .filter(|(key, _)| key.1 == Purpose::Target)
+            .map(|(_, record)| record.failure_count)
+            .fold(0, u32::max);
+        let record = self.records.entry((peer, Purpose::Target)).or_default();
+        record.failure_count = max_failure_count.saturating_add(1);
+    }
+
     fn record_success(&mut self, peer: ValidatorId, task: &Task, response_time: Duration) {
+        if task.purpose == Purpose::Target {
+            self.target_source = Some(peer);
+        }
         self.records
             .entry((peer, task.purpose))
             .or_default()

@@ -1,0 +1,99 @@
+//! A validator whose vote the quorum needs obtains its missing blocks from the remaining peers, even
+//! if it holds a certificate that they lack.
+
+use std::time::Duration;
+
+use saltmarsh_consensus::Body;
+use saltmarsh_engine::sync::{Request, SyncMessage};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Payload};
+use saltmarsh_types::{Height, View, VoteKind};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+fn drop_if(should_drop: bool) -> FilterAction {
+    if should_drop {
+        FilterAction::Drop
+    } else {
+        FilterAction::Deliver
+    }
+}
+
+fn is_certificate_response(payload: &Payload) -> bool {
+    matches!(payload.get_body(), Some(Body::Signatures(_)))
+}
+
+fn is_download_request(payload: &Payload) -> bool {
+    matches!(
+        payload.decode_sync_message(),
+        Some(SyncMessage::Request {
+            request: Request::Range(_) | Request::Manifest(_),
+            ..
+        })
+    )
+}
+
+#[test]
+fn parent_is_requested_from_peers_that_lack_the_notarization_of_its_child() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4));
+    let leaders = [View(1), View(3)].map(|view| cluster.get_leader(view));
+    let lagging_node = (0..4).find(|node| !leaders.contains(node)).unwrap();
+    // Only `lagging_node` lacks the block of view 1, and only it sees the child notarized in view 3.
+    cluster.add_filter(move |envelope| {
+        let is_to_lagging_node = envelope.recipient == lagging_node;
+        let vote = envelope.payload.get_vote().map(|signed| signed.vote);
+        drop_if(match vote.map(|vote| (vote.kind, vote.view.0)) {
+            Some((VoteKind::Finalize, 1) | (VoteKind::Notarize, 2 | 4)) => true,
+            Some((VoteKind::Notarize, 1)) => is_to_lagging_node,
+            Some((VoteKind::Notarize, 3)) => !is_to_lagging_node && envelope.sender != leaders[1],
+            _ => false,
+        })
+    });
+    let filter_id =
+        cluster.add_filter(|envelope| drop_if(is_certificate_response(&envelope.payload)));
+    cluster.start_all_nodes();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.get_view(lagging_node) == Some(View(4))
+    });
+
+    cluster.kill_node(leaders[0]);
+    cluster.remove_filter(filter_id);
+    cluster.wait_for_height(TIMEOUT, &[lagging_node], Height(3));
+}
+
+#[test]
+fn catch_up_replaces_a_target_whose_only_holder_serves_no_blocks() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 2], Height(7));
+    // Node 2 alone obtains the later finalizations.
+    cluster.add_filter(|envelope| {
+        let vote = envelope.payload.get_vote();
+        drop_if(
+            envelope.sender == 2
+                && envelope.recipient != 3
+                && vote.is_none_or(|signed| signed.vote.kind == VoteKind::Finalize),
+        )
+    });
+    cluster.wait_for_height(TIMEOUT, &[2], Height(10));
+
+    // Node 2 stops voting, but still answers the target requests of node 3.
+    cluster.add_filter(|envelope| {
+        let payload = &envelope.payload;
+        let has_signatures = payload.get_vote().is_some() || is_certificate_response(payload);
+        drop_if(
+            (envelope.sender == 2 && has_signatures)
+                || (envelope.recipient == 2 && is_download_request(payload)),
+        )
+    });
+    let filter_id =
+        cluster.add_filter(|envelope| drop_if(envelope.sender < 2 && envelope.recipient == 3));
+    cluster.start_node(3);
+    cluster.wait_until(TIMEOUT, |cluster| {
+        let mut messages = cluster.list_sent_messages().iter();
+        messages.any(|message| message.sender == 3 && is_download_request(&message.payload))
+    });
+    assert!(cluster.get_served_height(0) < Some(Height(9)));
+
+    cluster.remove_filter(filter_id);
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(12));
+}
