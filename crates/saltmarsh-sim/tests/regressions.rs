@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use saltmarsh_consensus::VoteHistory;
+use saltmarsh_consensus::{Body, VoteHistory};
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, LinkState, Payload};
 use saltmarsh_storage::FileSystem;
@@ -47,6 +47,14 @@ fn finalize_change(cluster: &mut Cluster, change: &ValidatorChange) {
     cluster.wait_until(TIMEOUT, |cluster| {
         cluster.chain().find_batch(&batch.key()).is_some()
     });
+}
+
+fn has_finalize_signature(payload: &Payload) -> bool {
+    let vote = match payload.get_body() {
+        Some(Body::Signatures(signatures)) => Some(signatures.vote),
+        _ => payload.get_vote().map(|signed| signed.vote),
+    };
+    vote.is_some_and(|vote| vote.kind == VoteKind::Finalize)
 }
 
 #[test]
@@ -258,6 +266,56 @@ fn recovery_that_ends_with_an_imported_removal_is_durable() {
     cluster.kill_node(3);
     cluster.start_node(3);
     assert_eq!(get_history(&cluster), VoteHistory::Unconfirmed);
+}
+
+#[test]
+fn wal_stays_lost_until_the_epoch_of_its_forgotten_vote() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(2));
+    // Only node 3 obtains finalizations, so it enters epoch 1 alone.
+    cluster.add_filter(|envelope| {
+        let is_sync = envelope.payload.decode_sync_message().is_some();
+        if envelope.recipient != 3 && (is_sync || has_finalize_signature(&envelope.payload)) {
+            FilterAction::Drop
+        } else {
+            FilterAction::Deliver
+        }
+    });
+    let change = build_key_rotation(cluster.test_network().validators(), ValidatorId(0), 1);
+    finalize_change(&mut cluster, &change);
+    let list_views = |cluster: &Cluster, epoch| -> Vec<View> {
+        let votes = cluster.list_votes(3).filter(|vote| vote.epoch.0 == epoch);
+        votes.map(|vote| vote.view).collect()
+    };
+    cluster.wait_until(TIMEOUT, |cluster| !list_views(cluster, 1).is_empty());
+    let forgotten_views = [list_views(&cluster, 0), list_views(&cluster, 1)];
+
+    cluster.wipe_disk(3);
+    cluster.add_filter(|envelope| {
+        if has_finalize_signature(&envelope.payload) {
+            FilterAction::Drop
+        } else {
+            FilterAction::Deliver
+        }
+    });
+    cluster.start_node(3);
+    cluster.wait_until(TIMEOUT, |cluster| {
+        list_views(cluster, 0) != forgotten_views[0]
+    });
+    // Node 3 also votes to finalize a repeated proposal, in a view above its abstention.
+    cluster.run_for(Duration::from_secs(2));
+
+    cluster.heal_network();
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.get_validator(3).unwrap().validators().epoch().0 == 1
+    });
+    assert_eq!(
+        cluster.get_validator(3).unwrap().vote_history(),
+        VoteHistory::Lost
+    );
+    cluster.wait_for_height(TIMEOUT, &[3], cluster.chain().get_height().next());
+    let first_new_view = list_views(&cluster, 1)[forgotten_views[1].len()];
+    assert!(Some(&first_new_view) > forgotten_views[1].last());
 }
 
 #[test]

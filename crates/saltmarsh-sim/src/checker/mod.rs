@@ -121,7 +121,7 @@ impl Checker {
             self.record_header(block.digest, &block.header);
             self.chain.check_block(node, block, &mut self.coverage);
         }
-        self.check_recovery(node, validator);
+        self.check_recovery(node, validator, services);
         self.check_state(node, services);
         self.check_retention(node, validator, services);
 

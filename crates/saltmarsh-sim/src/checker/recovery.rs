@@ -1,6 +1,6 @@
 //! What must survive a restart (D1, D2), and how a validator must react to a disk loss (R1 to R4).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use saltmarsh_consensus::{Body, Message, Record, VoteHistory};
@@ -39,8 +39,8 @@ struct ProcessModel {
     nonce: u128,
     is_lost: bool,
     was_ever_lost: bool,
-    /// The position of the highest vote of earlier processes.
-    earlier_position: Option<(Epoch, View)>,
+    /// The highest view of each epoch in which an earlier process voted.
+    earlier_views: BTreeMap<Epoch, View>,
     journaled_votes: BTreeSet<Vote>,
     answering_peers: BTreeSet<(Epoch, NodeIndex)>,
     has_received_forgotten_vote: bool,
@@ -52,14 +52,26 @@ impl RecoveryModel {
     }
 
     /// Rejects a new signature in a view that may have forgotten votes, even if none conflicts.
+    ///
+    /// Only votes of one epoch can conflict. `check_recovery_end` covers those of later epochs.
     pub fn check_abstention(&self, node: NodeIndex, vote: &Vote) {
+        let earlier_view = self.process.earlier_views.get(&vote.epoch);
         assert!(
             !self.process.was_ever_lost
-                || Some(get_position(vote)) > self.process.earlier_position
+                || Some(&vote.view) > earlier_view
                 || self.process.journaled_votes.contains(vote),
-            "R4: node {node} signs {} with a lost WAL, after a vote in {:?}",
-            describe_vote(vote),
-            self.process.earlier_position
+            "R4: node {node} signs {} with a lost WAL, after a vote in {earlier_view:?} of that epoch",
+            describe_vote(vote)
+        );
+    }
+
+    /// Requires a WAL to stay lost until the finalized `tip` is above every earlier vote.
+    fn check_recovery_end(&self, node: NodeIndex, tip: &Header) {
+        let tip_position = (&tip.epoch, &tip.view);
+        let earlier_position = self.process.earlier_views.last_key_value();
+        assert!(
+            Some(tip_position) > earlier_position,
+            "R4: node {node} clears its lost mark at {tip_position:?}, after a vote in {earlier_position:?}"
         );
     }
 }
@@ -139,7 +151,12 @@ impl Checker {
             }
         }
         let model = &mut self.nodes[node];
-        model.recovery.process.earlier_position = model.votes.last().map(get_position);
+        // `votes` is in ascending order, so the highest view of each epoch is inserted last.
+        model
+            .recovery
+            .process
+            .earlier_views
+            .extend(model.votes.iter().map(get_position));
         if self.are_rules_checked && self.is_intact(node) {
             self.check_durability(node, &services.block_store.get_tip(), &records);
             self.check_stored_blocks(node, disk);
@@ -242,7 +259,12 @@ impl Checker {
         }
     }
 
-    pub(super) fn check_recovery(&mut self, node: NodeIndex, validator: &Validator) {
+    pub(super) fn check_recovery(
+        &mut self,
+        node: NodeIndex,
+        validator: &Validator,
+        services: &Services,
+    ) {
         if self.is_byzantine(node) {
             return;
         }
@@ -254,6 +276,9 @@ impl Checker {
         let recovery = &mut self.nodes[node].recovery;
         recovery.process.was_ever_lost |= is_lost;
         if std::mem::replace(&mut recovery.process.is_lost, is_lost) && !is_lost {
+            if self.are_rules_checked {
+                recovery.check_recovery_end(node, &services.block_store.get_tip());
+            }
             recovery.has_lost_votes = false;
             self.coverage.record_event(CodePath::LostWalRecovery);
         }
