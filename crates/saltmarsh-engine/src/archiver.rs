@@ -93,6 +93,8 @@ impl Archiver {
                 block_store.scrub(self.config.scrub_bytes_per_flush)?;
             }
         }
+        // Backfill also flushes the store, which keeps it below `flush_threshold_bytes`.
+        self.release_wal_records();
         self.write_snapshots()?;
         self.services.evidence.flush()?;
         Ok(now.monotonic + self.config.step_interval)
@@ -100,10 +102,15 @@ impl Archiver {
 
     /// Makes the finalized blocks durable in the block store, and releases their WAL records.
     pub fn flush(&self) -> Result<(), StorageError> {
-        let durable_tip = self.services.block_store.flush()?;
+        self.services.block_store.flush()?;
+        self.release_wal_records();
+        Ok(())
+    }
+
+    fn release_wal_records(&self) {
+        let durable_tip = self.services.block_store.get_durable_tip();
         self.releaser
             .release(get_retention_key((durable_tip.epoch, durable_tip.view)));
-        Ok(())
     }
 
     /// Keeps the payloads that a restart or a peer replays from the older snapshot.

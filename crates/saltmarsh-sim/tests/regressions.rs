@@ -148,6 +148,29 @@ fn removed_validator_supplies_the_finalization_that_only_it_holds() {
 }
 
 #[test]
+fn wal_records_are_released_after_a_flush_that_the_archiver_did_not_start() {
+    let mut config = ClusterConfig::new(4);
+    // The archiver also flushes before it commits a snapshot.
+    config.genesis.parameters.checkpoint_interval_blocks = 1024;
+    config.configure_engine =
+        Rc::new(|engine| engine.archiver.flush_interval = Duration::from_secs(3600));
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    let store = cluster.get_services(0).unwrap().block_store.clone();
+    for height in (1..=60).map(Height) {
+        cluster.wait_for_height(TIMEOUT, &[0], height);
+        // Each backfilled range causes such a flush.
+        store.flush().unwrap();
+    }
+    let size_bytes = cluster.get_validator(0).unwrap().get_wal_size_bytes();
+    let limit = 4 * cluster.get_engine_config(0).wal.file_size_bytes;
+    assert!(
+        size_bytes <= limit,
+        "the WAL has {size_bytes} bytes; the limit is {limit}"
+    );
+}
+
+#[test]
 fn peer_that_claims_a_low_height_does_not_block_backfill() {
     let mut config = build_pruning_config(8, 2);
     let enable_pruning = config.configure_engine.clone();

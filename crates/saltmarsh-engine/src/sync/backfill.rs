@@ -3,7 +3,7 @@
 //! Payloads are recorded as pruned only below the oldest local snapshot, so a restart never needs
 //! them.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,9 @@ pub(super) struct Backfill {
     unobtainable_heights: Option<RangeInclusive<Height>>,
     /// A height whose payload the local prune policy was found to retain.
     retained_height: Option<Height>,
+    /// Starts at the oldest missing height. Its missing payloads were refused by all peers, but
+    /// too few of them claim pruning to record the payloads as pruned.
+    skipped_heights: Range<Height>,
     pruned_retry_at: Duration,
     /// The checkpoint intervals with an index in `1..interval_end` are yet to be checked for a
     /// permanent finalization.
@@ -49,6 +52,7 @@ impl Backfill {
             archiver,
             unobtainable_heights: None,
             retained_height: None,
+            skipped_heights: Range::default(),
             pruned_retry_at: Duration::ZERO,
             interval_end: 0,
             checkpoint_request_count: 0,
@@ -90,7 +94,11 @@ impl Backfill {
                 };
                 let pruned_count = headers.iter().take_while(is_pruned).count();
                 self.retained_height = headers.get(pruned_count).map(|header| header.height);
-                block_store.backfill_headers(&headers[..pruned_count])
+                let (pruned, retained) = headers.split_at(pruned_count);
+                block_store.backfill_headers(pruned)?;
+                let skipped_count =
+                    retained.partition_point(|header| header.height < self.skipped_heights.end);
+                block_store.backfill_headers_of_missing_payloads(&retained[..skipped_count])
             }
             Verified::Manifest(_) | Verified::Chunk { .. } => Ok(()),
         }
@@ -144,13 +152,18 @@ impl Backfill {
         }
         request_transition(step, requester)?;
         // The newest gap has its own request, so that an unobtainable gap cannot block a repair.
-        if let [_, .., newest] = &step.missing.heights[..] {
+        if let [_, .., newest] = &step.missing.heights[..]
+            && !self.skipped_heights.contains(newest.start())
+        {
             self.request_range(step, requester, Purpose::BackfillBlocks, newest.clone())?;
         }
         if let Some(heights) = step.missing.heights.first().cloned() {
             let purpose = self.select_purpose(step, requester, &heights)?;
-            return self.request_range(step, requester, purpose, heights);
+            let oldest_height = *heights.start();
+            self.request_range(step, requester, purpose, heights)?;
+            return self.skip_refused_payloads(step, requester, oldest_height);
         }
+        self.skipped_heights = Range::default();
         self.retry_pruned_payloads(step, requester)?;
         if step.missing.is_empty() {
             self.request_checkpoint_finalization(step, requester)?;
@@ -166,7 +179,8 @@ impl Backfill {
         heights: &RangeInclusive<Height>,
     ) -> Result<Purpose> {
         let height = *heights.start();
-        self.unobtainable_heights = find_unobtainable_heights(step, requester, heights);
+        self.unobtainable_heights =
+            find_refused_heights(step, requester, heights, step.validators.max_faulty() + 1);
         let parent = step
             .services
             .block_store
@@ -180,6 +194,37 @@ impl Backfill {
         } else {
             Purpose::BackfillBlocks
         })
+    }
+
+    /// Requests the headers of refused payloads and the blocks after them, so that a payload that
+    /// exists nowhere does not block the rest of the history. That payload stays missing.
+    fn skip_refused_payloads(
+        &mut self,
+        step: &mut Step,
+        requester: &mut Requester,
+        oldest_height: Height,
+    ) -> Result<()> {
+        if self.skipped_heights.start != oldest_height {
+            self.skipped_heights = oldest_height..oldest_height;
+        }
+        if self.unobtainable_heights.is_none()
+            && let Some(gap) = find_next_gap(step, self.skipped_heights.end)
+            && let Some(refused) = find_refused_heights(step, requester, &gap, 1)
+        {
+            self.skipped_heights.end = refused.end().next();
+        }
+        if self.skipped_heights.is_empty() {
+            return Ok(());
+        }
+        if let Some(gap) = step.missing.headers.first().cloned()
+            && self.skipped_heights.contains(gap.start())
+        {
+            self.request_range(step, requester, Purpose::BackfillHeaders, gap)?;
+        }
+        if let Some(gap) = find_next_gap(step, self.skipped_heights.end) {
+            self.request_range(step, requester, Purpose::BackfillBlocks, gap)?;
+        }
+        Ok(())
     }
 
     /// Requests the start of the gap at `heights`, which the stored header above it authenticates.
@@ -305,12 +350,20 @@ fn get_max_prunable_height(services: &Services) -> Height {
         .unwrap_or_default()
 }
 
-/// Returns the first heights of `gap` that more than f peers claim to have pruned, provided that
-/// every other connected peer has failed to supply them or is too far behind to be asked.
-fn find_unobtainable_heights(
+/// Returns the first consecutive missing heights at or above `min_height`.
+fn find_next_gap(step: &Step, min_height: Height) -> Option<RangeInclusive<Height>> {
+    let mut gaps = step.missing.heights.iter();
+    let gap = gaps.find(|gap| *gap.end() >= min_height)?;
+    Some(min_height.max(*gap.start())..=*gap.end())
+}
+
+/// Returns the first heights of `gap` that at least `min_claim_count` peers claim to have pruned,
+/// if every other connected peer has failed to supply them or is too far behind to be asked.
+fn find_refused_heights(
     step: &Step,
     requester: &Requester,
     gap: &RangeInclusive<Height>,
+    min_claim_count: usize,
 ) -> Option<RangeInclusive<Height>> {
     let height = *gap.start();
     let pruned_claims = requester.list_pruned_claims(Purpose::BackfillBlocks, height);
@@ -335,7 +388,7 @@ fn find_unobtainable_heights(
         .end
         .previous()
         .min(get_max_prunable_height(step.services));
-    (have_all_failed && pruned_claims.len() > step.validators.max_faulty() && height <= last_height)
+    (have_all_failed && pruned_claims.len() >= min_claim_count && height <= last_height)
         .then_some(height..=last_height)
 }
 

@@ -103,6 +103,46 @@ fn false_pruned_claims_of_f_peers_leave_payloads_missing() {
 }
 
 #[test]
+fn payloads_that_no_peer_supplies_do_not_block_the_rest_of_the_history() {
+    let mut cluster = build_pruned_cluster(&[1]);
+    cluster.configs[SUBJECT].sync.backfill_bytes_per_second = 1;
+    cluster.rejoin_subject();
+    cluster.finalize_blocks(20);
+    cluster.crash_node(SUBJECT);
+    cluster.configs[SUBJECT].sync = cluster.configs[1].sync;
+    // Only the pruning peer serves old blocks, as if the other two had lost their disks.
+    cluster.response_filter = Box::new(|sender, response| {
+        if sender != 1 && matches!(response, Response::Range { .. }) {
+            *response = Response::Unavailable;
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.start_node(SUBJECT);
+    let store = cluster.get_store(SUBJECT).clone();
+    let (refused_height, retained_height) =
+        store.list_missing_ranges().heights[0].clone().into_inner();
+    let prune_height = cluster.get_store(1).get_prune_height();
+    assert!(
+        refused_height < prune_height && prune_height < retained_height,
+        "prune height {prune_height} is outside the gap {refused_height}..={retained_height}"
+    );
+
+    cluster.wait_until(|_| {
+        store.list_missing_ranges().headers.is_empty()
+            && store.get_block(retained_height).unwrap().is_available()
+    });
+    assert_eq!(
+        store.get_encoded_block(refused_height).unwrap(),
+        Lookup::Missing
+    );
+    let path = store.get_history_path(refused_height, store.get_tip().height.0);
+    assert!(path.unwrap().is_available());
+
+    cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
+    cluster.assert_complete_history();
+}
+
+#[test]
 fn abandoned_payloads_are_fetched_when_their_holder_answers_again() {
     let mut cluster = build_pruned_cluster(&[1, 2]);
     cluster.response_filter = Box::new(|sender, _| (sender != 3).then_some(Duration::ZERO));

@@ -189,8 +189,14 @@ impl Checker {
         }
     }
 
-    /// Checks all stored blocks and evidence of `node`. Returns whether no block awaits repair.
-    pub fn check_history(&mut self, node: NodeIndex, services: &Services) -> bool {
+    /// Checks all stored blocks and evidence of `node`. Returns whether nothing awaits repair
+    /// except payloads for which `is_payload_lost` holds.
+    pub fn check_history(
+        &mut self,
+        node: NodeIndex,
+        services: &Services,
+        is_payload_lost: impl Fn(Height) -> bool,
+    ) -> bool {
         for evidence in services.evidence.list_evidence() {
             let result = evidence.verify(self.chain.get_validator_set(evidence.first.vote.epoch));
             assert!(result.is_ok(), "C8: node {node} has invalid {evidence:?}");
@@ -207,10 +213,20 @@ impl Checker {
                     self.chain.check_block(node, &block, &mut self.coverage)
                 }
                 Ok(Lookup::Pruned) if has_pruning_node => {}
-                Ok(Lookup::Missing | Lookup::Corrupt) => is_complete = false,
+                Ok(Lookup::Missing | Lookup::Corrupt) => {
+                    is_complete = is_complete && is_payload_lost(height)
+                }
                 result => panic!("P2: node {node} reads {result:?} at height {height}"),
             }
         }
-        is_complete && services.block_store.list_missing_ranges().is_empty()
+        let missing = services.block_store.list_missing_ranges();
+        is_complete
+            && missing.headers.is_empty()
+            && missing.validator_sets.is_empty()
+            && missing.epoch_finalizations.is_empty()
+            && missing
+                .payloads
+                .iter()
+                .all(|gap| is_payload_lost(*gap.start()))
     }
 }

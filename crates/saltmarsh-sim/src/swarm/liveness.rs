@@ -1,12 +1,14 @@
 //! The end of a run (P5): exactly a quorum must finalize, and then every validator must recover.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use saltmarsh_engine::Activity;
+use saltmarsh_engine::{Activity, Services};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Epoch, ParticipantId, View};
+use saltmarsh_types::{Epoch, Height, ParticipantId, View};
 use strum::{EnumIter, IntoStaticStr};
 
 use super::Run;
@@ -293,32 +295,49 @@ impl Run {
         })
     }
 
-    /// If an honest member has the whole history, all must obtain it (P2).
+    /// If an honest member lacks nothing, all must repair their history (P2). A payload may stay
+    /// missing only if no honest member has it and at most f of them have pruned it.
     fn check_backfill(&mut self) -> Result<(), Conclusion> {
-        let (mut complete_nodes, mut next_attempt_at) = (Vec::new(), Duration::ZERO);
+        let (mut repaired_nodes, mut next_attempt_at) = (Vec::new(), Duration::ZERO);
+        let mut complete_nodes = Vec::new();
         self.wait_for_stage("backfill: not every member repairs its history", |run| {
             if run.cluster.get_time() < next_attempt_at {
                 return false;
             }
             next_attempt_at = run.cluster.get_time() + RETRY_INTERVAL;
             let members = run.list_latest_honest_members();
-            for &node in &members {
-                let services = run
-                    .cluster
-                    .get_services(node)
-                    .expect("all nodes are running")
-                    .clone();
+            let member_services = Vec::from_iter(members.iter().map(|&node| {
+                let services = run.cluster.get_services(node);
+                services.expect("all nodes are running").clone()
+            }));
+            let validators = run.cluster.chain().get_latest_validator_set();
+            let fault_budget = compute_fault_budget(validators.validator_count());
+            let is_lost = |height| is_payload_lost(&member_services, fault_budget, height);
+            for (&node, services) in members.iter().zip(&member_services) {
                 if !complete_nodes.contains(&node)
-                    && run.cluster.checker.check_history(node, &services)
+                    && run.cluster.checker.check_history(node, services, is_lost)
                 {
-                    complete_nodes.push(node);
+                    repaired_nodes.push(node);
+                    if services.block_store.list_missing_ranges().is_empty() {
+                        complete_nodes.push(node);
+                    }
                 }
             }
-            let complete_count = members
-                .iter()
-                .filter(|node| complete_nodes.contains(node))
-                .count();
-            complete_count == 0 || complete_count == members.len()
+            !members.iter().any(|node| complete_nodes.contains(node))
+                || members.iter().all(|node| repaired_nodes.contains(node))
         })
     }
+}
+
+/// Whether no member stores the payload at `height`, and at most `fault_budget` have pruned it.
+fn is_payload_lost(members: &[Arc<Services>], fault_budget: usize, height: Height) -> bool {
+    let contains_height =
+        |ranges: Vec<RangeInclusive<Height>>| ranges.iter().any(|range| range.contains(&height));
+    let mut stores = members.iter().map(|services| &services.block_store);
+    let pruned_count = stores
+        .clone()
+        .filter(|store| !contains_height(store.list_missing_ranges().payloads))
+        .count();
+    pruned_count <= fault_budget
+        && !stores.any(|store| contains_height(store.list_available_ranges()))
 }

@@ -33,6 +33,13 @@ impl MissingRanges {
     }
 }
 
+fn attach_digests(headers: &[Header]) -> Vec<(&Header, Digest)> {
+    headers
+        .iter()
+        .map(|header| (header, header.compute_digest()))
+        .collect()
+}
+
 fn convert_ranges<T>(
     ranges: impl IntoIterator<Item = Range<u64>>,
     convert: fn(u64) -> T,
@@ -130,17 +137,18 @@ impl BlockStore {
             .iter()
             .map(|block| (&block.header, block.digest))
             .collect();
-        self.backfill_range(&headers, blocks)
+        self.backfill_range(&headers, Some(blocks))
     }
 
     /// Stores consecutive, verified `headers` whose payloads no peer retains. Their missing
     /// payloads become pruned; [`Self::backfill_blocks`] still accepts them.
     pub fn backfill_headers(&self, headers: &[Header]) -> Result<()> {
-        let headers: Vec<_> = headers
-            .iter()
-            .map(|header| (header, header.compute_digest()))
-            .collect();
-        self.backfill_range(&headers, &[])
+        self.backfill_range(&attach_digests(headers), Some(&[]))
+    }
+
+    /// Stores consecutive, verified `headers`. Their missing payloads stay missing.
+    pub fn backfill_headers_of_missing_payloads(&self, headers: &[Header]) -> Result<()> {
+        self.backfill_range(&attach_digests(headers), None)
     }
 
     pub fn backfill_validator_set(&self, validator_set: ValidatorSet) -> Result<()> {
@@ -189,11 +197,12 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Stores `headers`, each with its digest. `blocks` is empty or has one block per header.
+    /// Stores `headers`, each with its digest. `blocks` has one block per header, is empty to
+    /// record the payloads as pruned, or is `None` to leave their state unchanged.
     fn backfill_range(
         &self,
         headers: &[(&Header, Digest)],
-        blocks: &[Arc<ExecutedBlock>],
+        blocks: Option<&[Arc<ExecutedBlock>]>,
     ) -> Result<()> {
         let (Some(&(first, _)), Some(&(last, last_digest))) = (headers.first(), headers.last())
         else {
@@ -241,7 +250,7 @@ impl BlockStore {
         &self,
         mut layer: Layer,
         headers: &[(&Header, Digest)],
-        blocks: &[Arc<ExecutedBlock>],
+        blocks: Option<&[Arc<ExecutedBlock>]>,
     ) {
         let chain = self.0.state.lock().chain.clone();
         let [
@@ -255,6 +264,7 @@ impl BlockStore {
                 layer.add_header(header);
                 added_headers.insert(get_unit_range(height));
             }
+            let Some(blocks) = blocks else { continue };
             if height < chain.prune_height
                 || !(chain.missing_payloads.contains(&height)
                     || chain.pruned_payloads.contains(&height))

@@ -75,7 +75,7 @@ impl BlockStore {
         let tip = writer.last_commit.chain.tip.clone();
         let mut state = self.0.state.lock();
         state.frozen_layers.drain(..layers.len());
-        state.durable_height = tip.height;
+        state.durable_tip = tip.clone();
         state.segment_ids = writer.segments.start.segment_id..writer.segments.end.segment_id;
         state.segment_bytes = writer
             .segments

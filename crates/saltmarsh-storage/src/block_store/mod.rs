@@ -117,7 +117,7 @@ impl Layer {
 struct State {
     chain: ChainState,
     tip_digest: Digest,
-    durable_height: Height,
+    durable_tip: Header,
     /// The retained segments, as of the last flush.
     segment_ids: Range<u64>,
     segment_bytes: u64,
@@ -226,7 +226,12 @@ impl BlockStore {
 
     /// Returns the height of the highest flushed block.
     pub fn get_durable_height(&self) -> Height {
-        self.0.state.lock().durable_height
+        self.0.state.lock().durable_tip.height
+    }
+
+    /// Returns the tip of the latest commit. Backfill and pruning advance it too.
+    pub fn get_durable_tip(&self) -> Header {
+        self.0.state.lock().durable_tip.clone()
     }
 
     /// Returns the highest finalization passed to [`Self::append_blocks`].
