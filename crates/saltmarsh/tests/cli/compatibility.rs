@@ -1,0 +1,233 @@
+//! Files of release 0.1.0, which every later release must open. `../compatibility/README.md` lists them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use saltmarsh_node::{LocalCluster, NetworkLayout, PortReservation};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{TIMEOUT, run_command};
+
+const INITIAL_BALANCE: u64 = 100_000_000;
+/// The transfers from account 0 to account 700 in `single/`. Those that settled total 321.
+const TRANSFER_NAMES: [&str; 4] = ["sealed", "rejected", "open", "unflushed"];
+const DATA_DIRECTORY: &str = "validators/0/data";
+
+/// A copy of one network of the archive.
+struct Fixture {
+    cluster: LocalCluster,
+    directory: PathBuf,
+    ports: PortReservation,
+    _root: TempDir,
+}
+
+impl Fixture {
+    fn extract(network_name: &str) -> Self {
+        let root = TempDir::new().unwrap();
+        let archive =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility/0.1.0.tar.gz");
+        let mut command = Command::new("tar");
+        command.arg("-xzf").arg(archive).current_dir(&root);
+        assert!(command.status().unwrap().success());
+        let directory = root.path().join(network_name);
+        Self {
+            cluster: LocalCluster::new(
+                &NetworkLayout::new(&directory),
+                env!("CARGO_BIN_EXE_saltmarsh"),
+            ),
+            directory,
+            ports: PortReservation::new(2).unwrap(),
+            _root: root,
+        }
+    }
+
+    /// Starts the validator of `single/`. Only the addresses in its configuration files change.
+    fn start() -> Self {
+        let mut fixture = Self::extract("single");
+        let endpoints = &fixture.ports.list_endpoints()[0];
+        fixture.edit_file("validators/0/node.toml", |text| {
+            let mut config: toml::Table = text.parse().unwrap();
+            config["peer"]["listen_address"] = endpoints.peer_listen_address.to_string().into();
+            config["api"]["listen_address"] = endpoints.api_listen_address.to_string().into();
+            config.to_string()
+        });
+        for path in ["client.toml", "authority.toml"] {
+            let url = endpoints.get_api_url();
+            fixture.edit_file(path, |text| {
+                format!("{text}[[endpoint]]\nvalidator = 0\nurl = {url:?}\n")
+            });
+        }
+        fixture.restart_validator();
+        fixture
+    }
+
+    fn restart_validator(&mut self) {
+        self.cluster.restart_validator(0).unwrap();
+        self.cluster.wait_until_ready(TIMEOUT).unwrap();
+    }
+
+    fn read_file(&self, relative_path: &str) -> String {
+        fs::read_to_string(self.directory.join(relative_path)).unwrap()
+    }
+
+    fn edit_file(&self, relative_path: &str, edit_text: impl FnOnce(String) -> String) {
+        let text = edit_text(self.read_file(relative_path));
+        fs::write(self.directory.join(relative_path), text).unwrap();
+    }
+
+    /// Returns the acknowledgement that the old release printed.
+    fn read_acknowledgement(&self, transfer_name: &str) -> Value {
+        serde_json::from_str(&self.read_file(&format!("{transfer_name}.json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn get_json(&self, arguments: &str) -> Value {
+        run_command(&self.directory, &format!("{arguments} --json")).parse_json(0)
+    }
+
+    #[track_caller]
+    fn assert_balance(&self, account: u32, expected: u64) {
+        assert_eq!(
+            self.get_json(&format!("balance {account}"))["balance"],
+            expected.to_string()
+        );
+    }
+
+    #[track_caller]
+    fn verify_proof(&self, proof_name: &str) -> Value {
+        self.get_json(&format!(
+            "verify proofs/{proof_name}.proof --genesis genesis.json --chain chain.bin"
+        ))
+    }
+
+    #[track_caller]
+    fn assert_receipt(&self, proof_name: &str, acknowledgement: &Value) {
+        let receipt = &self.verify_proof(proof_name)["receipts"][0];
+        for field in ["participant", "batch_id", "height", "outcome", "transfer"] {
+            assert_eq!(
+                receipt.get(field),
+                Some(&acknowledgement[field]),
+                "{field} of {proof_name}"
+            );
+        }
+    }
+
+    #[track_caller]
+    fn audit_history(&self, data_directory: &str) -> Value {
+        let report = self.get_json(&format!("audit {data_directory} --genesis genesis.json"));
+        assert_eq!(
+            report["replayed_ranges"],
+            json!([[1, report["tip_height"]]])
+        );
+        report
+    }
+}
+
+#[test]
+fn verifies_stored_proofs_from_genesis_and_from_a_validator_set() {
+    for (network_name, transfer_names) in [
+        ("single", &TRANSFER_NAMES[..]),
+        ("quorum", &["falcon", "ml-dsa"]),
+    ] {
+        let fixture = Fixture::extract(network_name);
+        for name in transfer_names {
+            fixture.assert_receipt(name, &fixture.read_acknowledgement(name));
+        }
+        let first = fixture.read_acknowledgement(transfer_names[0]);
+        fixture.assert_receipt("batch", &first);
+        let block = &fixture.verify_proof("block")["blocks"][0];
+        assert_eq!(block["height"], first["height"]);
+        assert_eq!(block["timestamp_ms"], first["timestamp_ms"]);
+        let report = fixture.verify_proof("balance");
+        assert_eq!(
+            report["balances"][0]["balance"],
+            (INITIAL_BALANCE + 21).to_string()
+        );
+        assert_eq!(
+            fixture.get_json("verify proofs/balance.proof --validators validators.json"),
+            report
+        );
+    }
+}
+
+#[test]
+fn audits_stored_histories() {
+    let report = Fixture::extract("quorum").audit_history("history");
+    assert_eq!([&report["epoch"], &report["transfer_count"]], [2, 2]);
+
+    let fixture = Fixture::extract("single");
+    let report = fixture.audit_history(DATA_DIRECTORY);
+    assert_eq!([&report["epoch"], &report["transfer_count"]], [2, 7]);
+    // The audit reads no WAL, so the other tests find this transfer only by replaying that.
+    let unflushed_height = fixture.read_acknowledgement("unflushed")["height"].as_u64();
+    assert!(report["tip_height"].as_u64() < unflushed_height);
+}
+
+#[test]
+fn serves_old_balances_and_statements() {
+    let fixture = Fixture::start();
+    fixture.assert_balance(0, INITIAL_BALANCE - 321);
+    fixture.assert_balance(700, INITIAL_BALANCE + 321);
+    fixture.assert_balance(1000, 3000);
+    assert_eq!(
+        fixture.get_json("participant show 4")["name"],
+        "Example Bank"
+    );
+    for (name, credit) in [("open", 21), ("sealed", 1), ("unflushed", 321)] {
+        let height = &fixture.read_acknowledgement(name)["height"];
+        let statement = fixture.get_json(&format!("statement 700 --to-height {height}"));
+        assert_eq!(
+            statement["closing_balance"],
+            (INITIAL_BALANCE + credit).to_string()
+        );
+    }
+}
+
+#[test]
+fn serves_old_outcomes_with_new_proofs() {
+    let fixture = Fixture::start();
+    for name in TRANSFER_NAMES {
+        let expected = fixture.read_acknowledgement(name);
+        let batch_id = expected["batch_id"].as_str().unwrap();
+        let status = fixture.get_json(&format!("batch {batch_id}"));
+        assert_eq!(status["height"], expected["height"]);
+        assert_eq!(status["outcomes"], json!([expected["outcome"]]));
+        let arguments = format!("proof transfer {batch_id} --output proofs/new.proof");
+        run_command(&fixture.directory, &arguments).assert_result(0, "Wrote");
+        fixture.assert_receipt("new", &expected);
+    }
+}
+
+#[test]
+fn extends_the_old_history_with_the_old_keys() {
+    let mut fixture = Fixture::start();
+    let acknowledgement =
+        fixture.get_json("transfer --from 0 --to 1000 --amount 4000 --proof proofs/new.proof");
+    fixture.assert_receipt("new", &acknowledgement);
+    fixture.get_json("redeem --account 1000 --amount 500 --config authority.toml");
+    fixture.restart_validator();
+    fixture.assert_balance(1000, 6500);
+    fixture.cluster.stop_all();
+    let report = fixture.audit_history(DATA_DIRECTORY);
+    assert_eq!(report["transfer_count"], 10);
+    assert_eq!(
+        report["supply"],
+        (1000 * INITIAL_BALANCE + 2500).to_string()
+    );
+}
+
+#[test]
+fn restores_results_from_an_old_journal_without_paying_again() {
+    let fixture = Fixture::start();
+    let expected = fixture.read_file("payments.results.csv");
+    for has_results in [true, false] {
+        if !has_results {
+            fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
+        }
+        fixture.get_json("transfer --file payments.csv");
+        assert_eq!(fixture.read_file("payments.results.csv"), expected);
+        fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
+    }
+}
