@@ -510,3 +510,6 @@ impl<'a> Submission<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

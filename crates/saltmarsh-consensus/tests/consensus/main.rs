@@ -11,4 +11,5 @@ mod recovery;
 mod repair;
 mod shard_format;
 mod shards;
+mod silence;
 mod voting;

@@ -269,7 +269,9 @@ fn run_model(
         for (id, (mempool, forwarder)) in (0..).zip(&mut validators) {
             if view_start_ms == elapsed_ms {
                 mempool.set_tip(&ledger, &ledger.get_finalized_digest(), View(view));
-                forwarder.set_targets(&[view, view + 1].map(|view| (View(view), get_leader(view))));
+                forwarder.set_targets(
+                    &[view, view + 1, view + 2].map(|view| (View(view), get_leader(view))),
+                );
             }
             while let Some((_, message)) = forwarder.poll_message(mempool) {
                 forwarded_count += message
