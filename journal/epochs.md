@@ -41,6 +41,11 @@ and a load average of 340 had gaps of 1.2 s (addition) and 4.2 s (removal), and 
 Six further runs, five of them with a probe for scheduling and sync stalls, did not reproduce it.
 Starvation is the likely cause, but is not shown. Nothing was measured at 151 validators or on a WAN.
 
+Those six runs had gaps of at most 600 ms. Three runs with the 120 ms timeout floor and three forward
+targets shared the machine with 151 other validators. One had a gap of 3.4 s in its scheme change,
+as the load average reached 200; the other two had 476 and 550 ms. No run on an idle machine separates
+the load from those changes.
+
 ## Failures found by process tests and by writing the procedures
 
 - **A scheme change stranded a stopped validator.** Its descriptors carried a whole new key
