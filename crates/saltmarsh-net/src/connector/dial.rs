@@ -22,6 +22,11 @@ const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// the SYN only after a second or more.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Above this many peers, the dial timers grow in proportion. At a fixed rate per peer, the dials
+/// of a large mesh saturate a machine's network until none of them completes in time.
+const MAX_FAST_DIAL_PEERS: usize = 160;
+/// Each peer above [`MAX_FAST_DIAL_PEERS`] lengthens the period over which first dials are spread.
+const DIAL_SPREAD_PER_PEER: Duration = Duration::from_millis(14);
 /// Authenticated connections per link, in either direction.
 const RECONNECT_RATE: RateLimit = RateLimit {
     per_second: 2,
@@ -99,6 +104,11 @@ impl Connector {
         }
     }
 
+    /// Lengthens a dial timer in proportion to the number of peers.
+    pub(super) fn scale_dial_timer(&self, duration: Duration) -> Duration {
+        scale_duration(duration, self.peers.len())
+    }
+
     /// Returns `None` if the link needs no new attempt.
     fn get_dial_time(&self, peer: PeerId, lane: LaneKind, now: Instant) -> Option<Instant> {
         let links = &self.peers.get(&peer)?.links;
@@ -116,6 +126,10 @@ impl Connector {
         let delays = [
             link.reconnect_bucket.get_refill_time(now),
             self.shared.get_suspension_end(peer, now),
+            (lane == LaneKind::Consensus && link.attempt_count == 0).then(|| {
+                link.next_dial_at
+                    + compute_first_dial_delay(self.config.local_id, peer, self.peers.len())
+            }),
         ];
         Some(
             delays
@@ -126,6 +140,7 @@ impl Connector {
     }
 
     fn start_attempt(&mut self, peer: PeerId, lane: LaneKind, now: Instant) {
+        let connect_interval = self.scale_dial_timer(CONNECT_INTERVAL);
         let Some(state) = self.peers.get_mut(&peer) else {
             return;
         };
@@ -146,7 +161,7 @@ impl Connector {
         };
         match socket::start_connect(address, &self.config) {
             Ok(stream) => {
-                link.next_dial_at = now + CONNECT_INTERVAL;
+                link.next_dial_at = now + connect_interval;
                 // The oldest attempt continues, for round trips above `CONNECT_INTERVAL`.
                 if let Some(&superseded) = link.attempts.get(1) {
                     self.remove_handshake(superseded);
@@ -161,7 +176,7 @@ impl Connector {
                     address,
                     origin,
                     Stage::Connecting,
-                    now + CONNECT_TIMEOUT,
+                    now + self.scale_dial_timer(CONNECT_TIMEOUT),
                 );
                 if let Some(link) = self.get_link(peer, lane) {
                     link.attempts.extend(token);
@@ -213,5 +228,41 @@ impl Connector {
             peer_keys,
             hellos,
         )?)
+    }
+}
+
+fn scale_duration(duration: Duration, peer_count: usize) -> Duration {
+    duration * peer_count.max(MAX_FAST_DIAL_PEERS) as u32 / MAX_FAST_DIAL_PEERS as u32
+}
+
+/// The delays of a pair's two sides add up to about the whole period, so they rarely dial at once.
+fn compute_first_dial_delay(local_id: PeerId, peer: PeerId, peer_count: usize) -> Duration {
+    let period = DIAL_SPREAD_PER_PEER * peer_count.saturating_sub(MAX_FAST_DIAL_PEERS) as u32;
+    let member_count = peer_count as i64 + 1;
+    let offset = (i64::from(peer.0) - i64::from(local_id.0)).rem_euclid(member_count);
+    period * offset as u32 / member_count as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dial_rate_per_validator_does_not_grow_beyond_160_peers() {
+        assert_eq!(scale_duration(CONNECT_INTERVAL, 150), CONNECT_INTERVAL);
+        assert_eq!(scale_duration(CONNECT_INTERVAL, 640), 4 * CONNECT_INTERVAL);
+    }
+
+    #[test]
+    fn first_dials_are_spread_only_in_a_large_mesh() {
+        let count_early_dials = |peer_count: u32| {
+            (0..=peer_count)
+                .filter(|&peer| peer != 7)
+                .map(|peer| compute_first_dial_delay(PeerId(7), PeerId(peer), peer_count as usize))
+                .filter(|&delay| delay < Duration::from_millis(100))
+                .count()
+        };
+        assert_eq!(count_early_dials(150), 150);
+        assert_eq!(count_early_dials(600), 9);
     }
 }

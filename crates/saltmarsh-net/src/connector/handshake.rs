@@ -254,6 +254,7 @@ impl Connector {
 
     fn run_stage(&mut self, token: Token, stage: Stage) -> Result<Step, Failure> {
         let timeout = self.config.handshake_timeout;
+        let acknowledgement_timeout = self.scale_dial_timer(HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT);
         let handshake = self.get_handshake(token);
         if handshake.stream.counters.bytes_received.get() > MAX_HANDSHAKE_BYTES {
             return Err(Failure::TooLong);
@@ -268,7 +269,7 @@ impl Connector {
                     address_index,
                 },
             ) if check_connected(&stream.socket)? => {
-                set_retransmission_limits(&stream.socket, HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT);
+                set_retransmission_limits(&stream.socket, acknowledgement_timeout);
                 handshake.deadline = Instant::now() + timeout;
                 let tls = self.start_client_handshake(token, peer, lane, address_index)?;
                 self.schedule_timers(Instant::now() + timeout);
@@ -328,9 +329,10 @@ impl Connector {
             self.schedule_timers(now);
             return Ok(Step::Wait(Stage::AwaitingAdmission(accepted)));
         }
+        let acknowledgement_timeout = self.scale_dial_timer(HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT);
         set_retransmission_limits(
             &self.get_handshake(token).stream.socket,
-            HANDSHAKE_ACKNOWLEDGEMENT_TIMEOUT,
+            acknowledgement_timeout,
         );
         let tls = tls::start_server(tls::create_identity(&self.key), *accepted, hello)?;
         Ok(Step::Continue(Stage::Authenticating(Box::new(tls))))
