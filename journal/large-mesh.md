@@ -1,0 +1,21 @@
+# Connecting 601 validators
+
+## Problem
+
+With 601 validators on 76 machines, finality took 0.5 to 2 s and clients never drained their
+backlog. On 14 to 18 machines the validators barely connected; 301 validators showed the same on one
+to six machines. One such machine had counted 1.6 million connects, 1.9 million SYN retransmissions
+and 790,000 SYN cookies.
+
+Each side repeats an unanswered connect every 400 ms, which is what heals a partition within a second.
+With 600 peers and eight validators per machine, that is 12,000 connects per second in each direction.
+Once the delay exceeded the connect timeout, the retries sustained themselves.
+
+## Change
+
+Above 160 peers, the connect interval and timeouts grow in proportion, and first dials are spread over
+a period. Smaller networks are unaffected. A global limit on dials was rejected without a measurement:
+dead peers with low IDs would use all of it.
+
+In one run afterwards, all 601 validators finalized blocks, and three machines instead of 14 were
+poorly connected. Finality did not improve.
