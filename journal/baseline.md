@@ -73,3 +73,12 @@ are less affected. To compare speed with the baseline, run both commits alternat
   "reads": {"balance": {"count": 13265, "latency_ms": {"p50": 50.72, "p99": 4526.781, "max": 11189.029}}, "batch": {"count": 7394, "latency_ms": {"p50": 36.824, "p99": 5787.254, "max": 11521.684}}, "failed": {"count": 11975, "latency_ms": {"p50": 2.21, "p99": 6484.465, "max": 10558.801}}, "header": {"count": 1196, "latency_ms": {"p50": 54.944, "p99": 3839.781, "max": 11330.929}}, "proof": {"count": 689, "latency_ms": {"p50": 49.243, "p99": 5719.817, "max": 9118.772}}, "supply": {"count": 1095, "latency_ms": {"p50": 51.964, "p99": 6347.958, "max": 11522.238}}}
 }
 ```
+
+## Comparison with `4e21d6f`
+
+Local `reference`, three alternating runs on a machine that ran nothing else.
+
+| Commit | Acknowledgement p50, ms | p99, ms | Finality p50, ms | CPU per block, ms | Sent, KB |
+|---|---|---|---|---|---|
+| `baseline` | 299, 286, 300 | 515, 500, 515 | 109, 97, 110 | 22.9, 20.8, 22.8 | 499, 499, 502 |
+| `4e21d6f` | 264, 262, 268 | 475, 472, 480 | 73, 72, 78 | 15.5, 15.1, 16.0 | 502, 501, 501 |

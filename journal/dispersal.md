@@ -8,7 +8,8 @@ coding spreads that over all validators, at the cost of the code's expansion.
 ## Options
 
 Commit `c490266` contains all three, selected by `SM_SHARDS`; `6816088` removes the losers. WAN
-setup, `reference` traffic for 16 to 20 s, one run each.
+setup, `reference` traffic for 16 to 20 s, one run each. The first row had three forward targets,
+the others two.
 
 | Option | Sent per block, median (max) | CPU per block | Finality p50 | Acknowledgement p99 |
 |---|---|---|---|---|

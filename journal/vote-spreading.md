@@ -9,7 +9,8 @@ broadcast exists for liveness: Byzantine voters can complete a quorum at selecte
 ## Options
 
 Commit `c490266` contains all three, selected by `SM_SPREAD`; `6816088` removes the losers. WAN
-setup, `reference` traffic for 16 to 20 s, one run each.
+setup, `reference` traffic for 16 to 20 s, one run each. The first row had three forward targets,
+the others two.
 
 | Option | Sent per block, median (max) | CPU per block | Finality p50 | Acknowledgement p50, p99 |
 |---|---|---|---|---|
@@ -43,3 +44,9 @@ Refused requests are now charged. Local `byzantine` workload for 40 s, three alt
 The p99 followed the host's CPU contention, not the change: the machine waited 86, 89 and 272
 CPU-seconds in the first row, and 254, 3 and 45 in the second. A peer that stays exactly at the limit
 still gets 256 KiB/s.
+
+## The peer's settings
+
+One WAN run each, with drifted clocks: rotating leaders gave 1.19 blocks/s and a finality p50 of 949 ms;
+terms of 16 views 1.56 blocks/s and 1,058 ms; with two optimistic views and two worker threads
+1.56 blocks/s and 2,213 ms. The comparison uses the second. Its traffic is 20 to 22 MB per block in each.

@@ -1,0 +1,33 @@
+# Fault campaigns on the release
+
+## Simulator
+
+| Commit | Seeds at n = 4 to 13 | Failures | Seeds at n = 151 | Failures |
+|---|---|---|---|---|
+| `1e6ae41` | 1,000,008 | 27 | 209 | 0 |
+| `9d4dd6a` | 1,000,008 | 0 | 228 | 0 |
+
+About 250,000 earlier seeds had shown none of the 27. They had four causes in the validator and two in
+the checker: see [liveness](campaign-liveness.md), [storage](campaign-storage.md) and
+[recovery](campaign-recovery.md). The second campaign finalized 30 million blocks in 3,493 virtual
+hours. Its slowest resumption with exactly a quorum took 14.7 s.
+
+## Real machines
+
+`saltmarsh-witness` recorded 151 validators in the WAN setup at 10,000 transfers per second, seven of
+them Byzantine. Each run had power loss on one machine, on a region, on all machines and again during
+their recovery; a pause; symmetric and one-way partitions; 3% packet loss; a slow and a full disk;
+clocks 30 s ahead and 60 s behind; restored old disks; a machine replaced by an empty one; and a key
+rotation.
+
+| Commit | Seed | Duration | Acknowledged transfers | Failed checks |
+|---|---|---|---|---|
+| `1e6ae41` | 77001 | 400 s | 4,039,453 | 0 |
+| `c142dcd` | 88002 | 300 s | 2,933,554 | 0 |
+
+## A ten-minute partition
+
+The first local run of `long_partition` failed its liveness check: finality resumed after 13.0 s. Other
+jobs had raised the load average to 280, and the load generator itself ran 44 s late. The same binary
+and workload, with scheduling priority over those jobs, resumed after 0.8 s. The code was not changed,
+so a machine that starves its validators can still miss the 5 s limit.
