@@ -31,3 +31,10 @@ The first local run of `long_partition` failed its liveness check: finality resu
 jobs had raised the load average to 280, and the load generator itself ran 44 s late. The same binary
 and workload, with scheduling priority over those jobs, resumed after 0.8 s. The code was not changed,
 so a machine that starves its validators can still miss the 5 s limit.
+
+## Soak
+
+Seven validators of commit `3035237` ran for 75 minutes on one 4-core machine at 2,500 transfers per
+second: 10.9 million transfers, no failed check. One validator was down for an hour and voted 1.7 s
+after its restart. The p99 of each 500 s stayed between 411 and 417 ms. Validator 0 kept 42 to 44 open
+files and a 12 MiB WAL. Its RSS was 94 to 99 MB from minute 13, and 104 MB after the rejoin.

@@ -19,3 +19,12 @@ dead peers with low IDs would use all of it.
 
 In one run afterwards, all 601 validators finalized blocks, and three machines instead of 14 were
 poorly connected. Finality did not improve.
+The tunnel process of a sampled machine used a whole core, and the floor on the same 76 machines had a
+finality p50 of 3.2 s, so that setup cannot carry the votes.
+
+## One machine per validator
+
+The next guess was that 601 machines of one core would remove that limit. The mesh formed within about
+9 s, but empty blocks took 0.6 to 1.3 s to finalize, and loaded ones 0.8 to 2.8 s. Two machines had
+unresponsive links afterwards. Neither a profile nor the floor was recorded there. Repair is a suspect:
+its 100 ms grace period is short against these delays, and one certificate is 267 KB.
