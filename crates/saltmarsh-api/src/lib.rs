@@ -35,6 +35,9 @@ use serde::{Deserialize, Serialize};
 
 /// The response header with the validator's finalized height when it sent the response head.
 pub const FINALIZED_HEIGHT_HEADER: &str = "saltmarsh-finalized-height";
+/// The response header with the [`Readiness`] of a validator that is not ready, but accepts a batch
+/// or waits for its status. Another validator will probably answer sooner.
+pub const READINESS_HEADER: &str = "saltmarsh-readiness";
 /// The content type of canonical binary encodings.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 pub const JSON_CONTENT_TYPE: &str = "application/json";

@@ -8,7 +8,8 @@ use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Method};
 use parking_lot::{Mutex, MutexGuard};
 use saltmarsh_api::{
-    ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse, Readiness, paths,
+    ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse, READINESS_HEADER, Readiness,
+    paths,
 };
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::sync::Notify;
@@ -108,6 +109,9 @@ impl Endpoint {
             observation.report_result(Err(&cause));
             ClientError::Transport { validator, cause }
         })?;
+        if response.headers().contains_key(READINESS_HEADER) {
+            self.mark_degraded();
+        }
         let height_header = response.headers().get(FINALIZED_HEIGHT_HEADER);
         Ok(ResponseHead {
             validator,
@@ -210,13 +214,19 @@ impl Endpoint {
         }
     }
 
+    fn mark_degraded(&self) {
+        if self.health().mark_degraded() {
+            self.failure_signal.notify_waiters();
+        }
+    }
+
     pub fn mark_suspected(&self) {
         if self.health().mark_suspected(Instant::now()) {
             self.failure_signal.notify_waiters();
         }
     }
 
-    /// Waits until any request finds the validator down or suspects it.
+    /// Waits until any request finds the validator down or degraded, or suspects it.
     pub async fn wait_for_failure(&self) {
         self.failure_signal.notified().await;
     }
@@ -264,6 +274,9 @@ impl Endpoint {
             };
         if self.health().finish_probe(Instant::now(), readiness) {
             *self.down_cause.lock() = None;
+            if readiness != Some(Readiness::Ready) {
+                self.mark_degraded();
+            }
         } else {
             self.mark_down(cause);
         }

@@ -91,6 +91,11 @@ impl Health {
         was_up
     }
 
+    /// Ranks the validator lower until a probe finds it ready. Returns whether it was ready.
+    pub fn mark_degraded(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_degraded, true)
+    }
+
     pub fn mark_throttled(&mut self, until: Instant) {
         self.throttled_until = Some(until);
     }
@@ -175,7 +180,8 @@ impl Health {
     }
 
     /// Records the end of a probe. `readiness` is `None` if the validator did not answer.
-    /// Returns whether the validator serves requests; if not, the caller marks it down.
+    /// Returns whether the validator serves requests. The caller marks it down if it does not, and
+    /// degraded if it does without being ready.
     pub fn finish_probe(&mut self, now: Instant, readiness: Option<Readiness>) -> bool {
         self.is_probing = false;
         self.last_probe_at = Some(now);
@@ -185,7 +191,7 @@ impl Health {
         );
         if is_up {
             self.down_since = None;
-            self.is_degraded = readiness != Some(Readiness::Ready);
+            self.is_degraded &= readiness != Some(Readiness::Ready);
         }
         is_up
     }

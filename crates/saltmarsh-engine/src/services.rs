@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use saltmarsh_ledger::{LedgerReader, Mempool};
 use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
-use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId};
+use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId, ValidatorSet};
 
 /// What a connected peer claims to have finalized. Only a certificate makes it true.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,6 +25,7 @@ pub struct Services {
     pub snapshots: SnapshotStore,
     pub evidence: EvidenceStore,
     pub(crate) is_serving: AtomicBool,
+    pub(crate) has_connected_quorum: AtomicBool,
     pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
 }
 
@@ -37,6 +38,21 @@ impl Services {
 
     pub(crate) fn set_serving(&self, is_serving: bool) {
         self.is_serving.store(is_serving, Ordering::Release);
+    }
+
+    /// Whether this validator and the members connected to it form a quorum.
+    pub fn has_connected_quorum(&self) -> bool {
+        self.has_connected_quorum.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn update_connected_quorum(&self, validators: &ValidatorSet, own_id: ValidatorId) {
+        let positions = self.peer_positions.lock();
+        let members = validators.members().iter();
+        let connected_count = members
+            .filter(|member| member.id == own_id || positions.contains_key(&member.id))
+            .count();
+        self.has_connected_quorum
+            .store(connected_count >= validators.quorum(), Ordering::Release);
     }
 
     /// Returns the latest claim of every connected peer, members of other epochs included.

@@ -78,7 +78,8 @@ pub(crate) struct NodeState {
     pub recent_blocks: Mutex<VecDeque<RecentBlock>>,
     /// Present while catch-up is in progress.
     pub catch_up: Mutex<Option<CatchUpProgress>>,
-    /// `None` while the engine is not serving. Receivers are also notified at shutdown.
+    /// `None` while the engine is not serving. Receivers are also notified at shutdown, and when
+    /// [`Services::has_connected_quorum`] changes.
     pub snapshot: watch::Sender<Option<Arc<ChainSnapshot>>>,
     pub free_bytes: AtomicU64,
     pub is_stopping: AtomicBool,
@@ -236,6 +237,9 @@ impl NodeState {
         } else if idle_ms > stall_timeout_ms {
             let peers = self.describe_peers();
             let reason = format!("no block has become final for {idle_ms} ms; {peers}");
+            (Readiness::Stalled, reason)
+        } else if !self.services.has_connected_quorum() {
+            let reason = format!("no quorum is connected; {}", self.describe_peers());
             (Readiness::Stalled, reason)
         } else {
             return (Readiness::Ready, None);

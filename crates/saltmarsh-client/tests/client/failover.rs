@@ -10,7 +10,7 @@ use saltmarsh_client::*;
 use saltmarsh_types::testing::build_transfer;
 
 use crate::mock::Behavior;
-use crate::support::{Fixture, wait_until};
+use crate::support::{Fixture, PAYEE, wait_until};
 
 #[tokio::test]
 async fn resends_identical_bytes_when_the_first_validator_fails() {
@@ -88,6 +88,30 @@ async fn skips_a_silent_validator_until_a_probe_succeeds() {
     tokio::time::timeout(Duration::from_secs(60), submit_until_used)
         .await
         .unwrap();
+}
+
+#[tokio::test]
+async fn avoids_a_validator_after_its_first_report_of_a_stall() {
+    let fixture = Fixture::start(4).await;
+    fixture.client.connect_all().await;
+    fixture.network.set_behavior([0], Behavior::Isolated);
+    for _ in 0..3 {
+        fixture.settle_amounts(&[1]).await;
+    }
+    assert_eq!(count_first_validator_submissions(&fixture), 1);
+}
+
+#[tokio::test]
+async fn reads_and_submits_while_every_validator_reports_a_stall() {
+    let fixture = Fixture::start(4).await;
+    fixture.network.set_behavior(0..4, Behavior::Isolated);
+    let mut submission = pin!(fixture.settle_amounts(&[1]));
+    fixture
+        .assert_retrying(&mut submission, paths::BATCHES, 4)
+        .await;
+    fixture.client.get_account(PAYEE).await.unwrap();
+    fixture.network.set_behavior(0..4, Behavior::Honest);
+    submission.await;
 }
 
 #[tokio::test]

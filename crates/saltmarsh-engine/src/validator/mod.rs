@@ -85,6 +85,8 @@ pub struct Validator {
     unreplayed_records: Vec<saltmarsh_consensus::Record>,
     vote_history: VoteHistory,
     counters: Counters,
+    /// Whether a peer has connected or disconnected since the previous step.
+    have_peers_changed: bool,
     forward_targets: Vec<(View, ValidatorId)>,
     output: StepOutput,
 }
@@ -98,6 +100,7 @@ impl Validator {
 
     pub fn handle_disconnected(&mut self, peer: ValidatorId) {
         self.services.peer_positions.lock().remove(&peer);
+        self.have_peers_changed = true;
         if let Some((consensus, index)) = self.find_member(peer) {
             consensus.handle_disconnected(index);
         }
@@ -111,7 +114,8 @@ impl Validator {
                 epoch: status.epoch,
                 finalized_height: status.finalized_height,
             };
-            self.services.peer_positions.lock().insert(peer, position);
+            let previous = self.services.peer_positions.lock().insert(peer, position);
+            self.have_peers_changed |= previous.is_none();
         }
         match (self.find_member(peer), message) {
             (Some((consensus, index)), Ok(message)) => {
@@ -172,6 +176,10 @@ impl Validator {
             tracing::info!("recovery from the lost WAL is complete");
         }
         self.update_forward_targets();
+        if mem::take(&mut self.have_peers_changed) || self.output.validator_set.is_some() {
+            self.services
+                .update_connected_quorum(&self.validators, self.config.own_id);
+        }
         let finalized_height = self.ledger.get_finalized_header().height;
         let certified_height = self
             .services

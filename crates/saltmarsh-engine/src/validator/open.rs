@@ -57,6 +57,7 @@ pub fn open_engine(
         snapshots,
         evidence: EvidenceStore::open(file_system, network_id)?,
         is_serving: false.into(),
+        has_connected_quorum: Default::default(),
         peer_positions: Default::default(),
     });
     let archiver = Archiver::new(
@@ -83,6 +84,7 @@ pub fn open_engine(
             VoteHistory::Unconfirmed
         },
         counters: Counters::default(),
+        have_peers_changed: true,
         forward_targets: Vec::new(),
         output: StepOutput::default(),
         ledger,

@@ -24,6 +24,8 @@ pub(super) struct StatusRequest {
     /// The digest of the client's batch. Without it, no status is a conflict.
     pub digest: Option<Digest>,
     pub include_claims: bool,
+    /// Read before the response head is built, so that the head or the body reports every loss.
+    pub had_connected_quorum: bool,
 }
 
 impl StatusRequest {
@@ -40,7 +42,9 @@ impl StatusRequest {
             .await
     }
 
-    /// Returns the first terminal status, or else the status after `timeout` or at shutdown.
+    /// Returns the first terminal status, or else the status after `timeout`, at shutdown, or when
+    /// the validator loses its connected quorum. A wait that starts without a quorum continues, so
+    /// that a client of a single validator does not poll in a tight loop.
     pub async fn wait_for_status(
         self,
         context: &RequestContext,
@@ -49,12 +53,15 @@ impl StatusRequest {
         let deadline = Instant::now() + timeout;
         let mut changes = context.node().snapshot.subscribe();
         let mut has_timed_out = timeout.is_zero();
+        let mut had_quorum = self.had_connected_quorum;
         loop {
             let result = async { self.get_status(context.get_reader()?).await }.await;
             let is_complete = result
                 .as_ref()
                 .is_ok_and(|response| !can_change_soon(&response.status));
-            if is_complete || has_timed_out || context.node().is_stopping() {
+            let has_quorum = context.node().services.has_connected_quorum();
+            let has_lost_quorum = std::mem::replace(&mut had_quorum, has_quorum) && !has_quorum;
+            if is_complete || has_timed_out || has_lost_quorum || context.node().is_stopping() {
                 return result;
             }
             has_timed_out = timeout_at(deadline, changes.changed()).await.is_err();

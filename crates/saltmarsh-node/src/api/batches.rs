@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use saltmarsh_api::{
     BINARY_CONTENT_TYPE, BatchJson, BatchQuery, BatchResponse, BatchStatus, ErrorCode,
-    JSON_CONTENT_TYPE, MAX_WAIT_MS, SubmitQuery, paths,
+    JSON_CONTENT_TYPE, MAX_WAIT_MS, READINESS_HEADER, Readiness, SubmitQuery, paths,
 };
 use saltmarsh_ledger::{Admission, BatchError, ExecutionStatus, SubmitError};
 use saltmarsh_types::{Batch, BatchId, BatchKey, Decode, MAX_PAYLOAD_BYTES, ParticipantId};
@@ -54,6 +54,7 @@ pub(super) async fn submit_batch(
         key: batch.key(),
         digest: Some(batch.digest()),
         include_claims: query.include_claims == Some(true),
+        had_connected_quorum: context.node().services.has_connected_quorum(),
     };
 
     // A validator set change contains up to thousands of signatures.
@@ -95,6 +96,7 @@ pub(super) async fn get_batch(
         key: BatchKey { id, participant },
         digest: query.digest,
         include_claims: query.include_claims == Some(true),
+        had_connected_quorum: context.node().services.has_connected_quorum(),
     };
     let response = request
         .get_status(context.wait_for_height(query.min_height).await?)
@@ -123,13 +125,16 @@ fn stream_status(
     permit: Permit,
     status: impl Future<Output = ApiResult<BatchResponse>> + Send + 'static,
 ) -> Response {
+    let (readiness, _) = context.node().get_readiness();
+    let readiness_header =
+        (readiness != Readiness::Ready).then(|| [(READINESS_HEADER, readiness.to_string())]);
     let body = Body::from_stream(stream::once(async move {
         let _permit = permit;
         let response = status.await.map_err(|error| error.0)?;
         let bytes = context.reserve_response_bytes(serde_json::to_vec(&response)?);
         Ok::<_, axum::BoxError>(bytes.map_err(|error| error.0)?)
     }));
-    ([(CONTENT_TYPE, JSON_CONTENT_TYPE)], body).into_response()
+    ([(CONTENT_TYPE, JSON_CONTENT_TYPE)], readiness_header, body).into_response()
 }
 
 fn decode_batch(content_type: &str, body: &ReservedBytes) -> ApiResult<Batch> {

@@ -22,6 +22,7 @@ pub(super) struct Publisher<'a> {
     node: &'a NodeState,
     finalizations: FinalizationWindow,
     published_height: Option<Height>,
+    has_connected_quorum: bool,
     /// The Unix time at which each recent vote of this validator was first sent.
     vote_times_ms: BTreeMap<(View, VoteKind), u64>,
     step_durations: [Duration; 3],
@@ -33,6 +34,7 @@ impl<'a> Publisher<'a> {
             node,
             finalizations: FinalizationWindow::default(),
             published_height: None,
+            has_connected_quorum: false,
             vote_times_ms: BTreeMap::new(),
             step_durations: Default::default(),
         }
@@ -77,6 +79,12 @@ impl<'a> Publisher<'a> {
             }
         }
         self.publish_snapshot();
+        let has_connected_quorum = self.node.services.has_connected_quorum();
+        if mem::replace(&mut self.has_connected_quorum, has_connected_quorum)
+            != has_connected_quorum
+        {
+            self.node.snapshot.send_modify(|_| {});
+        }
     }
 
     /// Wakes the requests that wait for a block, if the visible height changed.

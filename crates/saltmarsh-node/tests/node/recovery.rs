@@ -3,7 +3,8 @@
 use std::fs;
 
 use saltmarsh_api::{
-    BatchResponse, BatchStatus, ErrorCode, FINALIZED_HEIGHT_HEADER, Readiness, paths,
+    BatchResponse, BatchStatus, ErrorCode, FINALIZED_HEIGHT_HEADER, READINESS_HEADER, Readiness,
+    StatusResponse, paths,
 };
 use saltmarsh_engine::Now;
 use saltmarsh_node::{NoHooks, NodeError, NodeHooks, start_node};
@@ -69,6 +70,11 @@ async fn stalled_validator_fails_readiness_and_keeps_batches_pending() {
         TestCluster::start(2, |spec| spec.node_config.api.stall_timeout_ms = 500).await;
     let endpoint = cluster.get_endpoint(0);
     cluster.stop_validator(1);
+    wait_until("the peer is disconnected", async || {
+        let status: StatusResponse = fetch_json(endpoint.build_get(paths::STATUS, &[])).await;
+        status.connected_peers.is_empty() && status.readiness == Readiness::Stalled
+    })
+    .await;
     let batch = cluster.sign_batch(&[(0, 10, 5)]);
     let accepted = endpoint
         .build_submission(&batch, 50_000)
@@ -104,6 +110,38 @@ async fn stalled_validator_fails_readiness_and_keeps_batches_pending() {
         matches!(response.status, BatchStatus::Final(_)),
         "{response:?}"
     );
+}
+
+#[tokio::test]
+async fn loss_of_the_connected_quorum_ends_waits_and_marks_new_responses() {
+    let mut cluster =
+        TestCluster::start(2, |spec| spec.node_config.api.stall_timeout_ms = 3_600_000).await;
+    let endpoint = cluster.get_endpoint(0);
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    // This wait outlasts the HTTP client's timeout, so only an early answer succeeds.
+    let request = endpoint.build_batch_get(paths::BATCH, &batch);
+    let request = request.query(&[("wait_ms", 60_000)]).timeout(TIMEOUT / 2);
+    let waiting = request.send().await.unwrap();
+    assert!(!waiting.headers().contains_key(READINESS_HEADER));
+
+    cluster.stop_validator(1);
+    let response: BatchResponse = waiting.json().await.unwrap();
+    assert_eq!(response.status, BatchStatus::Unknown);
+    assert_eq!(endpoint.get_health().await.readiness, Readiness::Stalled);
+    let accepted = endpoint
+        .build_submission(&batch, 50_000)
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(accepted.headers()[READINESS_HEADER], "stalled");
+
+    cluster.start_validator(1);
+    let response: BatchResponse = accepted.json().await.unwrap();
+    assert!(
+        matches!(response.status, BatchStatus::Final(_)),
+        "{response:?}"
+    );
+    endpoint.wait_for_readiness(Readiness::Ready).await;
 }
 
 #[tokio::test]

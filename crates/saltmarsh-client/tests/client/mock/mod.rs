@@ -28,6 +28,8 @@ pub enum Behavior {
     Silent,
     /// Accepts batches and drops them.
     DropBatches,
+    /// Accepts batches without forwarding them, and reports that it is stalled.
+    Isolated,
     /// Answers every `/v1` request with this error.
     Refuse(ErrorCode),
     /// Omits the claims from a final status.

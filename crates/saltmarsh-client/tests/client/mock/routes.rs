@@ -160,6 +160,9 @@ async fn inject_faults(
             )
                 .into_response()
         }
+        Behavior::Isolated if request.uri().path() == paths::BATCHES => {
+            ([(READINESS_HEADER, "stalled")], next.run(request).await).into_response()
+        }
         _ => next.run(request).await,
     };
     response
@@ -190,7 +193,10 @@ async fn submit_batch(validator: Validator, query: Query<SubmitQuery>, body: Byt
     let key = batch.key();
     if !matches!(
         validator.get_behavior(),
-        Behavior::DropBatches | Behavior::SubstituteBatch | Behavior::FalseExpiry
+        Behavior::DropBatches
+            | Behavior::Isolated
+            | Behavior::SubstituteBatch
+            | Behavior::FalseExpiry
     ) {
         validator.ledger.insert_batch(batch);
     }
@@ -375,7 +381,10 @@ async fn prove_bundle(
 
 async fn get_readiness(validator: Validator) -> Json<HealthResponse> {
     Json(HealthResponse {
-        readiness: Readiness::Ready,
+        readiness: match validator.get_behavior() {
+            Behavior::Isolated => Readiness::Stalled,
+            _ => Readiness::Ready,
+        },
         reason: None,
         finalized_height: validator.ledger.state().get_height().into(),
     })
