@@ -125,7 +125,9 @@ impl ApiServer {
                 },
             ));
         }
+        let max_connections = get_connection_limit(&node);
         let table = ConnectionTable::new(
+            max_connections,
             config.max_connections_per_address,
             config.access_tokens_file.is_some(),
         );
@@ -139,7 +141,7 @@ impl ApiServer {
             is_closing: watch::Sender::new(false),
         });
         tokio::select! {
-            () = accept_connections(listener, &handler, table, get_connection_limit(&node)) => {}
+            () = accept_connections(listener, &handler, table, max_connections) => {}
             () = node.api_stop.notified() => {}
         }
         handler.is_closing.send_replace(true);
@@ -249,7 +251,7 @@ async fn reload_changed_files<const N: usize>(
     }
 }
 
-/// Beyond `max_connections`, a connection evicts an unauthenticated one or else waits.
+/// Beyond `max_connections`, a connection evicts an unprotected one or else waits.
 async fn accept_connections(
     listener: TcpListener,
     handler: &Arc<ConnectionHandler>,
@@ -278,7 +280,7 @@ async fn accept_connections(
         tokio::spawn(async move {
             let result = tokio::select! {
                 result = handler.serve_connection(stream, &connection) => result,
-                () = connection.wait_for_eviction() => Err("evicted before it sent a valid token".into()),
+                () = connection.wait_for_eviction() => Err("evicted while no token protected it".into()),
             };
             if let Err(error) = result {
                 tracing::debug!(%client_address, %error, "an API connection failed");
@@ -330,14 +332,13 @@ impl ConnectionHandler {
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<_>| {
             connection.record_use();
-            if !connection.is_authenticated()
-                && self
+            if !connection.is_protected()
+                && let Ok((token_digest, scope)) = self
                     .api
                     .authenticator
                     .authenticate_request(request.headers())
-                    .is_ok()
             {
-                connection.record_authentication();
+                connection.record_authentication(token_digest, scope);
             }
             request.extensions_mut().insert(connection.clone());
             router.call(request)

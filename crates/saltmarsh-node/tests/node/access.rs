@@ -231,11 +231,42 @@ async fn connections_without_a_token_cannot_exclude_clients_with_one() {
         client.get_health().await;
     }
 
+    expect_streamed_payment(&cluster, &build_operator(), &mut stream).await;
+}
+
+/// Pays participant 1 through `payer`, and reads the feed `stream` until the payment arrives.
+async fn expect_streamed_payment(
+    cluster: &TestCluster,
+    payer: &Endpoint,
+    stream: &mut reqwest::Response,
+) {
     let batch = cluster.sign_batch(&[(0, 10, 5)]);
-    build_operator().finalize_batch(&batch).await;
+    payer.finalize_batch(&batch).await;
     let mut events = String::new();
     while !events.contains(&batch.key().id.to_string()) {
         events += &String::from_utf8_lossy(&stream.chunk().await.unwrap().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn connections_of_one_token_cannot_exclude_other_tokens() {
+    let cluster = start_protected_validator().await;
+    let layout = &cluster.network.layout;
+    let [payer_file, payee_file, third_party_file] =
+        [0, 1, 2].map(|id| layout.get_participant_config_file(ParticipantId(id)));
+    let consumer = build_endpoint(&cluster, Some(payee_file));
+    let request = crate::feed::build_query(&consumer, paths::FEED_STREAM, "participant=1");
+    let mut stream = request.send().await.unwrap();
+
+    for client_file in [third_party_file, layout.get_client_config_file()] {
+        let clients: Vec<_> = (0..2 * MAX_CONNECTIONS)
+            .map(|_| build_endpoint(&cluster, Some(client_file.clone())))
+            .collect();
+        for client in &clients {
+            fetch_bytes(client.build_get(paths::SUPPLY, &[])).await;
+        }
+        let payer = build_endpoint(&cluster, Some(payer_file.clone()));
+        expect_streamed_payment(&cluster, &payer, &mut stream).await;
     }
 }
 
