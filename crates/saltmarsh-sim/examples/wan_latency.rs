@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use saltmarsh_engine::DEFAULT_FORWARD_TARGET_COUNT;
 use saltmarsh_sim::{Cluster, ClusterConfig, NodeIndex};
 use saltmarsh_types::testing::build_transfer;
 
@@ -32,7 +33,7 @@ struct Arguments {
     batch_count: usize,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = DEFAULT_FORWARD_TARGET_COUNT)]
     forward_target_count: usize,
 }
 

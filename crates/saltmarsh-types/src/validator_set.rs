@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltmarsh_crypto::{Digest, PublicKey, Scheme, hash_parts};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{MAX_STRING_BYTES, write_bytes, write_list};
+use crate::codec::{MAX_STRING_BYTES, write_list};
 use crate::{
     Decode, DecodeError, DescriptorFields, Encode, Epoch, FormatVersion, Height, NetworkId, Reader,
     ValidatorId, ValidatorIndex,
@@ -54,12 +54,7 @@ pub struct Validator {
 impl Encode for Validator {
     fn encode(&self, output: &mut Vec<u8>) {
         self.id.encode(output);
-        self.name.encode(output);
-        self.administration_key.encode(output);
-        self.voting_key.encode(output);
-        write_bytes(output, &self.transport_key);
-        self.peer_address.encode(output);
-        self.api_url.encode(output);
+        DescriptorFields::from(self.clone()).encode(output);
         self.changed_height.encode(output);
     }
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use saltmarsh_api::Execution;
 use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
 use serde::Serialize;
 
@@ -86,6 +87,12 @@ pub fn format_timestamp(timestamp_ms: u64) -> String {
             || format!("{timestamp_ms} ms"),
             |timestamp| format!("{timestamp:.3}"),
         )
+}
+
+/// Formats the height and timestamp of the block in which a batch executed.
+pub fn format_execution_block(execution: &Execution) -> String {
+    let timestamp = format_timestamp(execution.timestamp_ms);
+    format!("{} at {timestamp}", execution.height)
 }
 
 pub fn format_outcome(outcome: Outcome) -> String {

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::Session;
 use super::reads::Query;
 use crate::clock::{Microseconds, SECOND};
-use crate::history::{LedgerBlock, Read, ReadResult, Record};
+use crate::history::{LedgerBlock, ReadResult, Record};
 use crate::random::{Stream, create_generator};
 use crate::workload::FaultKind;
 
@@ -107,13 +107,7 @@ impl Session {
                     height,
                     error: error.clone(),
                 };
-                self.recorder.append_record(Record::Read(Read {
-                    validator,
-                    sent_us,
-                    latency_us,
-                    finalized_height: None,
-                    result,
-                }));
+                self.append_read(validator, sent_us, latency_us, None, result);
                 return Err(error);
             }
             has_retried = true;

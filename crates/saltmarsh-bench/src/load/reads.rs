@@ -12,6 +12,7 @@ use saltmarsh_types::{AccountId, Batch, BatchKey, Height};
 
 use super::{Session, classify_error};
 use crate::check::verify_proof;
+use crate::clock::Microseconds;
 use crate::history::{BatchResult, Read, ReadResult, Record};
 use crate::random::{Generator, Stream, create_generator};
 use crate::traffic::{get_sequence, list_arrivals};
@@ -140,6 +141,18 @@ impl Session {
             };
         self.max_height
             .fetch_max(finalized_height.unwrap_or(0), Ordering::Relaxed);
+        self.append_read(validator, sent_us, latency_us, finalized_height, result);
+        status
+    }
+
+    pub(super) fn append_read(
+        &self,
+        validator: usize,
+        sent_us: Microseconds,
+        latency_us: Microseconds,
+        finalized_height: Option<u64>,
+        result: ReadResult,
+    ) {
         self.recorder.append_record(Record::Read(Read {
             validator,
             sent_us,
@@ -147,7 +160,6 @@ impl Session {
             finalized_height,
             result,
         }));
-        status
     }
 
     async fn send_query(
@@ -220,13 +232,7 @@ impl Session {
                 ),
                 Err(error) => ReadResult::Failed(classify_error(&error)),
             };
-            self.recorder.append_record(Record::Read(Read {
-                validator,
-                sent_us,
-                latency_us,
-                finalized_height: None,
-                result,
-            }));
+            self.append_read(validator, sent_us, latency_us, None, result);
         });
     }
 }

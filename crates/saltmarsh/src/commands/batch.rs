@@ -6,7 +6,7 @@ use saltmarsh_client::SubmitError;
 use saltmarsh_types::{BatchId, BatchKey, ParticipantId};
 
 use crate::connection::ConnectionArguments;
-use crate::output::{OutputArguments, format_outcome, format_timestamp, print_field};
+use crate::output::{OutputArguments, format_execution_block, format_outcome, print_field};
 use crate::parsers::parse_signer;
 
 #[derive(clap::Args)]
@@ -60,14 +60,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     arguments.output.print_result(&status, || match &status {
         BatchStatus::Final(execution) => {
             print_field("status", "final")?;
-            print_field(
-                "block",
-                format!(
-                    "{} at {}",
-                    execution.height,
-                    format_timestamp(execution.timestamp_ms)
-                ),
-            )?;
+            print_field("block", format_execution_block(execution))?;
             print_field("batch digest", execution.digest)?;
             execution
                 .outcomes

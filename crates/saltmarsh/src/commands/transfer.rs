@@ -14,7 +14,8 @@ use crate::connection::ConnectionArguments;
 use crate::exit;
 use crate::files::write_file;
 use crate::output::{
-    OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
+    OutputArguments, format_amount, format_execution_block, format_outcome, format_route,
+    print_field,
 };
 use crate::parsers::parse_amount;
 use crate::payment_file::FileArguments;
@@ -123,14 +124,7 @@ impl PaymentArguments {
                     ),
                 )?;
                 print_field("batch ID", batch_id)?;
-                print_field(
-                    "block",
-                    format!(
-                        "{} at {}",
-                        execution.height,
-                        format_timestamp(execution.timestamp_ms)
-                    ),
-                )?;
+                print_field("block", format_execution_block(&execution))?;
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
             if let Some(path) = &self.proof {
