@@ -1,9 +1,11 @@
 //! A validator whose vote the quorum needs obtains its missing blocks from the remaining peers, even
 //! if it holds a certificate that they lack.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use saltmarsh_consensus::Body;
+use saltmarsh_engine::EngineConfig;
 use saltmarsh_engine::sync::{Request, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Payload};
 use saltmarsh_types::{Height, View, VoteKind};
@@ -60,9 +62,12 @@ fn parent_is_requested_from_peers_that_lack_the_notarization_of_its_child() {
     cluster.wait_for_height(TIMEOUT, &[lagging_node], Height(3));
 }
 
-#[test]
-fn catch_up_replaces_a_target_whose_only_holder_serves_no_blocks() {
-    let mut cluster = Cluster::new(ClusterConfig::new(4));
+/// Returns a cluster in which node 3 catches up to a target that only node 2 holds. The download
+/// requests to node 2 are held.
+fn start_catch_up_to_unreachable_target(configure_engine: fn(&mut EngineConfig)) -> Cluster {
+    let mut config = ClusterConfig::new(4);
+    config.configure_engine = Rc::new(configure_engine);
+    let mut cluster = Cluster::new(config);
     (0..3).for_each(|node| cluster.start_node(node));
     cluster.wait_for_height(TIMEOUT, &[0, 1, 2], Height(7));
     // Node 2 alone obtains the later finalizations.
@@ -80,10 +85,10 @@ fn catch_up_replaces_a_target_whose_only_holder_serves_no_blocks() {
     cluster.add_filter(|envelope| {
         let payload = &envelope.payload;
         let has_signatures = payload.get_vote().is_some() || is_certificate_response(payload);
-        drop_if(
-            (envelope.sender == 2 && has_signatures)
-                || (envelope.recipient == 2 && is_download_request(payload)),
-        )
+        if envelope.recipient == 2 && is_download_request(payload) {
+            return FilterAction::Hold;
+        }
+        drop_if(envelope.sender == 2 && has_signatures)
     });
     let filter_id =
         cluster.add_filter(|envelope| drop_if(envelope.sender < 2 && envelope.recipient == 3));
@@ -95,5 +100,52 @@ fn catch_up_replaces_a_target_whose_only_holder_serves_no_blocks() {
     assert!(cluster.get_served_height(0) < Some(Height(9)));
 
     cluster.remove_filter(filter_id);
+    cluster
+}
+
+#[test]
+fn catch_up_replaces_a_target_whose_only_holder_serves_no_blocks() {
+    let mut cluster = start_catch_up_to_unreachable_target(|_| {});
     cluster.wait_for_height(TIMEOUT, &[0, 1, 3], Height(12));
+}
+
+#[test]
+fn range_for_a_replaced_target_is_imported_only_up_to_the_lower_target() {
+    let mut cluster = start_catch_up_to_unreachable_target(|config| {
+        config.sync.max_range_blocks = 64;
+        config.sync.snapshot_threshold_blocks = u64::MAX;
+    });
+    cluster.add_filter(|envelope| drop_if(is_download_request(&envelope.payload)));
+    let list_ranges = |cluster: &Cluster| {
+        let messages = cluster.list_sent_messages().iter();
+        Vec::from_iter(
+            messages
+                .filter(|message| message.sender == 3)
+                .filter_map(|message| match message.payload.decode_sync_message()? {
+                    SyncMessage::Request {
+                        request: Request::Range(range),
+                        ..
+                    } => Some(range),
+                    _ => None,
+                }),
+        )
+    };
+    let old_range = list_ranges(&cluster)[0];
+    let find_lower_target = |cluster: &Cluster| {
+        let mut heights = list_ranges(cluster)
+            .into_iter()
+            .map(|range| range.anchor_height);
+        heights.find(|&height| height < old_range.last_height)
+    };
+    cluster.wait_until(TIMEOUT, |cluster| find_lower_target(cluster).is_some());
+    let target_height = find_lower_target(&cluster).unwrap();
+    let store = cluster.get_services(3).unwrap().block_store.clone();
+    assert_eq!(store.get_tip().height, Height(0));
+
+    // Node 2 now answers the request for the old target.
+    cluster.release_held_messages(|envelope| envelope.sender == 3);
+    cluster.wait_until(TIMEOUT, |_| store.get_tip().height > Height(0));
+    assert_eq!(store.get_tip().height, target_height);
+    let finalization = store.get_latest_finalization().unwrap();
+    assert_eq!(finalization.header.height, target_height);
 }

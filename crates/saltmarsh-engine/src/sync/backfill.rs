@@ -24,6 +24,8 @@ const MAX_PAYLOAD_FAILURES: u32 = 2;
 const MAX_CHECKPOINT_REQUESTS: usize = 8;
 /// Largest number of blocks after a repaired one that are checked for damage at once.
 const MAX_PROBED_BLOCKS: usize = 256;
+/// Minimum time between two warnings about a block that no peer supplies.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Backfill {
     config: SyncConfig,
@@ -33,9 +35,14 @@ pub(super) struct Backfill {
     unobtainable_heights: Option<RangeInclusive<Height>>,
     /// A height whose payload the local prune policy was found to retain.
     retained_height: Option<Height>,
-    /// Starts at the oldest missing height. Its missing payloads were refused by all peers, but
-    /// too few of them claim pruning to record the payloads as pruned.
+    /// Starts at the oldest missing height, which all peers refused, and ends where the search for
+    /// obtainable blocks has arrived. Its missing payloads are not recorded as pruned.
     skipped_heights: Range<Height>,
+    /// Bounds the next extension of `skipped_heights`. It doubles with each consecutive refusal.
+    max_skip_blocks: u64,
+    /// A search that has passed the last gap starts again at this time.
+    search_restart_at: Duration,
+    next_warning_at: Duration,
     pruned_retry_at: Duration,
     /// The checkpoint intervals with an index in `1..interval_end` are yet to be checked for a
     /// permanent finalization.
@@ -53,6 +60,9 @@ impl Backfill {
             unobtainable_heights: None,
             retained_height: None,
             skipped_heights: Range::default(),
+            max_skip_blocks: 1,
+            search_restart_at: Duration::ZERO,
+            next_warning_at: Duration::ZERO,
             pruned_retry_at: Duration::ZERO,
             interval_end: 0,
             checkpoint_request_count: 0,
@@ -153,7 +163,9 @@ impl Backfill {
         request_transition(step, requester)?;
         // The newest gap has its own request, so that an unobtainable gap cannot block a repair.
         if let [_, .., newest] = &step.missing.heights[..]
-            && !self.skipped_heights.contains(newest.start())
+            && self
+                .find_search_gap(step)
+                .is_some_and(|gap| gap.end() < newest.start())
         {
             self.request_range(step, requester, Purpose::BackfillBlocks, newest.clone())?;
         }
@@ -179,8 +191,13 @@ impl Backfill {
         heights: &RangeInclusive<Height>,
     ) -> Result<Purpose> {
         let height = *heights.start();
-        self.unobtainable_heights =
-            find_refused_heights(step, requester, heights, step.validators.max_faulty() + 1);
+        self.unobtainable_heights = find_refused_heights(
+            step,
+            requester,
+            Purpose::BackfillBlocks,
+            heights,
+            step.validators.max_faulty() + 1,
+        );
         let parent = step
             .services
             .block_store
@@ -204,14 +221,17 @@ impl Backfill {
         requester: &mut Requester,
         oldest_height: Height,
     ) -> Result<()> {
-        if self.skipped_heights.start != oldest_height {
+        if self.find_search_gap(step).is_some() {
+            self.search_restart_at = step.now + self.config.pruned_retry_interval;
+        }
+        if self.skipped_heights.start != oldest_height || step.now >= self.search_restart_at {
             self.skipped_heights = oldest_height..oldest_height;
+            self.max_skip_blocks = 1;
         }
         if self.unobtainable_heights.is_none()
-            && let Some(gap) = find_next_gap(step, self.skipped_heights.end)
-            && let Some(refused) = find_refused_heights(step, requester, &gap, 1)
+            && let Some(gap) = self.find_search_gap(step)
         {
-            self.skipped_heights.end = refused.end().next();
+            self.advance_search(step, requester, &gap);
         }
         if self.skipped_heights.is_empty() {
             return Ok(());
@@ -221,10 +241,59 @@ impl Backfill {
         {
             self.request_range(step, requester, Purpose::BackfillHeaders, gap)?;
         }
-        if let Some(gap) = find_next_gap(step, self.skipped_heights.end) {
-            self.request_range(step, requester, Purpose::BackfillBlocks, gap)?;
+        if let Some(gap) = self.find_search_gap(step) {
+            self.request_range(step, requester, Purpose::BackfillLaterBlocks, gap)?;
         }
         Ok(())
+    }
+
+    /// Returns the first consecutive missing heights after `skipped_heights`.
+    fn find_search_gap(&self, step: &Step) -> Option<RangeInclusive<Height>> {
+        let min_height = self.skipped_heights.end;
+        let mut gaps = step.missing.heights.iter();
+        let gap = gaps.find(|gap| *gap.end() >= min_height)?;
+        Some(min_height.max(*gap.start())..=*gap.end())
+    }
+
+    /// Extends `skipped_heights` into `gap` if every peer has refused its first block.
+    fn advance_search(
+        &mut self,
+        step: &Step,
+        requester: &mut Requester,
+        gap: &RangeInclusive<Height>,
+    ) {
+        let purpose = if self.skipped_heights.is_empty() {
+            Purpose::BackfillBlocks
+        } else {
+            Purpose::BackfillLaterBlocks
+        };
+        let has_eligible_peer = step.claims.values().any(|height| height >= gap.end());
+        if !has_eligible_peer || !have_all_peers_failed(step, requester, purpose, gap) {
+            return;
+        }
+        let height = *gap.start();
+        if step.now >= self.next_warning_at {
+            self.next_warning_at = step.now + WARNING_INTERVAL;
+            tracing::warn!(
+                height = height.0,
+                "no connected peer supplies a missing block; backfill continues after it and will request it again"
+            );
+        }
+        if height != self.skipped_heights.end {
+            self.max_skip_blocks = 1;
+        }
+        // `Unavailable` names no next available height. Growing steps cross a long run of such
+        // blocks, and random ones let a later search find the blocks that this one steps over.
+        let last_height = match find_refused_heights(step, requester, purpose, gap, 1) {
+            Some(pruned_heights) => *pruned_heights.end(),
+            None => {
+                let half_gap_blocks = (gap.end().0 - height.0) / 2 + 1;
+                Height(height.0 + requester.draw_offset(self.max_skip_blocks.min(half_gap_blocks)))
+            }
+        };
+        self.skipped_heights.end = last_height.next();
+        self.max_skip_blocks = self.max_skip_blocks.saturating_mul(2);
+        requester.clear_failures(Purpose::BackfillLaterBlocks);
     }
 
     /// Requests the start of the gap at `heights`, which the stored header above it authenticates.
@@ -350,11 +419,21 @@ fn get_max_prunable_height(services: &Services) -> Height {
         .unwrap_or_default()
 }
 
-/// Returns the first consecutive missing heights at or above `min_height`.
-fn find_next_gap(step: &Step, min_height: Height) -> Option<RangeInclusive<Height>> {
-    let mut gaps = step.missing.heights.iter();
-    let gap = gaps.find(|gap| *gap.end() >= min_height)?;
-    Some(min_height.max(*gap.start())..=*gap.end())
+/// Whether every connected peer has pruned the first block of `gap`, has failed to supply it, or is
+/// too far behind to be asked.
+fn have_all_peers_failed(
+    step: &Step,
+    requester: &Requester,
+    purpose: Purpose,
+    gap: &RangeInclusive<Height>,
+) -> bool {
+    let mut eligible_peers = step.claims.iter().filter(|claim| claim.1 >= gap.end());
+    eligible_peers.all(|(&peer, _)| {
+        requester.get_record(peer, purpose).is_some_and(|record| {
+            record.pruned_heights.contains(gap.start())
+                || record.failure_count >= MAX_PAYLOAD_FAILURES
+        })
+    })
 }
 
 /// Returns the first heights of `gap` that at least `min_claim_count` peers claim to have pruned,
@@ -362,20 +441,13 @@ fn find_next_gap(step: &Step, min_height: Height) -> Option<RangeInclusive<Heigh
 fn find_refused_heights(
     step: &Step,
     requester: &Requester,
+    purpose: Purpose,
     gap: &RangeInclusive<Height>,
     min_claim_count: usize,
 ) -> Option<RangeInclusive<Height>> {
     let height = *gap.start();
-    let pruned_claims = requester.list_pruned_claims(Purpose::BackfillBlocks, height);
-    let mut eligible_peers = step.claims.iter().filter(|claim| claim.1 >= gap.end());
-    let have_all_failed = eligible_peers.all(|(&peer, _)| {
-        requester
-            .get_record(peer, Purpose::BackfillBlocks)
-            .is_some_and(|record| {
-                record.pruned_heights.contains(&height)
-                    || record.failure_count >= MAX_PAYLOAD_FAILURES
-            })
-    });
+    let pruned_claims = requester.list_pruned_claims(purpose, height);
+    let have_all_failed = have_all_peers_failed(step, requester, purpose, gap);
     // A peer that keeps extending its claim by a few blocks must not determine the pace.
     let shortest_claim = pruned_claims.iter().min_by_key(|record| {
         (

@@ -206,7 +206,12 @@ impl CatchUp {
                     .config
                     .snapshot_threshold_blocks
                     .max(self.config.max_lag_blocks);
-            needs_target |= is_target_old || download.needs_newer_target;
+            // A transition does not show how far ahead its source is, or which snapshots it keeps.
+            let is_target_transition = self
+                .target
+                .as_ref()
+                .is_some_and(|target| target.header.is_epoch_boundary());
+            needs_target |= is_target_old || is_target_transition || download.needs_newer_target;
             if !is_target_old || download.has_stalled || download.snapshot.is_some() {
                 tasks = self.advance_download(step, requester, &mut download)?;
             }
@@ -261,10 +266,16 @@ impl CatchUp {
             return false;
         }
         let lagging_since = *self.lagging_since.get_or_insert(step.now);
+        // Consensus gets time to repair a new lag, unless a peer has left the epoch.
+        let stalled_since = if step.max_claimed_epoch > step.validators.epoch() {
+            step.tip_changed_at
+        } else {
+            lagging_since.max(step.tip_changed_at)
+        };
         !step.is_tip_certified
             || step.credible_epoch > step.validators.epoch()
             || step.credible_height.0.saturating_sub(step.tip.height.0) > self.config.max_lag_blocks
-            || step.now >= lagging_since.max(step.tip_changed_at) + self.config.lag_timeout
+            || step.now >= stalled_since + self.config.lag_timeout
     }
 
     fn request_target(&self, step: &mut Step, requester: &mut Requester) {

@@ -26,6 +26,8 @@ pub struct SyncConfig {
     /// Lower bound of the time after which a request is also sent to another peer.
     pub min_hedge_delay: Duration,
     pub request_timeout: Duration,
+    /// While the tip does not change, an unanswered request is sent to its peer again this often.
+    pub retransmission_interval: Duration,
     /// Delay before a peer that failed is asked again. It doubles up to 16 times this value.
     pub retry_delay: Duration,
     pub suspension_duration: Duration,
@@ -71,6 +73,7 @@ impl Default for SyncConfig {
             max_import_bytes: 3 << 20,
             min_hedge_delay: Duration::from_millis(250),
             request_timeout: Duration::from_secs(10),
+            retransmission_interval: Duration::from_millis(500),
             retry_delay: Duration::from_millis(125),
             suspension_duration: Duration::from_secs(8),
             download_bytes_per_second: 64 << 20,

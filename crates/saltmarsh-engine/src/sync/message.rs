@@ -10,6 +10,8 @@ use saltmarsh_types::{
 
 /// Largest number of blocks or headers in a response.
 pub const MAX_RANGE_BLOCKS: usize = 4096;
+/// Largest number of times that a request may be sent again with the same ID.
+pub(super) const MAX_RETRANSMISSIONS: u32 = 32;
 /// Largest encoded block, transition or manifest.
 const MAX_ITEM_BYTES: usize = 16 << 20;
 const MAX_PATH_LENGTH: usize = 64;

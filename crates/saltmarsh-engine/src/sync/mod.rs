@@ -97,6 +97,7 @@ struct Step<'a> {
     /// The highest height and epoch that more than f peers, hence an honest one, claim.
     credible_height: Height,
     credible_epoch: Epoch,
+    max_claimed_epoch: Epoch,
     output: SyncOutput,
 }
 
@@ -227,6 +228,7 @@ impl Synchronizer {
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
         self.requester.expire_requests(&step);
+        self.requester.retransmit_requests(&mut step);
         self.catch_up.step(&mut step, &mut self.requester)?;
         if !step.is_tip_certified {
             self.backfill.rescan_checkpoints(&services, step.tip.height);
@@ -288,6 +290,11 @@ impl Synchronizer {
                 positions.values().map(|position| position.epoch),
                 max_faulty,
             ),
+            max_claimed_epoch: positions
+                .values()
+                .map(|position| position.epoch)
+                .max()
+                .unwrap_or_default(),
             claims: positions
                 .into_iter()
                 .map(|(peer, position)| (peer, position.finalized_height))

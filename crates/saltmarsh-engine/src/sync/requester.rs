@@ -2,6 +2,7 @@
 //!
 //! Callers pass every unfinished task in every step, so no failure can lose one. A peer has at most
 //! one outstanding request, so a silent peer delays one task, by one hedge delay.
+//! A retransmission keeps its request's ID, so it neither cancels nor repeats a slow response.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -11,13 +12,12 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use saltmarsh_types::{Height, ValidatorId};
 
-use super::message::{Request, Response, SyncMessage};
+use super::message::{MAX_RETRANSMISSIONS, Request, Response, SyncMessage};
 use super::verify::{Anchor, Verified, Violation, verify_response};
 use super::{Step, SyncConfig};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
 const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
-const TARGET_TIMEOUT_DOUBLINGS: u32 = 2;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
 const MAX_TARGET_FANOUT: usize = 16;
@@ -29,6 +29,8 @@ pub(super) enum Purpose {
     Snapshot,
     Blocks,
     BackfillBlocks,
+    /// The blocks after one that every peer has refused.
+    BackfillLaterBlocks,
     BackfillHeaders,
     BackfillFinalization,
 }
@@ -69,6 +71,9 @@ struct Outstanding {
     id: u64,
     task: Task,
     sent_at: Duration,
+    /// `sent_at`, or the time of the latest retransmission.
+    transmitted_at: Duration,
+    retransmission_count: u32,
     /// Whether another peer has answered an equivalent request.
     is_superseded: bool,
 }
@@ -128,6 +133,20 @@ impl Requester {
             .collect()
     }
 
+    /// Resets every peer's failure count for `purpose`.
+    pub fn clear_failures(&mut self, purpose: Purpose) {
+        for (key, record) in &mut self.records {
+            if key.1 == purpose {
+                record.failure_count = 0;
+            }
+        }
+    }
+
+    /// Returns a random number in `0..end`.
+    pub fn draw_offset(&mut self, end: u64) -> u64 {
+        self.random.next_u64() % end
+    }
+
     /// Fails the outstanding request to `peer`, if there is one.
     pub fn fail_request(&mut self, now: Duration, peer: ValidatorId) {
         if let Some(request) = self.outstanding.remove(&peer) {
@@ -135,25 +154,10 @@ impl Requester {
         }
     }
 
-    /// A target request can occupy every peer, and its response is small. Its timeout therefore
-    /// starts at a fraction of `request_timeout`, and doubles with each failure of `peer`.
-    fn compute_timeout(&self, peer: ValidatorId, purpose: Purpose) -> Duration {
-        let max_timeout = self.config.request_timeout;
-        if purpose != Purpose::Target {
-            return max_timeout;
-        }
-        let failure_count = self
-            .get_record(peer, purpose)
-            .map_or(0, |record| record.failure_count);
-        let divisor = 1 << TARGET_TIMEOUT_DOUBLINGS.saturating_sub(failure_count);
-        (self.get_median_response_time() * 4).clamp(max_timeout / divisor, max_timeout)
-    }
-
     pub fn expire_requests(&mut self, step: &Step) {
         let mut failed_peers = Vec::new();
         for (&peer, request) in &self.outstanding {
-            let is_expired =
-                step.now >= request.sent_at + self.compute_timeout(peer, request.task.purpose);
+            let is_expired = step.now >= request.sent_at + self.config.request_timeout;
             if is_expired && !request.is_superseded {
                 self.window_size = self.window_size.div_ceil(2);
             }
@@ -163,6 +167,28 @@ impl Requester {
         }
         for peer in failed_peers {
             self.fail_request(step.now, peer);
+        }
+    }
+
+    /// Sends unanswered requests again while the tip is stalled. A lost message would otherwise
+    /// occupy its peer until `request_timeout`, and there may be no other peer to ask.
+    pub fn retransmit_requests(&mut self, step: &mut Step) {
+        for (&peer, sent) in &mut self.outstanding {
+            if sent.retransmission_count == MAX_RETRANSMISSIONS {
+                continue;
+            }
+            let retransmit_at =
+                sent.transmitted_at.max(step.tip_changed_at) + self.config.retransmission_interval;
+            if step.now < retransmit_at {
+                step.schedule_step(retransmit_at);
+                continue;
+            }
+            sent.transmitted_at = step.now;
+            sent.retransmission_count += 1;
+            let (id, request) = (sent.id, sent.task.request);
+            step.output
+                .messages
+                .push((peer, SyncMessage::Request { id, request }));
         }
     }
 
@@ -316,6 +342,8 @@ impl Requester {
                     id,
                     task: task.clone(),
                     sent_at: step.now,
+                    transmitted_at: step.now,
+                    retransmission_count: 0,
                     is_superseded: false,
                 },
             );

@@ -2,6 +2,8 @@
 //!
 //! Only a peer that is catching up gets a burst. Backfill is not urgent, and a flood resembles it.
 //! Each peer has at most one queued request, and the peer that was answered least recently is next.
+//! A retransmitted request is served once. Later copies get `Unavailable`, which follows the response
+//! on the ordered connection, so the requester acts on it only if the response was lost.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,7 +14,9 @@ use saltmarsh_storage::{BlockStore, Lookup, PinnedSnapshot, Result};
 use saltmarsh_types::{Encode, Epoch, Header, Height, Transition, ValidatorId};
 
 use super::leaky_bucket::LeakyBucket;
-use super::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
+use super::message::{
+    MAX_RANGE_BLOCKS, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
+};
 use super::verify::Violation;
 use super::{Step, SyncConfig};
 
@@ -29,6 +33,11 @@ const MAX_RESPONSES_PER_STEP: usize = 4;
 #[derive(Default)]
 struct Client {
     queued_request: Option<(u64, Request)>,
+    /// The most recently received request, which may be queued, answered or cancelled.
+    latest_request: Option<(u64, Request)>,
+    retransmission_count: u32,
+    /// The ID of an answered request that was received again since the previous step.
+    repeated_id: Option<u64>,
     /// The queued request is not answered before this time, which also orders the clients.
     ready_at: Duration,
     served_bytes: LeakyBucket,
@@ -71,6 +80,15 @@ impl Server {
         request: Request,
     ) -> Result<(), Violation> {
         let client = self.clients.entry(peer).or_default();
+        if client.latest_request.replace((id, request)) == Some((id, request)) {
+            if client.retransmission_count == MAX_RETRANSMISSIONS {
+                return Err(Violation::RequestFlood);
+            }
+            client.retransmission_count += 1;
+            client.repeated_id = client.queued_request.is_none().then_some(id);
+            return Ok(());
+        }
+        client.retransmission_count = 0;
         if client.queued_request.take().is_some() {
             let replaced = &mut client.replaced_requests;
             if replaced
@@ -89,6 +107,7 @@ impl Server {
     pub fn cancel_request(&mut self, peer: ValidatorId) {
         if let Some(client) = self.clients.get_mut(&peer) {
             client.queued_request = None;
+            client.repeated_id = None;
         }
     }
 
@@ -110,6 +129,7 @@ impl Server {
         let shared_burst = limits.shared_bytes_per_second / server_count;
         let shared_rate = shared_burst.saturating_mul(factor);
         self.record_chain_growth(&step.tip);
+        self.refuse_repeated_requests(step);
 
         let mut queue: Vec<_> = self
             .clients
@@ -174,6 +194,18 @@ impl Server {
                 .push((peer, SyncMessage::Response { id, response }));
         }
         Ok(sent_bytes)
+    }
+
+    /// These refusals read nothing and are smaller than their requests, so no limit applies.
+    fn refuse_repeated_requests(&mut self, step: &mut Step) {
+        for (&peer, client) in &mut self.clients {
+            if let Some(id) = client.repeated_id.take() {
+                let response = Response::Unavailable;
+                step.output
+                    .messages
+                    .push((peer, SyncMessage::Response { id, response }));
+            }
+        }
     }
 
     /// Takes `tip` as a sample of the blocks since the previous step.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_engine::Activity;
 use saltmarsh_engine::sync::{RangeRequest, Request, Response};
-use saltmarsh_storage::Lookup;
+use saltmarsh_storage::{Lookup, MemoryFileSystem};
 use saltmarsh_types::Height;
 
 use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
@@ -34,16 +34,25 @@ fn assert_old_payload_is_pruned(cluster: &Cluster) {
     );
 }
 
-/// Damages every record of the subject's files under `directory`.
-fn corrupt_files(cluster: &Cluster, directory: &str) {
-    let disk = &cluster.disks[SUBJECT];
+/// Returns the path and size of each file under `directory`, in ascending order of path.
+fn list_files(disk: &MemoryFileSystem, directory: &str) -> Vec<(String, u64)> {
     let mut files = disk.list_files();
     files.retain(|(path, _)| path.starts_with(directory));
     assert!(!files.is_empty());
-    for (path, size_bytes) in files {
-        (150..size_bytes)
-            .step_by(200)
-            .for_each(|offset| assert!(disk.corrupt_byte(&path, offset, 1)));
+    files
+}
+
+fn corrupt_file(disk: &MemoryFileSystem, (path, size_bytes): &(String, u64)) {
+    (150..*size_bytes)
+        .step_by(200)
+        .for_each(|offset| assert!(disk.corrupt_byte(path, offset, 1)));
+}
+
+/// Damages every record of the subject's files under `directory`.
+fn corrupt_files(cluster: &Cluster, directory: &str) {
+    let disk = &cluster.disks[SUBJECT];
+    for file in list_files(disk, directory) {
+        corrupt_file(disk, &file);
     }
 }
 
@@ -140,6 +149,55 @@ fn payloads_that_no_peer_supplies_do_not_block_the_rest_of_the_history() {
 
     cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
     cluster.assert_complete_history();
+}
+
+#[test]
+fn payloads_that_are_damaged_at_every_peer_do_not_block_the_rest_of_the_history() {
+    let mut cluster = Cluster::with_config(4, |_, config| config.block_store.cache_size_bytes = 0);
+    cluster.stop_subject_for(122);
+    // Two runs of damaged segments, with intact ones before, between and after them.
+    for index in 1..4 {
+        let disk = &cluster.disks[index];
+        let segments = list_files(disk, "segments/");
+        for segment_index in [1, 2, 3, 4, 6, 7, 8] {
+            corrupt_file(disk, &segments[segment_index]);
+        }
+    }
+    let heights = (1..=120).map(Height);
+    let (held_heights, lost_heights): (Vec<_>, Vec<_>) = heights.partition(|&height| {
+        (1..4).any(|index| {
+            cluster
+                .get_store(index)
+                .get_block(height)
+                .unwrap()
+                .is_available()
+        })
+    });
+    assert!(
+        lost_heights.len() > 40 && held_heights.contains(&Height(44)),
+        "{lost_heights:?}"
+    );
+
+    cluster.rejoin_subject();
+    let store = cluster.get_store(SUBJECT).clone();
+    cluster.wait_until(|_| {
+        let missing = store.list_missing_ranges();
+        let is_missing = |height| missing.heights.iter().any(|gap| gap.contains(height));
+        missing.headers.is_empty() && !held_heights.iter().any(is_missing)
+    });
+    for height in held_heights {
+        assert!(
+            store.get_block(height).unwrap().is_available(),
+            "block {height}"
+        );
+    }
+    for &height in &lost_heights {
+        assert_eq!(store.get_encoded_block(height).unwrap(), Lookup::Missing);
+    }
+    assert_eq!(
+        cluster.get_progress().missing_block_count,
+        lost_heights.len() as u64
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_engine::sync::{Request, SyncPhase};
+use saltmarsh_engine::sync::{Request, Response, SyncPhase};
 use saltmarsh_storage::MemoryFileSystem;
 use saltmarsh_types::Epoch;
 
@@ -149,4 +149,67 @@ fn response_from_before_a_restart_is_ignored_without_a_penalty() {
     cluster.crash_node(SUBJECT);
     cluster.rejoin_subject();
     assert_eq!(cluster.suspended_peers, [0; 0]);
+}
+
+#[test]
+fn lost_range_responses_delay_the_rejoin_by_less_than_2_s() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(25);
+    cluster.response_filter = Box::new(|_, response| {
+        (!matches!(response, Response::Range { .. })).then_some(Duration::ZERO)
+    });
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| {
+        (1..4).all(|peer| {
+            let mut requests = cluster.requests.iter();
+            requests.any(|sent| sent.0 == peer && matches!(sent.1, Request::Range(_)))
+        })
+    });
+    cluster.finalize_blocks(1);
+    cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
+    let duration = cluster.wait_until(Cluster::has_subject_rejoined);
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[test]
+fn responses_that_take_8_s_are_used_despite_retransmissions() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(25);
+    // Without a quorum, the chain waits for the subject.
+    cluster.crash_node(1);
+    cluster.response_filter = Box::new(|_, _| Some(Duration::from_secs(8)));
+    cluster.rejoin_subject();
+    assert!(cluster.get_progress().downloaded_bytes > 0);
+    assert_eq!(cluster.suspended_peers, [0; 0]);
+}
+
+#[test]
+fn pruned_blocks_of_an_epoch_without_a_checkpoint_cause_no_stall() {
+    let mut cluster = Cluster::with_config(4, |index, config| {
+        config.archiver.max_payload_bytes = (index != SUBJECT).then_some(0);
+        config.sync.snapshot_threshold_blocks = u64::MAX;
+    });
+    cluster.stop_subject_for(3);
+    cluster.rotate_keys(1);
+    cluster.finalize_blocks(70);
+    let duration = cluster.rejoin_subject();
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+    assert_eq!(cluster.installed_snapshot_count, 1);
+}
+
+#[test]
+fn stalled_validator_follows_the_epochs_of_a_single_peer_without_a_lag_timeout() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(1);
+    (0..4).for_each(|id| cluster.rotate_keys(id));
+    (1..4).for_each(|index| cluster.crash_node(index));
+    cluster.start_node(SUBJECT);
+    let lag_timeout = cluster.configs[SUBJECT].sync.lag_timeout;
+    let stalled_at = cluster.elapsed + lag_timeout;
+    cluster.wait_until(|cluster| cluster.elapsed >= stalled_at);
+
+    cluster.start_node(3);
+    let duration =
+        cluster.wait_until(|cluster| cluster.get_store(SUBJECT).get_tip().epoch == Epoch(4));
+    assert!(duration < lag_timeout, "{duration:?}");
 }

@@ -25,6 +25,7 @@ struct TestServer {
     cluster: Cluster,
     synchronizer: Synchronizer,
     now: Now,
+    request_id: u64,
 }
 
 impl TestServer {
@@ -46,11 +47,19 @@ impl TestServer {
             cluster,
             synchronizer,
             now,
+            request_id: 0,
         }
     }
 
     fn send_request(&mut self, peer_index: usize, request: Request) {
-        let bytes = SyncMessage::Request { id: 1, request }.to_bytes().into();
+        self.request_id += 1;
+        self.retransmit_request(peer_index, request);
+    }
+
+    /// Sends `request` with the ID of the previous request.
+    fn retransmit_request(&mut self, peer_index: usize, request: Request) {
+        let id = self.request_id;
+        let bytes = SyncMessage::Request { id, request }.to_bytes().into();
         self.synchronizer
             .handle_message(self.now, ValidatorId(peer_index as u32 + 1), bytes)
             .unwrap();
@@ -63,6 +72,10 @@ impl TestServer {
 
     fn fetch_response(&mut self, request: Request) -> Response {
         self.send_request(0, request);
+        self.take_response()
+    }
+
+    fn take_response(&mut self) -> Response {
         match &self.run_step().messages[..] {
             [(_, SyncMessage::Response { response, .. })] => response.clone(),
             messages => panic!("expected one response, got {messages:?}"),
@@ -183,6 +196,22 @@ fn request_flood_and_malformed_message_suspend_only_their_senders() {
         [(ValidatorId(1), _), (ValidatorId(3), _)]
     ));
     assert!(matches!(output.messages[..], [(ValidatorId(2), _)]));
+}
+
+#[test]
+fn retransmitted_request_is_served_once_and_a_flood_of_copies_suspends_its_sender() {
+    let request = Request::Range(RANGE);
+    let mut server = TestServer::new(|_| {});
+    server.send_request(0, request);
+    (0..20).for_each(|_| server.retransmit_request(0, request));
+    assert!(matches!(server.take_response(), Response::Range { .. }));
+    server.retransmit_request(0, request);
+    assert_eq!(server.take_response(), Response::Unavailable);
+
+    (0..20).for_each(|_| server.retransmit_request(0, request));
+    let output = server.run_step();
+    assert!(matches!(output.suspensions[..], [(ValidatorId(1), _)]));
+    assert_eq!(output.messages, []);
 }
 
 #[test]

@@ -51,7 +51,8 @@ impl Adversary {
             has_payloads: true,
         });
         let bytes = SyncMessage::Request {
-            id: u64::MAX,
+            // A peer serves each ID once.
+            id: rand::random(),
             request,
         }
         .to_bytes();
