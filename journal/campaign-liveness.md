@@ -45,7 +45,8 @@ source of the old target is asked last, so it cannot restore that target at once
 
 Review found a defect in the first version of this fix, which passed all 12 seeds: a range requested
 for the old target could extend beyond the new one, and would have imported an epoch's last block
-without its finalization. Imports now end at the target. No scripted test covers that case.
+without its finalization. Imports now end at the target. The test is
+`range_for_a_replaced_target_is_imported_only_up_to_the_lower_target`.
 
 ## Verification
 

@@ -43,5 +43,17 @@ that no honest member has and at most f have pruned. Headers, validator sets, fi
 other payloads are still required. With the corrected checker alone, the seed still fails; with both
 changes it passes. The test is `payloads_that_no_peer_supplies_do_not_block_the_rest_of_the_history`.
 
-Backfill skips only a range that some peer claims to have pruned. A payload that is damaged at every
-peer still blocks the rest of its gap, because `Unavailable` does not name the next available height.
+## A payload that is damaged at every peer
+
+That fix skipped only a range that some peer claims to have pruned. A damaged payload still blocked
+the rest of its gap, because `Unavailable` does not name the next available height.
+
+| Option | Result |
+|---|---|
+| A response that names that height | Rejected: 0.1.0 suspends the sender of an unknown message. |
+| Advance by one block | Rejected: each lost block costs two requests to every peer. |
+| Doubling steps, or backwards from the gap's end | Rejected: intact blocks between two lost runs can be missed forever. |
+| Random steps with a doubling bound, repeated | Chosen. |
+
+The search counts failures apart from the request for the oldest block, which keeps every peer in its
+backoff. The test is `payloads_that_are_damaged_at_every_peer_do_not_block_the_rest_of_the_history`.
