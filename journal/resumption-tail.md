@@ -61,9 +61,11 @@ quorum. Changes 5 and 6 were not measured apart. No seed failed.
 ## What remains
 
 The guess that lost requests caused most runs over 2 s was wrong: 4.3% still take longer. The slowest
-traces have two other causes:
+traces have three other causes:
 
 - A validator that replays blocks computes every checkpoint in turn before it votes: 19 of them in seed
   44040 (9.85 s). The simulator draws intervals of 2 to 16 blocks and up to 800 ms per checkpoint; the
   default interval is 1,024 blocks.
 - With exactly a quorum, many views in a row are nullified (seed 48815, 7.4 s).
+- A range is hedged ever more slowly, and four silent peers were asked in a row in seed 55149 (9.35 s).
+  The real transport disconnects a silent peer after 3 s; the simulated one does not.
