@@ -48,6 +48,10 @@ impl PublicKey {
         &self.0.encoded
     }
 
+    pub(crate) fn prefetch_fields(&self) {
+        crate::prefetch::prefetch_value(&*self.0);
+    }
+
     pub(crate) fn verifier(&self) -> &dyn Verifier {
         &*self.0.verifier
     }

@@ -14,6 +14,7 @@ mod keys;
 pub mod merkle;
 mod ml_dsa;
 mod multi_buffer;
+pub mod prefetch;
 mod salt;
 mod scheme;
 mod unroll;

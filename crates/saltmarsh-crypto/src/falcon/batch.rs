@@ -13,6 +13,7 @@ use super::simd::{Aligned, MAX_LANE_COUNT, Portable, Simd};
 use super::x86::{Avx2, Avx512};
 use super::{COMPRESSED_SIZE, DEGREE, FalconVerifier, MODULUS, NONCE_SIZE};
 use crate::VerifyItem;
+use crate::prefetch::prefetch_value;
 
 const SIGNATURE_HEADER: u8 = 0x39;
 const MAX_SQUARED_NORM: u64 = 34_034_726;
@@ -88,7 +89,13 @@ fn verify_items<S: Simd>(simd: S, items: &[VerifyItem<'_>]) -> Vec<bool> {
     let mut points = [Aligned([0; _]); MAX_LANE_COUNT];
     let mut hash_inputs = Vec::with_capacity(S::LANE_COUNT);
     let mut pending = Vec::with_capacity(S::LANE_COUNT);
+    for item in items {
+        item.public_key.prefetch_fields();
+    }
     for (index, item) in items.iter().enumerate() {
+        if let Some(later_item) = items.get(index + S::LANE_COUNT) {
+            prefetch_value(later_item.signature);
+        }
         let verifier: &dyn Any = item.public_key.verifier();
         match (
             verifier.downcast_ref::<FalconVerifier>(),
@@ -99,6 +106,7 @@ fn verify_items<S: Simd>(simd: S, items: &[VerifyItem<'_>]) -> Vec<bool> {
                     nonce,
                     message: item.message,
                 });
+                prefetch_value(&verifier.transformed_key);
                 pending.push((index, &verifier.transformed_key, compressed));
             }
             // The key is from another implementation, or the header or length is wrong.
