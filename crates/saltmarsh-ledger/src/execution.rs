@@ -1,10 +1,9 @@
 //! Executes admitted batches on a parent state. A rejected transfer or operation changes nothing.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use foldhash::HashMapExt;
-use saltmarsh_types::{AccountId, Batch, BatchContent, Outcome, ParticipantId, Transfer};
+use saltmarsh_types::{AccountId, Batch, BatchContent, Outcome, ParticipantId};
 
 use crate::admission::is_governance;
 use crate::balances::{Balances, Overlay};
@@ -27,11 +26,10 @@ pub(crate) fn execute_batches(
     ancestor_overlays: &[Arc<Overlay>],
     batches: &[Batch],
 ) -> Execution {
-    prefetch_balances(finalized_balances, batches);
     let receipt_count = batches.iter().map(Batch::receipt_count).sum();
+    let mut accounts = load_accounts(finalized_balances, batches, receipt_count).into_iter();
     let mut outcomes = Vec::with_capacity(receipt_count);
     let mut executor = Executor {
-        finalized_balances,
         ancestor_overlays,
         overlay: Overlay::with_capacity(2 * receipt_count),
         registry: parent.registry.clone(),
@@ -42,12 +40,14 @@ pub(crate) fn execute_batches(
         let signer = batch.key().participant;
         match batch.content() {
             BatchContent::Transfers(transfers) => {
-                outcomes.extend(transfers.iter().map(|transfer| {
-                    executor
-                        .execute_transfer(signer, transfer)
-                        .err()
-                        .unwrap_or(Outcome::Settled)
-                }))
+                outcomes.extend(transfers.iter().zip(&mut accounts).map(
+                    |(transfer, [payer, payee])| {
+                        executor
+                            .execute_transfer(signer, payer, payee, transfer.amount)
+                            .err()
+                            .unwrap_or(Outcome::Settled)
+                    },
+                ))
             }
             // Admission has applied the validator set change.
             BatchContent::Operation(_) if is_governance(batch) => outcomes.push(Outcome::Settled),
@@ -70,17 +70,34 @@ pub(crate) fn execute_batches(
     }
 }
 
-/// Loads the accessed balances in a loop without dependencies, so that the cache misses overlap.
-fn prefetch_balances(balances: &Balances, batches: &[Batch]) {
+#[derive(Clone, Copy)]
+struct LoadedAccount {
+    id: AccountId,
+    finalized_balance: u64,
+}
+
+/// Returns the payer and the payee of each transfer, in order. The loop has no dependencies between
+/// its loads, so their cache and TLB misses overlap.
+fn load_accounts(
+    balances: &Balances,
+    batches: &[Batch],
+    receipt_count: usize,
+) -> Vec<[LoadedAccount; 2]> {
+    let load_account = |id| LoadedAccount {
+        id,
+        finalized_balance: balances.load_latest(id),
+    };
+    let mut accounts = Vec::with_capacity(receipt_count);
     for batch in batches {
-        for transfer in batch.transfers() {
-            black_box(balances.load_latest(transfer.payer) ^ balances.load_latest(transfer.payee));
-        }
+        let transfers = batch.transfers().iter();
+        accounts.extend(
+            transfers.map(|transfer| [load_account(transfer.payer), load_account(transfer.payee)]),
+        );
     }
+    accounts
 }
 
 struct Executor<'a> {
-    finalized_balances: &'a Balances,
     ancestor_overlays: &'a [Arc<Overlay>],
     overlay: Overlay,
     registry: Registry,
@@ -94,33 +111,29 @@ impl Executor<'_> {
     fn execute_transfer(
         &mut self,
         signer: ParticipantId,
-        transfer: &Transfer,
+        payer: LoadedAccount,
+        payee: LoadedAccount,
+        amount: u64,
     ) -> Result<(), Outcome> {
-        let &Transfer {
-            payer,
-            payee,
-            amount,
-            ..
-        } = transfer;
-        if signer == ParticipantId::AUTHORITY && payer == AccountId::ISSUANCE {
-            self.check_account_exists(payee)?;
+        if signer == ParticipantId::AUTHORITY && payer.id == AccountId::ISSUANCE {
+            self.check_account_exists(payee.id)?;
             self.credit_account(payee, amount)?;
             self.supply.issued += u128::from(amount);
             return Ok(());
         }
-        if signer == ParticipantId::AUTHORITY && payee == AccountId::ISSUANCE {
-            self.check_account_exists(payer)?;
+        if signer == ParticipantId::AUTHORITY && payee.id == AccountId::ISSUANCE {
+            self.check_account_exists(payer.id)?;
             self.debit_account(payer, amount)?;
             self.supply.redeemed += u128::from(amount);
             return Ok(());
         }
-        if payer == AccountId::ISSUANCE || self.find_owner(payer)? != signer {
+        if payer.id == AccountId::ISSUANCE || self.find_owner(payer.id)? != signer {
             return Err(Outcome::PayerNotOwned);
         }
-        if payee == AccountId::ISSUANCE {
+        if payee.id == AccountId::ISSUANCE {
             return Err(Outcome::NotAuthorized);
         }
-        self.check_account_exists(payee)?;
+        self.check_account_exists(payee.id)?;
         self.debit_account(payer, amount)?;
         self.credit_account(payee, amount)
             .inspect_err(|_| *self.load_balance(payer) += amount)
@@ -146,7 +159,7 @@ impl Executor<'_> {
     }
 
     #[inline]
-    fn debit_account(&mut self, account: AccountId, amount: u64) -> Result<(), Outcome> {
+    fn debit_account(&mut self, account: LoadedAccount, amount: u64) -> Result<(), Outcome> {
         let balance = self.load_balance(account);
         *balance = balance
             .checked_sub(amount)
@@ -155,19 +168,19 @@ impl Executor<'_> {
     }
 
     #[inline]
-    fn credit_account(&mut self, account: AccountId, amount: u64) -> Result<(), Outcome> {
+    fn credit_account(&mut self, account: LoadedAccount, amount: u64) -> Result<(), Outcome> {
         let balance = self.load_balance(account);
         *balance = balance.checked_add(amount).ok_or(Outcome::Overflow)?;
         Ok(())
     }
 
     #[inline]
-    fn load_balance(&mut self, account: AccountId) -> &mut u64 {
-        self.overlay.entry(account).or_insert_with(|| {
+    fn load_balance(&mut self, account: LoadedAccount) -> &mut u64 {
+        self.overlay.entry(account.id).or_insert_with(|| {
             self.ancestor_overlays
                 .iter()
-                .find_map(|overlay| overlay.get(&account).copied())
-                .unwrap_or_else(|| self.finalized_balances.load_latest(account))
+                .find_map(|overlay| overlay.get(&account.id).copied())
+                .unwrap_or(account.finalized_balance)
         })
     }
 }

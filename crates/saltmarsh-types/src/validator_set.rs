@@ -120,6 +120,8 @@ pub enum ValidatorSetError {
 pub struct ValidatorSet {
     digest: Digest,
     fields: Arc<ValidatorSetFields>,
+    /// A search of these reads 16 IDs per cache line, and one of `members` only one.
+    member_ids: Arc<[ValidatorId]>,
 }
 
 impl ValidatorSet {
@@ -164,6 +166,7 @@ impl ValidatorSet {
         let digest = hash_parts(&[VALIDATOR_SET_TAG, &fields.to_bytes()]);
         Ok(Self {
             digest,
+            member_ids: fields.members.iter().map(|member| member.id).collect(),
             fields: Arc::new(fields),
         })
     }
@@ -217,10 +220,7 @@ impl ValidatorSet {
     }
 
     pub fn find_index(&self, id: ValidatorId) -> Option<ValidatorIndex> {
-        let index = self
-            .members()
-            .binary_search_by_key(&id, |member| member.id)
-            .ok()?;
+        let index = self.member_ids.binary_search(&id).ok()?;
         Some(ValidatorIndex(index as u16))
     }
 }
