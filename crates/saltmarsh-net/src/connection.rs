@@ -182,6 +182,7 @@ impl Connection {
             stream: &self.session.stream,
             counters,
         };
+        self.session.receiving_key.prefetch_key();
         let offset = self.partial_record.len();
         let byte_count = match check_ready(stream.read(&mut buffer[offset..]))? {
             None => {

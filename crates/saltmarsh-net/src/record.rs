@@ -62,6 +62,32 @@ impl RecordKey {
         Err(create_error("the negotiated cipher is not AES-256-GCM"))
     }
 
+    /// Starts loading the expanded key into the cache. `aws-lc-rs` keeps it on the heap and does
+    /// not expose its address, so every word of the handle that could be an address is a hint.
+    /// Only speed depends on the handle's layout.
+    pub fn prefetch_key(&self) {
+        #[cfg(target_arch = "x86_64")]
+        for index in 0..size_of::<LessSafeKey>() / size_of::<usize>() {
+            const EXPANDED_KEY_BYTES: usize = 576;
+            const MIN_ADDRESS: usize = 1 << 16;
+            let word: usize;
+            // SAFETY: the word is inside `self.key`, which is borrowed. Unlike a Rust load, the
+            // instruction may read padding. The result is never dereferenced.
+            unsafe {
+                std::arch::asm!(
+                    "mov {word}, [{handle} + 8 * {index}]",
+                    word = lateout(reg) word,
+                    handle = in(reg) &raw const self.key,
+                    index = in(reg) index,
+                    options(nostack, preserves_flags, readonly),
+                );
+            }
+            if word >= MIN_ADDRESS {
+                saltmarsh_crypto::prefetch::prefetch_range(word, EXPANDED_KEY_BYTES);
+            }
+        }
+    }
+
     fn take_nonce(&mut self) -> io::Result<Nonce> {
         if self.sequence_number >= MAX_RECORDS_PER_KEY {
             return Err(create_error(format!(

@@ -1,4 +1,4 @@
-//! Socket creation, socket options and byte counting. All `unsafe` code of the crate is here.
+//! Socket creation, socket options and byte counting.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;

@@ -92,6 +92,9 @@ impl Lane {
         let mut is_woken = false;
         let mut failures = Vec::new();
         for event in &self.readiness {
+            self.prefetch_connection(PeerId(event.token().0 as u32));
+        }
+        for event in &self.readiness {
             if event.token() == WAKER_TOKEN {
                 is_woken = true;
                 continue;

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::Poll;
+use saltmarsh_crypto::prefetch::prefetch_value;
 
 use crate::config::LaneKind;
 use crate::connection::{Connection, SendQueue};
@@ -118,8 +119,22 @@ impl Lane {
         };
         let now = Instant::now();
         // A failed send removes its peer from `peers_by_distance`.
-        for peer in self.peers_by_distance.clone() {
+        let peers = self.peers_by_distance.clone();
+        for (index, &peer) in peers.iter().enumerate() {
+            // These loads overlap with the system call for `peer`.
+            if let Some(&[next_peer, later_peer]) = peers[index + 1..].first_chunk() {
+                self.prefetch_connection(later_peer);
+                if let Some(connection) = self.connections.get(&next_peer) {
+                    connection.session.sending_key.prefetch_key();
+                }
+            }
             self.send_frame(peer, &frame, now);
+        }
+    }
+
+    fn prefetch_connection(&self, peer: PeerId) {
+        if let Some(connection) = self.connections.get(&peer) {
+            prefetch_value::<Connection>(connection);
         }
     }
 
