@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 
 use crate::LaneConfig;
-use crate::frame::{Frame, FrameDecoder};
+use crate::frame::{Frame, FrameDecoder, MessageArena};
 use crate::shared::Session;
 use crate::socket::{CountingStream, check_ready, get_minimum_round_trip};
 use crate::statistics::LaneCounters;
@@ -174,6 +174,7 @@ impl Connection {
     pub fn read_messages(
         &mut self,
         buffer: &mut [u8],
+        mut arena: Option<&mut MessageArena>,
         counters: &LaneCounters,
         now: Instant,
         deliver: &mut impl FnMut(Bytes),
@@ -200,10 +201,11 @@ impl Connection {
         let mut message_count = 0;
         while let Some(mut plaintext) = self.session.receiving_key.decrypt_record(&mut records)? {
             let minimum_count = message_count + usize::from(plaintext.len() < MIN_FRAGMENT_BYTES);
-            while let Some(frame) = self
-                .decoder
-                .decode_frame(&mut plaintext, self.max_message_bytes)?
-            {
+            while let Some(frame) = self.decoder.decode_frame(
+                &mut plaintext,
+                self.max_message_bytes,
+                arena.as_deref_mut(),
+            )? {
                 message_count += 1;
                 if let Frame::Message(message) = frame {
                     deliver(message);

@@ -1,11 +1,12 @@
 //! Message framing inside the TLS stream: a little-endian `u32` length, then the message.
 //!
-//! The length `u32::MAX` is a ping and has no body. Every decoded message owns an allocation of
-//! exactly its length, and an incomplete one occupies at most twice the bytes received so far.
+//! The length `u32::MAX` is a ping and has no body. A decoded message owns an allocation of exactly
+//! its length, or shares one of `ARENA_CHUNK_BYTES`. An incomplete one occupies at most twice the
+//! bytes received so far.
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 const HEADER_BYTES: usize = 4;
 pub(crate) const PING_FRAME: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
@@ -23,6 +24,24 @@ pub(crate) enum Frame {
     Message(Bytes),
 }
 
+/// The most memory that a short message retains.
+const ARENA_CHUNK_BYTES: usize = 16 << 10;
+const MAX_ARENA_MESSAGE_BYTES: usize = ARENA_CHUNK_BYTES / 4;
+
+/// Lets consecutive short messages share one allocation and one reference count.
+#[derive(Default)]
+pub(crate) struct MessageArena(BytesMut);
+
+impl MessageArena {
+    fn copy_message(&mut self, message: &[u8]) -> Bytes {
+        if self.0.capacity() < message.len() {
+            self.0 = BytesMut::with_capacity(ARENA_CHUNK_BYTES);
+        }
+        self.0.extend_from_slice(message);
+        self.0.split().freeze()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FrameDecoder {
     header: [u8; HEADER_BYTES],
@@ -36,6 +55,7 @@ impl FrameDecoder {
         &mut self,
         input: &mut &[u8],
         max_message_bytes: usize,
+        arena: Option<&mut MessageArena>,
     ) -> io::Result<Option<Frame>> {
         self.header_length += io::Read::read(input, &mut self.header[self.header_length..])?;
         if self.header_length < HEADER_BYTES {
@@ -54,6 +74,13 @@ impl FrameDecoder {
         }
         let (chunk, remainder) = input.split_at(input.len().min(length - self.body.len()));
         *input = remainder;
+        if let Some(arena) = arena
+            && chunk.len() == length
+            && length <= MAX_ARENA_MESSAGE_BYTES
+        {
+            self.header_length = 0;
+            return Ok(Some(Frame::Message(arena.copy_message(chunk))));
+        }
         let received_bytes = self.body.len() + chunk.len();
         if received_bytes > self.body.capacity() {
             self.body
@@ -92,13 +119,36 @@ mod tests {
                 }
             }
             let (mut decoder, mut actual) = (FrameDecoder::default(), Vec::new());
+            let mut arena = (seed % 2 == 0).then(MessageArena::default);
             for mut chunk in stream.chunks(rng.random_range(1..100)) {
-                while let Some(frame) = decoder.decode_frame(&mut chunk, 40).unwrap() {
+                while let Some(frame) = decoder
+                    .decode_frame(&mut chunk, 40, arena.as_mut())
+                    .unwrap()
+                {
                     actual.push(frame);
                 }
             }
             assert_eq!(actual, expected, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn arena_keeps_earlier_messages_and_bounds_its_chunks() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let (mut decoder, mut arena) = (FrameDecoder::default(), MessageArena::default());
+        let (mut actual, mut expected) = (Vec::new(), Vec::new());
+        for byte in 0..=u8::MAX {
+            let message = vec![byte; rng.random_range(0..2 * MAX_ARENA_MESSAGE_BYTES)];
+            let frame = encode_frame(&message);
+            actual.extend(
+                decoder
+                    .decode_frame(&mut &frame[..], usize::MAX, Some(&mut arena))
+                    .unwrap(),
+            );
+            expected.push(Frame::Message(message.into()));
+            assert!(arena.0.capacity() <= ARENA_CHUNK_BYTES);
+        }
+        assert_eq!(actual, expected);
     }
 
     #[test]
@@ -109,7 +159,7 @@ mod tests {
         for length in random_lengths.chain([LIMIT, LIMIT + 1, u32::MAX - 1]) {
             let input = [&length.to_le_bytes()[..], &[0; 10]].concat();
             let mut decoder = FrameDecoder::default();
-            let result = decoder.decode_frame(&mut &input[..], LIMIT as usize);
+            let result = decoder.decode_frame(&mut &input[..], LIMIT as usize, None);
             assert_eq!(result.is_err(), length > LIMIT, "length {length}");
             assert!(decoder.body.capacity() <= 20);
         }

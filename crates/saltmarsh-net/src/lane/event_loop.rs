@@ -128,8 +128,13 @@ impl Lane {
             };
             let mut deliver = |message| self.pending_events.push(Event::Message(peer, message));
             if connection.throttled_until <= now
-                && let Err(error) =
-                    connection.read_messages(&mut self.read_buffer, counters, now, &mut deliver)
+                && let Err(error) = connection.read_messages(
+                    &mut self.read_buffer,
+                    self.arena.as_mut(),
+                    counters,
+                    now,
+                    &mut deliver,
+                )
             {
                 failures.push((peer, error.into()));
             }

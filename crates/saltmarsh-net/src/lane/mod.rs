@@ -16,7 +16,7 @@ use saltmarsh_crypto::prefetch::prefetch_value;
 
 use crate::config::LaneKind;
 use crate::connection::{Connection, SendQueue};
-use crate::frame::encode_frame;
+use crate::frame::{MessageArena, encode_frame};
 use crate::shared::Command;
 use crate::{PeerId, Transport, TransportConfig, Waker};
 
@@ -72,6 +72,9 @@ pub struct Lane {
     peers_by_distance: Vec<PeerId>,
     pending_events: Vec<Event>,
     read_buffer: Box<[u8]>,
+    /// Only on the consensus lane, whose receiver bounds the number of messages that it retains.
+    /// The receivers of the other lanes bound their total length.
+    arena: Option<MessageArena>,
     write_buffer: Vec<u8>,
     last_tick_at: Instant,
     round_trips_read_at: Instant,
@@ -96,6 +99,7 @@ impl Lane {
             peers_by_distance: Vec::new(),
             pending_events: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            arena: (kind == LaneKind::Consensus).then(MessageArena::default),
             write_buffer: Vec::new(),
             last_tick_at: Instant::now(),
             round_trips_read_at: Instant::now(),
