@@ -12,13 +12,14 @@ use reed_solomon_simd::rate::{
     DecoderWork, EncoderWork, HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder,
 };
 use saltmarsh_crypto::merkle::{self, MerkleTree};
-use saltmarsh_types::codec::{write_bytes, write_list};
+use saltmarsh_types::codec::{write_bytes, write_varint};
 use saltmarsh_types::{
     Decode, DecodeError, Digest, Encode, Header, MAX_PAYLOAD_BYTES, MAX_VALIDATORS, Reader,
     ValidatorIndex, get_quorum,
 };
 
 const MAX_PATH_LENGTH: usize = MAX_VALIDATORS.next_power_of_two().ilog2() as usize;
+const DIGEST_BYTES: usize = size_of::<Digest>();
 const VALID_SHAPE: &str = "shard counts and sizes are derived from the validator count";
 
 /// One shard with its Merkle path to a header's `shard_root`.
@@ -26,24 +27,26 @@ const VALID_SHAPE: &str = "shard counts and sizes are derived from the validator
 pub struct Shard {
     pub index: ValidatorIndex,
     pub data: Bytes,
-    pub path: Vec<Digest>,
+    /// The concatenated digests. Most paths are never verified, so decoding does not copy them.
+    pub path: Bytes,
 }
 
 impl Encode for Shard {
     fn encode(&self, output: &mut Vec<u8>) {
         self.index.encode(output);
         write_bytes(output, &self.data);
-        write_list(output, &self.path);
+        write_varint(output, (self.path.len() / DIGEST_BYTES) as u64);
+        output.extend_from_slice(&self.path);
     }
 }
 
 impl Decode for Shard {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            index: reader.read()?,
-            data: reader.read_bytes("shard size", MAX_PAYLOAD_BYTES)?,
-            path: reader.read_list("shard path length", MAX_PATH_LENGTH)?,
-        })
+        let index = reader.read()?;
+        let data = reader.read_bytes("shard size", MAX_PAYLOAD_BYTES)?;
+        let path_length = reader.read_count("shard path length", MAX_PATH_LENGTH)?;
+        let path = reader.read_raw(path_length * DIGEST_BYTES)?;
+        Ok(Self { index, data, path })
     }
 }
 
@@ -72,10 +75,11 @@ impl Dispersal {
     /// Returns the shard of validator `index`; `None` for an empty payload.
     pub fn get_shard(&self, index: ValidatorIndex) -> Option<Shard> {
         let data = self.shards.get(index.as_usize())?.clone();
+        let path = self.tree.get_path(index.as_usize());
         Some(Shard {
             index,
             data,
-            path: self.tree.get_path(index.as_usize()),
+            path: path.iter().flat_map(|digest| digest.0).collect(),
         })
     }
 }
@@ -118,12 +122,20 @@ impl Coder {
 
     /// Whether `header` commits to `shard` at its index.
     pub fn verify_shard(&self, header: &Header, shard: &Shard) -> bool {
+        let path: Vec<_> = shard
+            .path
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(Digest)
+            .collect();
         shard.data.len() == self.get_shard_size(header.payload_size as usize)
             && merkle::verify_path(
                 &merkle::hash_leaf(&shard.data),
                 shard.index.0.into(),
                 self.shard_count as u64,
-                &shard.path,
+                &path,
                 &header.shard_root,
             )
     }

@@ -7,6 +7,7 @@
 use std::io;
 
 use bytes::{Bytes, BytesMut};
+use saltmarsh_crypto::prefetch::prefetch_range;
 
 const HEADER_BYTES: usize = 4;
 pub(crate) const PING_FRAME: [u8; HEADER_BYTES] = [0xff; HEADER_BYTES];
@@ -38,7 +39,10 @@ impl MessageArena {
             self.0 = BytesMut::with_capacity(ARENA_CHUNK_BYTES);
         }
         self.0.extend_from_slice(message);
-        self.0.split().freeze()
+        let copy = self.0.split().freeze();
+        // The next message usually has the same length, and follows a system call.
+        prefetch_range(self.0.as_ptr().addr(), message.len().min(self.0.capacity()));
+        copy
     }
 }
 
