@@ -113,7 +113,7 @@ fn generate_shard() -> impl Strategy<Value = Shard> {
         .prop_map(|(index, size, path)| Shard {
             index,
             data: vec![1; size].into(),
-            path,
+            path: path.iter().flat_map(|digest| digest.0).collect(),
         })
 }
 

@@ -40,7 +40,9 @@ fn delivers_maximum_size_message_on_every_lane() {
         let Some(Event::Message(_, message)) = network.get_node(1).events[lane].pop() else {
             panic!("the last event is not a message");
         };
-        assert_eq!(message.try_into_mut().unwrap().capacity(), 5);
+        // Only the consensus lane shares allocations; `frame.rs` tests their bound.
+        let owned_bytes = message.try_into_mut().ok().map(|owned| owned.capacity());
+        assert_eq!(owned_bytes, (lane != CONSENSUS).then_some(5));
     }
 }
 
