@@ -46,28 +46,8 @@ pub(crate) struct Balances {
     undo_link: UndoLink,
 }
 
-/// Asks the kernel to back `values` with huge pages, because random accesses are limited by TLB
-/// misses. A kernel that refuses costs only speed.
-#[cfg(target_os = "linux")]
-fn request_huge_pages(values: &[u64]) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    /// Converts the pages at once, instead of in the background. Available since Linux 6.1.
-    const MADV_COLLAPSE: libc::c_int = 25;
-    let offset = values.as_ptr().align_offset(HUGE_PAGE_BYTES);
-    let Some(aligned) = values.get(offset..) else {
-        return;
-    };
-    let length = size_of_val(aligned) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
-        // SAFETY: the range is inside `values`, and neither advice changes its contents.
-        unsafe { libc::madvise(aligned.as_ptr().cast_mut().cast(), length, advice) };
-    }
-}
-
 impl Balances {
     pub fn new(balances: Vec<u64>) -> Self {
-        #[cfg(target_os = "linux")]
-        request_huge_pages(&balances);
         Self {
             initial_accounts: Arc::new(balances.into_iter().map(AtomicU64::new).collect()),
             opened_pages: Arc::default(),
