@@ -6,19 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::Result;
-use saltmarsh_types::{Finalization, Header, Height, ValidatorSet};
+use saltmarsh_types::{Finalization, Height, ValidatorSet};
 
 use super::block_window::BlockWindow;
 use super::import::{ImportContent, ImportPermits, MAX_PENDING_IMPORTS};
 use super::leaky_bucket::LeakyBucket;
 use super::message::Request;
-use super::pacer::{DownloadEstimate, Pacer};
 use super::requester::{Purpose, Requester, Task};
 use super::snapshot_download::SnapshotDownload;
 use super::verify::{Anchor, Verified};
-use super::{
-    Step, SyncConfig, SyncPhase, SyncProgress, estimate_payload_bytes, store_finalization,
-};
+use super::{Step, SyncConfig, SyncPhase, SyncProgress, store_finalization};
 use crate::Services;
 
 /// Time between steps while the consensus thread has an import.
@@ -54,7 +51,6 @@ pub(super) struct CatchUp {
     lagging_since: Option<Duration>,
     /// The tip's height once the pending imports are applied.
     queued_height: Height,
-    pacer: Pacer,
     pub permits: ImportPermits,
     pub received_bytes: LeakyBucket,
 }
@@ -69,7 +65,6 @@ impl CatchUp {
             download: None,
             lagging_since: None,
             queued_height: Height(0),
-            pacer: Pacer::default(),
             permits: ImportPermits::default(),
             received_bytes: LeakyBucket::default(),
         }
@@ -231,61 +226,18 @@ impl CatchUp {
         if self.permits.get_pending_count() > 0 || step.pending_import_count > 0 {
             step.schedule_step(step.now + IMPORT_POLL_INTERVAL);
         }
-        self.request_tasks(step, requester, &tasks);
-        Ok(())
-    }
-
-    /// Requests as many of `tasks` as the rate limit and the pacing allow.
-    fn request_tasks(&mut self, step: &mut Step, requester: &mut Requester, tasks: &[Task]) {
         let (rate, burst) = (
             self.config.download_bytes_per_second,
             self.config.max_import_bytes as u64,
         );
         if let Some(resume_at) = self.received_bytes.poll_delay(step.now, rate, burst) {
-            return step.schedule_step(resume_at);
-        }
-        for task in tasks {
-            if task.purpose == Purpose::Blocks {
-                self.request_range(step, requester, task);
-            } else {
-                requester.request_task(step, task);
-            }
-        }
-    }
-
-    fn request_range(&mut self, step: &mut Step, requester: &mut Requester, task: &Task) {
-        if let Some(target) = &self.target {
-            let estimate = self.estimate_download(step, &target.header);
-            self.pacer.plan_download(step.now, estimate);
-        }
-        if let Some(resume_at) = self
-            .pacer
-            .poll_delay(step.now, step.credible_height_changed_at)
-        {
             step.schedule_step(resume_at);
-        } else if requester.request_task(step, task) {
-            self.pacer.record_request(step.now);
+            return Ok(());
         }
-    }
-
-    fn estimate_download(&self, step: &Step, target: &Header) -> DownloadEstimate {
-        let min_height = Height(
-            step.credible_height
-                .0
-                .saturating_sub(self.config.max_lag_blocks),
-        );
-        let current_count = step
-            .claims
-            .values()
-            .filter(|&&height| height >= min_height)
-            .count();
-        let lagging_count = (step.validators.validator_count() - 1).saturating_sub(current_count);
-        DownloadEstimate {
-            range_count: estimate_payload_bytes(&step.tip, target)
-                .div_ceil(self.config.max_range_bytes.into()),
-            target_age: Duration::from_millis(step.unix_ms.saturating_sub(target.timestamp_ms)),
-            lagging_ratio: lagging_count as f64 / step.validators.max_faulty().max(1) as f64,
+        for task in &tasks {
+            requester.request_task(step, task);
         }
+        Ok(())
     }
 
     fn get_target_height(&self, step: &Step) -> Height {

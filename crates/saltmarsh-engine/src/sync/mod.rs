@@ -10,7 +10,6 @@ mod config;
 mod import;
 mod leaky_bucket;
 mod message;
-mod pacer;
 mod requester;
 mod server;
 mod snapshot_download;
@@ -98,7 +97,6 @@ struct Step<'a> {
     /// The highest height and epoch that more than f peers, hence an honest one, claim.
     credible_height: Height,
     credible_epoch: Epoch,
-    credible_height_changed_at: Duration,
     max_claimed_epoch: Epoch,
     output: SyncOutput,
 }
@@ -148,8 +146,6 @@ pub struct Synchronizer {
     server: Server,
     tip_height: Height,
     tip_changed_at: Duration,
-    credible_height: Height,
-    credible_height_changed_at: Duration,
     suspensions: BTreeMap<ValidatorId, Duration>,
     progress: SyncProgress,
 }
@@ -169,8 +165,6 @@ impl Synchronizer {
             server: Server::new(config),
             tip_height,
             tip_changed_at: now.monotonic,
-            credible_height: Height(0),
-            credible_height_changed_at: now.monotonic,
             suspensions: BTreeMap::new(),
             progress: SyncProgress::default(),
             services,
@@ -276,13 +270,6 @@ impl Synchronizer {
         }
         let positions = services.get_peer_positions();
         let max_faulty = state.validator_set().max_faulty();
-        let credible_height = find_credible_claim(
-            positions.values().map(|position| position.finalized_height),
-            max_faulty,
-        );
-        if mem::replace(&mut self.credible_height, credible_height) != credible_height {
-            self.credible_height_changed_at = now.monotonic;
-        }
         Step {
             services,
             now: now.monotonic,
@@ -295,8 +282,10 @@ impl Synchronizer {
             missing,
             ledger_height: state.height(),
             validators: state.validator_set().clone(),
-            credible_height,
-            credible_height_changed_at: self.credible_height_changed_at,
+            credible_height: find_credible_claim(
+                positions.values().map(|position| position.finalized_height),
+                max_faulty,
+            ),
             credible_epoch: find_credible_claim(
                 positions.values().map(|position| position.epoch),
                 max_faulty,
