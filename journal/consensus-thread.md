@@ -38,7 +38,50 @@ On the WAN the product used 23.4 ms against the floor's 13.4, with a flat profil
 a time, and each wake-up runs on cold caches. One run each: no sleep 21.5 ms, 25 µs per missing vote
 19.3 ms, 60 µs 17.7 ms, with a finality p50 of 204, 196 and 199 ms. The product uses 40 µs, up to 3 ms.
 
+## Cache misses
+
+At 15.5 ms, the product was at 1.45 times the floor. Per block, both make about 300 sends, 290 reads
+and three syncs, so the kernel was not the difference. In user space, most samples of the hot functions
+were on one or two load instructions. A validator touches each connection, key and balance once or
+twice per block, and 150 other processes use the caches in between.
+
+The host's load moved whole runs between 15 and 21 ms, which hides a gain of 2%. So the variants ran
+**in one network at the same time**: each validator ran one of 4 to 6 binaries, and the assignment
+rotated over three runs of 14 or 16 s. A figure is the trimmed mean of a group's process CPU time,
+without the seven busiest ingress validators, relative to the preceding version. It repeats within about
+1%. The method cannot judge a change whose cost falls on the peers, such as wake-ups.
+
+| Change | CPU time, three runs, % | Kept |
+|---|---|---|
+| Prefetch keys and signatures in batch verification (`5fa8ebb`) | −0.2, 0.0, −1.4 | yes; −0.9 to −1.3 on the consensus thread |
+| Load each balance once; search member IDs in a dense array (`dcfea85`) | −2.1, −1.6, +0.1 | yes |
+| Prefetch connections and traffic keys during system calls (`a95d299`) | −1.0, −2.6, −2.9 | yes |
+| Short consensus messages share allocations of 16 KiB (`9d3f884`) | −3.5, −3.4, −3.3 | yes |
+| The four together, in three further runs | −6.2, −6.8, −6.8 | |
+| Balances in huge pages (`fae0176`) | +1.2, −1.0, −1.6 | no |
+| Shard paths are not copied; prefetch the shared allocation (`c457b25`) | −1.8, −1.4, 0.0 | yes |
+| mimalloc | +6.0, +4.7, +7.4 | no |
+| mimalloc without purging | +4.7, +4.8, +4.1 | no |
+| mimalloc without huge pages | +0.7, +1.8, −0.5 | no |
+| glibc heap in huge pages | −0.8, −1.8, −0.8 | no: only an environment variable enables it |
+| glibc with high trim and `mmap` thresholds | +1.4, −0.6, −0.5 | no |
+| `codegen-units = 1`; a clean build takes 173 s | −1.0, −2.8, −1.4 | yes |
+| `codegen-units = 1` and fat LTO; the workspace's crates alone take 276 s | −1.5, −2.3, −3.0 | no |
+| All kept changes | −8.1, −7.9, −8.5 | |
+
+- **Wrong guess: a faster allocator would remove the 5% spent in `malloc` and `free`.** That time is
+  cache misses on memory that was last used a block earlier. Only fewer allocations helped.
+- **Wrong guess: a loop that touches the balances makes execution hit the cache.** The second load
+  of each balance cost more than that loop, probably in TLB misses. Execution now keeps the values.
+- **Shared allocations cost memory under attack.** A peer that interleaves other messages can make each
+  retained vote hold 16 KiB: at most 17 views × 3 kinds × 151 votes, or 126 MB (calculated), beside the
+  106 MB that 50 peers' largest shards can already occupy. The other lanes bound bytes, so they do not share.
+
 ## Not built
 
 - Signing ahead would save 0.25 ms per vote of 70 to 200 ms.
 - Parallel validation gains nothing while every core already runs a validator at that moment.
+- `fn-dsa`'s `shake256x4` feature claims 20% faster signing, or 1% of a block's CPU time. It replaces
+  the sampler's generator, where a defect leaks the key without failing any test.
+- 45% of TCP segments are pure acknowledgements, against 43% for the floor. Delaying them needs a
+  `setsockopt` per connection and block, and its effect on distant connections is unknown.
