@@ -224,6 +224,14 @@ impl Synchronizer {
         self.server.cancel_request(peer);
     }
 
+    /// Reports that `message` to `peer` was dropped. A dropped response, such as the refusal of a
+    /// retransmission during a slow upload, does not affect this validator's request to `peer`.
+    pub fn handle_unsent_message(&mut self, now: Now, peer: ValidatorId, message: &SyncMessage) {
+        if matches!(message, SyncMessage::Request { .. }) {
+            self.handle_disconnected(now, peer);
+        }
+    }
+
     pub fn step(&mut self, now: Now) -> Result<SyncOutput, EngineError> {
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_engine::sync::{Request, Response, SyncPhase};
+use saltmarsh_engine::sync::{Request, Response, SyncMessage, SyncPhase, Synchronizer};
 use saltmarsh_storage::MemoryFileSystem;
 use saltmarsh_types::Epoch;
 
@@ -181,6 +181,31 @@ fn responses_that_take_8_s_are_used_despite_retransmissions() {
     cluster.rejoin_subject();
     assert!(cluster.get_progress().downloaded_bytes > 0);
     assert_eq!(cluster.suspended_peers, [0; 0]);
+}
+
+#[test]
+fn request_fails_if_it_is_unsent_but_not_if_a_response_to_its_peer_is() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(25);
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| !cluster.requests.is_empty());
+    let (config, mut now) = (&cluster.configs[SUBJECT], cluster.get_now());
+    let services = cluster.get_services(SUBJECT).clone();
+    let mut synchronizer = Synchronizer::new(config, services, 0, now);
+    synchronizer.step(now).unwrap();
+    now.monotonic += config.sync.lag_timeout;
+    let sent = synchronizer.step(now).unwrap().messages.remove(0);
+
+    let refusal = SyncMessage::Response {
+        id: 1,
+        response: Response::Unavailable,
+    };
+    for (unsent, expects_retransmission) in [(&refusal, true), (&sent.1, false)] {
+        synchronizer.handle_unsent_message(now, sent.0, unsent);
+        now.monotonic += config.sync.retransmission_interval;
+        let messages = synchronizer.step(now).unwrap().messages;
+        assert_eq!(messages.contains(&sent), expects_retransmission);
+    }
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub(super) fn run_sync_loop(
         let mut output = synchronizer.step(now)?;
         for (peer, message) in output.messages.drain(..) {
             if !send_message(node, &mut lane, PeerId(peer.0), &message) {
-                synchronizer.handle_disconnected(now, peer);
+                synchronizer.handle_unsent_message(now, peer, &message);
             }
         }
         let deadline = output.deadline;
