@@ -78,7 +78,7 @@ last variant.
 In the first four rows the generator was starved: a profile gave it half a core, because the kernel
 shares CPU time per thread. It now has 32 threads above 40,000 transfers/s.
 
-## Limits
+## Limits of F
 
 **The real runs do not confirm the model's gain in the small participants' p99**, which is still above
 3 s at twice the saturation rate. The probable cause is batch size: the model's is exponential, but the
@@ -88,6 +88,8 @@ real run had no comparable partner, so it was dropped.
 
 At six times the capacity, no variant had a p99 delay below 8 s, and F refuses 46% of the small
 participants' batches.
+
+[Usage ranking](usage-ranking.md) confirms the cause and replaces F.
 
 Every change of the tip classifies all entries again, which needs no special case for forks or
 snapshots. At a leader it costs the consensus thread 0.08 ms per reference block, but 1.6 to 2.9 ms

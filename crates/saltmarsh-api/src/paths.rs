@@ -7,8 +7,8 @@ use std::fmt::{Display, Write};
 /// POST an encoded `Batch` or a `BatchJson`, with `SubmitQuery`; returns `BatchResponse`.
 ///
 /// The validator sends the response head as soon as it has accepted or refused the batch. The body
-/// follows when the status is terminal or `wait_ms` has elapsed. A batch that has executed or
-/// expired gets its status, not an error.
+/// follows when the status is terminal, `wait_ms` has elapsed, or the validator loses its connected
+/// quorum. A batch that has executed or expired gets its status, not an error.
 pub const BATCHES: &str = "/v1/batches";
 /// `BatchQuery`; returns `BatchResponse`. The response head is sent before waiting.
 pub const BATCH: &str = "/v1/batches/{participant}/{batch_id}";

@@ -11,7 +11,7 @@ pub enum Readiness {
     /// Waiting for the recovery answers of peers after a start.
     Recovering,
     CatchingUp,
-    /// No block was finalized recently. The validator still answers reads.
+    /// No block was finalized recently, or no quorum is connected. The validator still answers reads.
     Stalled,
     LowDiskSpace,
     ShuttingDown,

@@ -31,6 +31,9 @@ const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
 ///
 /// The response head is sent at acceptance. The body follows when the status is terminal or
 /// `wait_ms` has elapsed. A repeated batch gets its original outcome.
+///
+/// The body follows early if the validator loses its connected quorum. While the validator is not
+/// ready, the head names its state in `saltmarsh-readiness`.
 #[utoipa::path(post, path = paths::BATCHES, params(SubmitQuery),
     request_body(content((BatchJson = "application/json"), (Binary = "application/octet-stream"))),
     responses((status = 200, description = "The batch's status", body = BatchResponse)))]
