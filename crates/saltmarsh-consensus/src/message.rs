@@ -123,7 +123,10 @@ impl Decode for Handoff {
         Ok(Self {
             view: reader.read()?,
             digest: reader.read()?,
-            payload: reader.read_bytes("handoff payload size", MAX_HANDOFF_BYTES)?,
+            // The block cache counts only the payload's length, so it must not share an allocation.
+            payload: Bytes::copy_from_slice(
+                &reader.read_bytes("handoff payload size", MAX_HANDOFF_BYTES)?,
+            ),
         })
     }
 }
