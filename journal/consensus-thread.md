@@ -77,6 +77,20 @@ without the seven busiest ingress validators, relative to the preceding version.
   retained vote hold 16 KiB: at most 17 views × 3 kinds × 151 votes, or 126 MB (calculated), beside the
   106 MB that 50 peers' largest shards can already occupy. The other lanes bound bytes, so they do not share.
 
+Whole networks on a machine of their own, alternately, each after a run of the floor:
+
+| | Before (`ef9cb46`) | After (`a12a687`) |
+|---|---|---|
+| Floor, CPU in ms | 10.2, 10.0, 9.9 | 10.0, 10.4, 10.7 |
+| `reference` for 20 s, CPU in ms | 18.0, 14.8, 16.0 | 14.7, 14.5, 15.6 |
+| Ratio | 1.77, 1.48, 1.62 | **1.47, 1.40, 1.46** |
+| `slow_verify` for 25 s, CPU in ms | 74.0, 73.2, 73.9 | 71.6, 72.6, 73.4 |
+| Its acknowledgement p99 in ms | 893, 793, 1,286 | 848, 772, 807 |
+
+The ratio is still above 1.35. `slow_verify` has no verification to remove: it makes about 200 for votes,
+which two quorums need, and about five for batches. On a contended host and under `perf`, it saturated
+at 1.6 to 1.7 blocks/s, with a p99 of 2.1 to 2.9 s.
+
 ## Not built
 
 - Signing ahead would save 0.25 ms per vote of 70 to 200 ms.
