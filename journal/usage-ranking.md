@@ -42,7 +42,7 @@ The guess that a burst allowance would suffice was wrong. It admits so many batc
 a small participant's batch queues among them, until the ingress validator forwards by rank too.
 The longer retry delay in D reduced refusals from 375,000 to 168,000.
 
-H is chosen, with four changes:
+H was built (`438a243`), with four changes:
 
 - At six times the capacity, G let admitted batches expire. The share now falls with the queue age
   without a lower bound. A quadratic fall was no better than a hyperbolic one.
@@ -72,3 +72,9 @@ Admitted batches of large participants wait longer. In the model without retries
 from 3.5 to 8.0 s at twice the capacity, so the bound in `bounds_delay_and_traffic_at_twice_the_saturation_rate`
 went from 5 to 9.5 s; its bounds for small participants became stricter. At six times the capacity it
 rises from 17 to 47 s, near the 60 s validity of a batch, and the small p99 from 9.9 to 11.9 s.
+
+## Decision
+
+Removed again, with the test's bound of 5 s restored. Small participants get through either way, and
+ranking by usage doubles the delay of the batches that carry most of the money. It would suit a network
+that values small members' latency above that, once it also bounds the delay of admitted batches.

@@ -23,10 +23,6 @@ use pool::{Pool, Source};
 
 use crate::{BatchError, Ledger, LedgerReader, VerifiedBatch};
 
-/// Multiplies the retry delay of a participant above its share. Its usage decays over seconds, and
-/// earlier retries would only take CPU time from a saturated validator.
-const SATURATED_RETRY_FACTOR: u64 = 4;
-
 /// The result of a successful submission. In both cases, wait until the key is final.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
@@ -129,13 +125,9 @@ impl Mempool {
     }
 
     fn build_refusal(&self, cause: RefusalCause) -> SubmitError {
-        let factor = match cause {
-            RefusalCause::QueueFull => 1,
-            RefusalCause::Saturated => SATURATED_RETRY_FACTOR,
-        };
         SubmitError::Overloaded {
             cause,
-            retry_after_ms: factor * self.retry_after_ms,
+            retry_after_ms: self.retry_after_ms,
         }
     }
 

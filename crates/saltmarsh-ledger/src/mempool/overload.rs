@@ -7,21 +7,18 @@ use foldhash::HashMap;
 use saltmarsh_types::{Batch, MAX_TRANSFERS, ParticipantId};
 
 /// The queue age above which the network counts as saturated.
-const SATURATED_AGE: usize = 14 * MAX_TRANSFERS;
-/// The admitted share is half at this increase of the queue age above [`SATURATED_AGE`], a third at
-/// twice this increase, and so on. A participant without usage is admitted at any queue age.
+const SATURATED_AGE: usize = 12 * MAX_TRANSFERS;
+/// The admitted share falls linearly to half over this increase of the queue age above
+/// [`SATURATED_AGE`]. It falls no further, so that a small participant is admitted at any queue age.
 const SHARE_HALVING_AGE: usize = 100 * MAX_TRANSFERS;
-/// Added to the mean usage, so that one large batch does not exhaust a small participant's share.
-const BURST_TRANSFERS: usize = MAX_TRANSFERS / 2;
 /// The recorded usage is halved when it reaches this number of transfers.
-const USAGE_DECAY_TRANSFERS: usize = 128 * MAX_TRANSFERS;
+const USAGE_DECAY_TRANSFERS: usize = 64 * MAX_TRANSFERS;
 /// The forwarding quota without overload, in transfers.
 pub(super) const MAX_FORWARDING_QUOTA: usize = 2 * MAX_TRANSFERS;
 /// The queue age above which the forwarding quota shrinks.
 const QUOTA_REDUCTION_AGE: usize = 8 * MAX_TRANSFERS;
-/// The intended sum of all validators' reduced quotas, in transfers. Each validator applies its
-/// quota twice: to its oldest batches, and to those with the lowest [`UsageRanking`].
-const REDUCED_QUOTA_SUM: usize = 3 * MAX_TRANSFERS / 2;
+/// The intended sum of all validators' reduced quotas, in transfers.
+const REDUCED_QUOTA_SUM: usize = 3 * MAX_TRANSFERS;
 
 /// Returns how many of the `backlog` eligible ingress transfers are offered to each leader.
 pub(super) fn compute_forwarding_quota(queue_age: usize, backlog: usize) -> usize {
@@ -62,7 +59,7 @@ impl RecentUsage {
     }
 
     /// Whether the usage of `participant` plus its `queued_count` transfers is at most the mean
-    /// usage plus [`BURST_TRANSFERS`], or a fraction of that at a high `queue_age`.
+    /// usage, or a fraction of the mean at a high `queue_age`.
     pub fn is_within_share(
         &self,
         participant: ParticipantId,
@@ -70,28 +67,11 @@ impl RecentUsage {
         queue_age: usize,
     ) -> bool {
         let mean_count = self.total_transfer_count / self.transfer_counts.len().max(1);
-        let excess_age = queue_age.saturating_sub(SATURATED_AGE);
-        let share =
-            (mean_count + BURST_TRANSFERS) * SHARE_HALVING_AGE / (SHARE_HALVING_AGE + excess_age);
+        let excess_age = queue_age
+            .saturating_sub(SATURATED_AGE)
+            .min(SHARE_HALVING_AGE);
+        let share = mean_count - mean_count * excess_age / (2 * SHARE_HALVING_AGE);
         self.get_transfer_count(participant) + queued_count <= share
-    }
-}
-
-/// Start-time fair queueing: the rank of a batch is its participant's recent usage plus the
-/// transfers in that participant's earlier batches. Its own size does not count.
-#[derive(Default)]
-pub(super) struct UsageRanking {
-    next_ranks: HashMap<ParticipantId, usize>,
-}
-
-impl UsageRanking {
-    /// Call it in order of submission. `used_count` is the recent usage of the batch's participant.
-    pub fn rank_batch(&mut self, batch: &Batch, used_count: usize) -> usize {
-        let next_rank = self
-            .next_ranks
-            .entry(batch.key().participant)
-            .or_insert(used_count);
-        std::mem::replace(next_rank, *next_rank + batch.receipt_count())
     }
 }
 

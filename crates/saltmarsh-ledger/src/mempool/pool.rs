@@ -10,9 +10,7 @@ use foldhash::HashMap;
 use saltmarsh_types::{Batch, BatchKey, Digest, Parameters, ParticipantId, ValidatorId, View};
 
 use super::capacity::Occupancy;
-use super::overload::{
-    MAX_FORWARDING_QUOTA, RecentUsage, UsageRanking, compute_forwarding_quota, is_saturated,
-};
+use super::overload::{MAX_FORWARDING_QUOTA, RecentUsage, compute_forwarding_quota, is_saturated};
 use super::selection::Candidate;
 use super::{Admission, ForwardedBatch, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause};
 use crate::admission::{PayloadChecker, is_governance};
@@ -36,8 +34,7 @@ struct Entry {
     submitted_ms: u64,
     /// The tip's `total_transfer_count` at insertion.
     arrival_transfer_count: u64,
-    /// Whether the participant was within its share at insertion, until
-    /// [`Pool::assign_priorities`] replaces it.
+    /// Whether the participant was within its share at insertion.
     has_priority: bool,
     /// Whether a child of the tip can contain the batch.
     is_eligible: bool,
@@ -339,9 +336,6 @@ impl Pool {
             !is_obsolete
         });
         self.measure_backlog(&entries);
-        if self.forwarding_quota < MAX_FORWARDING_QUOTA {
-            self.assign_priorities(&mut entries);
-        }
         self.totals = Totals::default();
         entries.values_mut().for_each(|entry| self.add_entry(entry));
         self.entries = entries;
@@ -361,32 +355,6 @@ impl Pool {
         };
         !entry.can_extend(&self.finalized, &self.parameters)
             || (is_new_epoch && is_governance(entry.batch()) && is_stale_change(entry.batch()))
-    }
-
-    /// Gives priority to the ingress batches that a leader would select first by usage, up to the
-    /// forwarding quota.
-    fn assign_priorities(&self, entries: &mut BTreeMap<u64, Entry>) {
-        let mut ranking = UsageRanking::default();
-        let backlog = entries
-            .values_mut()
-            .filter(|entry| entry.needs_forwarding());
-        let mut ranked: Vec<_> = backlog
-            .map(|entry| {
-                let used_count = self
-                    .usage
-                    .get_transfer_count(entry.batch().key().participant);
-                (ranking.rank_batch(entry.batch(), used_count), entry)
-            })
-            .collect();
-        ranked.sort_by_key(|(rank, _)| *rank);
-        let mut earlier_count = 0;
-        for (_, entry) in ranked {
-            entry.has_priority = earlier_count < self.forwarding_quota;
-            // A governance batch can wait for an epoch change, and must not hold the quota meanwhile.
-            if !is_governance(entry.batch()) {
-                earlier_count += entry.batch().receipt_count();
-            }
-        }
     }
 
     fn measure_backlog(&mut self, entries: &BTreeMap<u64, Entry>) {

@@ -2,11 +2,17 @@
 
 use std::cmp::Reverse;
 
-use saltmarsh_types::{MAX_TRANSFERS, View};
+use foldhash::HashMap;
+use saltmarsh_types::{MAX_TRANSFERS, ParticipantId, View};
 
-use super::overload::UsageRanking;
 use crate::VerifiedBatch;
 
+/// Up to this many transfers, every batch is in this block or the next, and submission order
+/// minimizes the highest latency.
+const UNCONTENDED_TRANSFERS: usize = 2 * MAX_TRANSFERS;
+/// Under contention, this many transfers are still taken in submission order, which bounds the
+/// delay of every admitted batch.
+const OLDEST_FIRST_TRANSFERS: usize = MAX_TRANSFERS / 2;
 /// In one of this many views, the largest batch above half a block is first, so that a peer that
 /// reports false submission times cannot starve it.
 const LARGEST_FIRST_INTERVAL_VIEWS: u64 = 8;
@@ -19,6 +25,10 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
+    fn participant(&self) -> ParticipantId {
+        self.verified.batch().key().participant
+    }
+
     fn transfer_count(&self) -> usize {
         self.verified.batch().receipt_count()
     }
@@ -33,9 +43,13 @@ pub(super) fn order_candidates(mut candidates: Vec<Candidate>, view: View) -> Ve
     {
         candidates[..=index].rotate_right(1);
     }
-    let waiting_count = candidates.iter().map(Candidate::transfer_count).sum();
-    if let Some(oldest_first_count) = compute_oldest_first_count(waiting_count) {
-        sort_by_usage(&mut candidates, oldest_first_count);
+    if candidates
+        .iter()
+        .map(Candidate::transfer_count)
+        .sum::<usize>()
+        > UNCONTENDED_TRANSFERS
+    {
+        interleave_participants(&mut candidates);
     }
     candidates
         .into_iter()
@@ -43,26 +57,24 @@ pub(super) fn order_candidates(mut candidates: Vec<Candidate>, view: View) -> Ve
         .collect()
 }
 
-/// Returns how many of `waiting_count` transfers are taken in submission order, which bounds the
-/// delay of every admitted batch. `None` means all.
-fn compute_oldest_first_count(waiting_count: usize) -> Option<usize> {
-    match waiting_count.div_ceil(MAX_TRANSFERS) {
-        // Every batch is in this block or the next, so submission order minimizes the highest latency.
-        0..=2 => None,
-        // A burst or a few failed leaders cause such a backlog, which drains quickly.
-        3..=4 => Some(MAX_TRANSFERS / 2),
-        _ => Some(MAX_TRANSFERS / 8),
+/// Keeps the first [`OLDEST_FIRST_TRANSFERS`] of `candidates`, and sorts the others by the number
+/// of their participant's earlier transfers, then by its recent usage plus its backlog.
+fn interleave_participants(candidates: &mut Vec<Candidate>) {
+    let mut backlogs: HashMap<ParticipantId, usize> = HashMap::default();
+    for candidate in candidates.iter() {
+        *backlogs.entry(candidate.participant()).or_default() += candidate.transfer_count();
     }
-}
-
-/// Keeps the first `oldest_first_count` transfers of `candidates`, and sorts the others by
-/// [`UsageRanking`].
-fn sort_by_usage(candidates: &mut Vec<Candidate>, oldest_first_count: usize) {
-    let mut ranking = UsageRanking::default();
+    let mut earlier_counts: HashMap<ParticipantId, usize> = HashMap::default();
     let mut total_count = 0;
     let rank_candidate = |candidate: Candidate| {
-        let rank = ranking.rank_batch(candidate.verified.batch(), candidate.used_count);
-        let rank = (total_count >= oldest_first_count).then_some(rank);
+        let earlier_count = earlier_counts.entry(candidate.participant()).or_default();
+        let rank = (total_count >= OLDEST_FIRST_TRANSFERS).then(|| {
+            (
+                *earlier_count,
+                candidate.used_count + backlogs[&candidate.participant()],
+            )
+        });
+        *earlier_count += candidate.transfer_count();
         total_count += candidate.transfer_count();
         (rank, candidate)
     };

@@ -95,13 +95,12 @@ fn forwards_batches_of_an_abandoned_fork_again() {
 fn quota_refills_as_batches_enter_blocks() {
     let mut fixture = Fixture::default();
     let (mempool, mut forwarder) = (fixture.create_mempool(), Forwarder::new(ValidatorId(0)));
-    // The first batch exceeds the participant's share, so the others use the quota without priority.
-    let batches = [2001, 4000, 4000, 3000, 2000, 1000]
-        .map(|size| fixture.submit_sized_batch(&mempool, 0, size));
+    let batches =
+        [1, 4000, 4000, 3000, 2000, 1000].map(|size| fixture.submit_sized_batch(&mempool, 0, size));
     fixture.submit_sized_batch(&mempool, 1, 9);
     assert_eq!(
         drain_messages(&mut forwarder, &mempool, &[(2, 1)]),
-        [(1, 2001), (1, 4000), (1, 4000), (1, 9)]
+        [(1, 1), (1, 4000), (1, 4000), (1, 9)]
     );
     let block = fixture.extend_chain(&fixture.get_head(), &batches[1..2]);
     mempool.set_tip(&fixture.ledger, &block.digest, View(2));

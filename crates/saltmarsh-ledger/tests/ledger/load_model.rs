@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rand_distr::{LogNormal, Zipf};
+use rand_distr::{Exp1, Zipf};
 use saltmarsh_crypto::{
     Scheme, Signature, SignatureScheme, Signer, Verifier, Zeroizing, hash_parts, register_scheme,
 };
@@ -23,8 +23,8 @@ const FORWARDING_DELAY_MS: u64 = 40;
 /// Limits throughput to 40,000 transfers/s.
 const MIN_VIEW_MS: u64 = 100;
 const BLOCK_INTERVAL_MS: u64 = 400;
-/// The SDK's delays after consecutive refusals. The last one repeats.
-const RETRY_DELAYS_MS: [u64; 5] = [1, 225, 450, 900, 1800];
+/// The SDK's delays after the first, second and any later refusal.
+const RETRY_DELAYS_MS: [u64; 3] = [1, 225, 450];
 
 /// An insecure, fast scheme: a signature is the hash of the public key and the message.
 struct HashScheme;
@@ -106,12 +106,6 @@ impl Traffic {
         self.rng
             .sample(Zipf::new(f64::from(count), exponent).unwrap()) as u32
             - 1
-    }
-
-    /// As in the reference workload, sizes are log-normal, with a mean of 40 and at most 1,000.
-    fn sample_batch_size(&mut self) -> usize {
-        let offset: f64 = self.rng.sample(LogNormal::new(2.9, 1.25).unwrap());
-        (1 + offset as usize).min(1000)
     }
 
     /// Multiplies the rank by a prime, so that frequent accounts do not share cache lines.
@@ -207,7 +201,7 @@ fn run_model(
     for elapsed_ms in 0.. {
         let now_ms = start_ms + elapsed_ms;
         while offered_count * 1000 < transfers_per_second * elapsed_ms.min(duration_ms) {
-            let transfer_count = traffic.sample_batch_size();
+            let transfer_count = 1 + (traffic.rng.sample::<f64, _>(Exp1) * 39.5) as usize;
             offered_count += transfer_count as u64;
             let batch = traffic.generate_batch(now_ms, transfer_count);
             let ingress = traffic.sample_rank(VALIDATOR_COUNT, 0.8);
@@ -223,8 +217,7 @@ fn run_model(
                     report.refused_batch_count += 1;
                     small_refused_count +=
                         usize::from(refusal_count == 0 && is_small_participant(&batch));
-                    let retry_ms =
-                        elapsed_ms + RETRY_DELAYS_MS[refusal_count.min(RETRY_DELAYS_MS.len() - 1)];
+                    let retry_ms = elapsed_ms + RETRY_DELAYS_MS[refusal_count.min(2)];
                     if has_retries && retry_ms < duration_ms {
                         let ingress = traffic.rng.random_range(0..VALIDATOR_COUNT);
                         submissions.entry(retry_ms).or_default().push((

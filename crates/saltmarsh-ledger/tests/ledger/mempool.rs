@@ -163,20 +163,8 @@ fn small_participant_bypasses_a_backlog() {
     let block = fixture.propose_block(&fixture.get_head(), &mempool);
     assert_eq!(
         block.batches,
-        [&backlog[..5], &[small], &backlog[5..39]].concat()
+        [&backlog[..20], &[small], &backlog[20..39]].concat()
     );
-}
-
-#[test]
-fn large_batch_of_an_inactive_participant_bypasses_a_backlog() {
-    let mut fixture = Fixture::default();
-    let mempool = fixture.create_mempool();
-    for _ in 0..300 {
-        fixture.submit_sized_batch(&mempool, 0, 100);
-    }
-    let large = fixture.submit_sized_batch(&mempool, 1, 3000);
-    let block = fixture.propose_block(&fixture.get_head(), &mempool);
-    assert!(block.batches.contains(&large));
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn bounds_delay_and_traffic_at_twice_the_saturation_rate() {
         "{report:?}"
     );
     assert!(
-        report.p99_delay_ms < 9500 && report.max_delay_ms < 10_000,
+        report.p99_delay_ms < 5000 && report.max_delay_ms < 10_000,
         "{report:?}"
     );
     assert!(
@@ -27,14 +27,14 @@ fn bounds_delay_and_traffic_at_twice_the_saturation_rate() {
         "{report:?}"
     );
     assert!(
-        report.small_refused_percent == 0 && report.small_p99_latency_ms < 500,
+        report.small_refused_percent < 15 && report.small_p90_delay_ms < 500,
         "{report:?}"
     );
 }
 
 #[test]
 fn small_participants_keep_a_low_latency_while_refused_batches_are_retried() {
-    let report = simulate_load_with_retries(90_000, 15_000);
+    let report = simulate_load_with_retries(80_000, 10_000);
     assert!(
         report.executed_per_second > 39_000 && report.small_p99_latency_ms < 500,
         "{report:?}"
