@@ -123,10 +123,7 @@ impl Decode for Handoff {
         Ok(Self {
             view: reader.read()?,
             digest: reader.read()?,
-            // The block cache counts only the payload's length, so it must not share an allocation.
-            payload: Bytes::copy_from_slice(
-                &reader.read_bytes("handoff payload size", MAX_HANDOFF_BYTES)?,
-            ),
+            payload: reader.read_bytes("handoff payload size", MAX_HANDOFF_BYTES)?,
         })
     }
 }

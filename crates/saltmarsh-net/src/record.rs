@@ -65,8 +65,9 @@ impl RecordKey {
     /// Starts loading the expanded key into the cache. `aws-lc-rs` keeps it on the heap and does
     /// not expose its address, so every word of the handle that could be an address is a hint.
     pub fn prefetch_key(&self) {
-        // A handle that contained the 32-byte key would leak it through the cache.
-        const { assert!(size_of::<LessSafeKey>() < 32) };
+        // A handle that contained the key would leak it through the prefetched addresses.
+        const AES_256_KEY_BYTES: usize = 32;
+        const { assert!(size_of::<LessSafeKey>() < AES_256_KEY_BYTES) };
         #[cfg(target_arch = "x86_64")]
         for index in 0..size_of::<LessSafeKey>() / size_of::<usize>() {
             const EXPANDED_KEY_BYTES: usize = 576;

@@ -99,7 +99,9 @@ impl Consensus {
     fn store_handoff(&mut self, handoff: Handoff) {
         let state = &mut self.inboxes.entry(handoff.view).or_default().handoff;
         if matches!(state, HandoffState::Missing | HandoffState::Received(..)) {
-            *state = HandoffState::Received(handoff.digest, handoff.payload);
+            // The payload may share a larger allocation, which caches do not account for.
+            let payload = Bytes::copy_from_slice(&handoff.payload);
+            *state = HandoffState::Received(handoff.digest, payload);
         }
     }
 
