@@ -160,6 +160,7 @@ pub struct Counters {
     pub signed_votes: u64,
     pub timeouts: u64,
     pub immediate_skips: u64,
+    pub substitute_proposals: u64,
     pub nullified_views: u64,
     pub invalid_blocks: u64,
     pub repair_requests: u64,

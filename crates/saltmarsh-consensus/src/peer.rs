@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::SignedVote;
+use saltmarsh_types::{SignedVote, View};
 
 use crate::Status;
 
@@ -30,6 +30,8 @@ pub(crate) struct Peer {
     pub earlier_status: Option<Status>,
     /// The peer's latest vote, unverified: only the peer itself ever receives it (R2).
     pub latest_vote: Option<SignedVote>,
+    /// A substitute may replace the peer through this view, even if it is live again (L4).
+    pub absent_through: View,
     pub unanswered_request_count: u64,
     pub unsolicited_response_count: u32,
     pub certificate_limiter: ResponseLimiter,

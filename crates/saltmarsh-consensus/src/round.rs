@@ -10,15 +10,16 @@ use crate::machine::{HandoffState, Withdrawal};
 use crate::tally::Tally;
 use crate::{Dispersal, Shard, VoteMessage};
 
-/// A proposal from a view's leader.
+/// A proposal from a view's leader, or from a substitute (L4).
 pub(crate) struct StoredProposal {
+    pub proposer: ValidatorIndex,
     pub header: Header,
     pub digest: Digest,
     pub parent_view: View,
     /// This validator's shard, verified.
     pub own_shard: Option<Shard>,
     pub received_at: Duration,
-    /// The estimated time at which the leader sent it.
+    /// The estimated time at which the proposer sent it.
     pub proposed_at: Duration,
     /// The payload and its shards, if this validator built the block.
     pub own_payload: Option<(Bytes, Dispersal)>,
@@ -35,8 +36,11 @@ impl StoredProposal {
 #[derive(Default)]
 pub(crate) struct Inbox {
     pub tallies: [Tally; 3],
-    /// The first validly signed proposal, or the early one that this validator voted for.
+    /// The first validly signed proposal of an eligible proposer, or the early one that this
+    /// validator voted for.
     pub proposal: Option<StoredProposal>,
+    /// The first validly signed proposal of each other proposer.
+    pub other_proposals: BTreeMap<ValidatorIndex, StoredProposal>,
     /// The first early proposal, until this validator votes for it.
     pub early_proposal: Option<StoredProposal>,
     pub handoff: HandoffState,
@@ -45,6 +49,13 @@ pub(crate) struct Inbox {
     pub shards: BTreeMap<ValidatorIndex, (Digest, Shard)>,
     /// Signers for which evidence was already reported.
     pub equivocators: Bitmap,
+}
+
+impl Inbox {
+    pub fn has_proposal_from(&self, proposer: ValidatorIndex) -> bool {
+        let mut proposals = self.proposal.iter().chain(self.other_proposals.values());
+        proposals.any(|proposal| proposal.proposer == proposer)
+    }
 }
 
 /// Conclusions about a view, kept until a block at or above it is final.

@@ -142,6 +142,7 @@ fn register_counters(registry: &mut Registry, status: &ConsensusStatus, transpor
         ("signed_votes", "Votes signed", counters.signed_votes),
         ("view_timeouts", "Views that timed out", counters.timeouts),
         ("immediate_skips", "Views skipped without a timeout", counters.immediate_skips),
+        ("substitute_proposals", "Proposals for absent leaders", counters.substitute_proposals),
         ("nullified_views", "Views with a nullification", counters.nullified_views),
         ("invalid_blocks", "Certified blocks that were invalid", counters.invalid_blocks),
         ("repair_requests", "Certificate and block requests sent", counters.repair_requests),

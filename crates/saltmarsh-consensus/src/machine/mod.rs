@@ -149,6 +149,8 @@ impl Consensus {
         while !self.has_epoch_ended() {
             let progress = (self.view, self.records.len());
             self.advance_recovery();
+            self.record_absent_proposers();
+            self.adopt_substitute_proposal();
             self.try_notarize();
             self.assemble_certificates();
             self.advance_candidates(application);

@@ -60,6 +60,7 @@ impl Consensus {
     /// Sends the payload of the own `block` with `digest` to the next leader (O1).
     pub(super) fn send_handoff(&mut self, digest: Digest, block: &Block) {
         if !self.is_pipelining()
+            || self.schedule.get_leader(block.header.view) != self.config.own_index
             || block.payload.len() > MAX_HANDOFF_BYTES
             || block.header.is_epoch_boundary()
         {
@@ -179,12 +180,18 @@ impl Consensus {
             return Ok(());
         }
         if header.epoch != self.epoch()
-            || !self.is_well_formed_proposal(sender, view, &header, shard.as_ref())
+            || sender != self.schedule.get_leader(view)
+            || !self.is_well_formed_proposal(view, &header, shard.as_ref())
         {
             return Err(Offense::MalformedMessage);
         }
-        let proposal =
-            self.verify_proposal_shard(header.compute_digest(), header, view.previous(), shard)?;
+        let proposal = self.verify_proposal_shard(
+            sender,
+            header.compute_digest(),
+            header,
+            view.previous(),
+            shard,
+        )?;
         self.inboxes.entry(view).or_default().early_proposal = Some(proposal);
         Ok(())
     }

@@ -30,7 +30,8 @@ impl Consensus {
 
     pub(super) fn try_propose(&mut self, application: &mut dyn Application) {
         let (view, own_index, parent_view) = (self.view, self.config.own_index, self.complete_view);
-        let may_propose = self.schedule.get_leader(view) == own_index
+        let is_leader = self.schedule.get_leader(view) == own_index;
+        let may_propose = (is_leader || self.should_substitute())
             && self.may_vote(VoteKind::Notarize, view)
             && !self.has_voted(VoteKind::Nullify, view)
             && self.list_unproven_skips(parent_view).next().is_none();
@@ -40,6 +41,10 @@ impl Consensus {
             return;
         };
         let parent = parent.clone();
+        if !is_leader {
+            // It is the leader's, so this validator lacks the other validators' shards.
+            self.take_early_proposal();
+        }
 
         let extends_parent = |early: &StoredProposal| early.header.parent == parent_digest;
         let proposal = if self.get_early_proposal(view).is_some_and(extends_parent) {
@@ -60,6 +65,7 @@ impl Consensus {
         };
         let Some(proposal) = proposal else { return };
         self.counters.replaced_early_proposals += u64::from(self.take_early_proposal().is_some());
+        self.counters.substitute_proposals += u64::from(!is_leader);
 
         let leader_vote = self.sign_vote(
             Vote::notarize(self.epoch(), view, proposal.digest),
@@ -127,6 +133,7 @@ impl Consensus {
     /// Returns a proposal of `header` without shards.
     fn wrap_own_header(&self, header: Header, parent_view: View) -> StoredProposal {
         StoredProposal {
+            proposer: self.config.own_index,
             digest: header.compute_digest(),
             header,
             parent_view,
@@ -137,7 +144,7 @@ impl Consensus {
         }
     }
 
-    /// Returns the message that carries an own vote of `view` to `peer`: a leader's notarize vote
+    /// Returns the message that carries an own vote of `view` to `peer`: a proposer's notarize vote
     /// travels in its proposal.
     pub(super) fn build_vote_body(
         &self,
@@ -145,9 +152,11 @@ impl Consensus {
         message: &VoteMessage,
         peer: ValidatorIndex,
     ) -> Body {
-        let is_proposal = message.signed.vote.kind == VoteKind::Notarize
-            && self.schedule.get_leader(view) == self.config.own_index;
-        match self.get_proposal(view).filter(|_| is_proposal) {
+        let own_proposal = self.get_proposal(view).filter(|proposal| {
+            message.signed.vote.kind == VoteKind::Notarize
+                && proposal.proposer == self.config.own_index
+        });
+        match own_proposal {
             Some(proposal) => Body::Proposal(Box::new(Proposal {
                 leader_vote: message.clone(),
                 header: proposal.header.clone(),

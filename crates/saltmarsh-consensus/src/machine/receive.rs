@@ -199,35 +199,46 @@ impl Consensus {
         }
         let vote = leader_vote.signed.vote;
         self.handle_vote(sender, leader_vote)?;
-        if !self.is_in_window(vote.view) || self.get_proposal(vote.view).is_some() {
+        let is_repeated = self
+            .inboxes
+            .get(&vote.view)
+            .is_some_and(|inbox| inbox.has_proposal_from(sender));
+        if !self.is_in_window(vote.view) || is_repeated {
             return Ok(());
         }
         let digest = header.compute_digest();
         let is_well_formed = vote == Vote::notarize(header.epoch, vote.view, digest)
             && parent_view < vote.view
-            && self.is_well_formed_proposal(sender, vote.view, &header, recipient_shard.as_ref());
+            && self
+                .list_proposers(vote.view)
+                .any(|proposer| proposer == sender)
+            && self.is_well_formed_proposal(vote.view, &header, recipient_shard.as_ref());
         if !is_well_formed {
             return Err(Offense::MalformedMessage);
         }
         if !self.verify_stored_vote(&vote, sender)? {
-            // The leader's first notarize vote in this view was for another block.
+            // The proposer's first notarize vote in this view was for another block.
             return Ok(());
         }
-        let proposal = self.verify_proposal_shard(digest, header, parent_view, recipient_shard)?;
-        self.inboxes.entry(vote.view).or_default().proposal = Some(proposal);
+        let proposal =
+            self.verify_proposal_shard(sender, digest, header, parent_view, recipient_shard)?;
+        let inbox = self.inboxes.entry(vote.view).or_default();
+        if sender == self.schedule.get_leader(vote.view) && inbox.proposal.is_none() {
+            inbox.proposal = Some(proposal);
+        } else {
+            inbox.other_proposals.insert(sender, proposal);
+        }
         Ok(())
     }
 
     pub(super) fn is_well_formed_proposal(
         &self,
-        sender: ValidatorIndex,
         view: View,
         header: &Header,
         recipient_shard: Option<&Shard>,
     ) -> bool {
         let needs_shard = header.view == view && header.payload_size > 0;
-        sender == self.schedule.get_leader(view)
-            && header.payload_size as usize <= MAX_PAYLOAD_BYTES
+        header.payload_size as usize <= MAX_PAYLOAD_BYTES
             && recipient_shard.map(|shard| shard.index)
                 == needs_shard.then_some(self.config.own_index)
     }
@@ -235,6 +246,7 @@ impl Consensus {
     /// Returns the proposal to store, if `header` commits to `recipient_shard`.
     pub(super) fn verify_proposal_shard(
         &self,
+        proposer: ValidatorIndex,
         digest: Digest,
         header: Header,
         parent_view: View,
@@ -247,6 +259,7 @@ impl Consensus {
             return Err(Offense::InvalidShard);
         }
         Ok(StoredProposal {
+            proposer,
             received_at: self.now.monotonic,
             proposed_at: self.estimate_proposal_time(&header),
             header,

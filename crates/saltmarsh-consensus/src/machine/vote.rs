@@ -117,7 +117,7 @@ impl Consensus {
         if !self.may_vote(VoteKind::Nullify, self.view) {
             return;
         }
-        if self.has_view_failed() || self.should_skip_leader() {
+        if self.has_view_failed() || self.has_competing_proposals() {
             self.counters.immediate_skips += 1;
         } else if self.poll_timer(self.get_view_deadline()) {
             self.counters.timeouts += 1;
@@ -131,17 +131,20 @@ impl Consensus {
         self.broadcast_vote(Vote::nullify(self.epoch(), self.view), None);
     }
 
-    /// Whether the current view's block is invalid, or its leader nullified or equivocated.
+    /// Whether the current view's block is invalid, or its proposer nullified or equivocated.
     fn has_view_failed(&self) -> bool {
         let notarization = self.get_certificate(VoteKind::Notarize, self.view);
         let candidate =
             notarization.and_then(|certificate| self.candidates.get(&certificate.vote.digest));
-        let leader = self.schedule.get_leader(self.view);
+        let proposer = self.get_proposal(self.view).map_or_else(
+            || self.schedule.get_leader(self.view),
+            |proposal| proposal.proposer,
+        );
         candidate.is_some_and(|candidate| candidate.verdict == Some(Verdict::Invalid))
             || self.inboxes.get(&self.view).is_some_and(|inbox| {
-                inbox.equivocators.contains(leader)
+                inbox.equivocators.contains(proposer)
                     || inbox.tallies[VoteKind::Nullify as usize]
-                        .get_entry(leader)
+                        .get_entry(proposer)
                         .is_some()
             })
     }
