@@ -15,6 +15,7 @@ pub(crate) enum CodePath {
     RefusedRequest,
     Timeout,
     ImmediateSkip,
+    SubstituteProposal,
     InvalidBlock,
     EarlyProposal,
     EarlyVote,

@@ -49,6 +49,8 @@ pub(crate) enum Behavior {
     Replay,
     RequestFlood,
     FalseSyncResponse,
+    /// Proposes as a substitute, whether or not the view's earlier proposers are live.
+    FalseSubstitute,
 }
 
 pub(crate) struct Adversary {

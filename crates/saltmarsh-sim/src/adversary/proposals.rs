@@ -1,4 +1,4 @@
-//! Forged proposals. Each node gets one when it enters a view with a Byzantine leader.
+//! Forged proposals. Each node gets one when it enters a view with a Byzantine proposer.
 
 use std::collections::BTreeSet;
 
@@ -21,11 +21,15 @@ use crate::{Cluster, NodeIndex};
 
 /// A fork starts at one of this many latest notarized blocks.
 const MAX_FORK_DEPTH: usize = 3;
+/// The leaders of this many following views can propose without being suspended (L4).
+const SUBSTITUTE_COUNT: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct ForgedView {
-    leader: NodeIndex,
-    /// Each block with its parent's view. There is none if the leader's engine proposes.
+    proposer: NodeIndex,
+    /// Only the leader can send a handoff or an unsigned proposal without being suspended.
+    is_leader: bool,
+    /// Each block with its parent's view. There is none if only engines propose.
     blocks: Vec<(Header, View)>,
     recipients: BTreeSet<NodeIndex>,
 }
@@ -35,7 +39,7 @@ impl Adversary {
     pub(super) fn is_replaced(&self, sender: NodeIndex, vote: &Vote) -> bool {
         let forged = self.forged_views.get(&(vote.epoch, vote.view));
         vote.kind == VoteKind::Notarize
-            && forged.is_some_and(|forged| forged.leader == sender && !forged.blocks.is_empty())
+            && forged.is_some_and(|forged| forged.proposer == sender && !forged.blocks.is_empty())
     }
 
     pub(super) fn send_forged_proposal(
@@ -54,13 +58,14 @@ impl Adversary {
         }
         let forged = self.forged_views.get_mut(&(epoch, view))?;
         if forged.blocks.is_empty()
-            || !cluster.is_connected(forged.leader, recipient)
+            || !cluster.is_connected(forged.proposer, recipient)
             || !forged.recipients.insert(recipient)
         {
             return None;
         }
-        let (leader, (header, parent_view)) = (
-            forged.leader,
+        let (proposer, is_leader, (header, parent_view)) = (
+            forged.proposer,
+            forged.is_leader,
             forged.blocks.choose(&mut self.random)?.clone(),
         );
         let unsigned_header = forged.blocks.choose(&mut self.random)?.0.clone();
@@ -69,7 +74,8 @@ impl Adversary {
             .chain()
             .get_validator_set(epoch)
             .find_index(cluster.get_id(recipient))?;
-        if self.schedules[&epoch].get_leader(view.next()) == index
+        if is_leader
+            && self.schedules[&epoch].get_leader(view.next()) == index
             && self.draw_behavior(cluster, Behavior::ForgedHandoff)
         {
             let block = self.blocks.decode_block(cluster, &digest);
@@ -82,22 +88,22 @@ impl Adversary {
                 digest,
                 payload,
             };
-            self.send_body(cluster, leader, recipient, epoch, Body::Handoff(handoff));
+            self.send_body(cluster, proposer, recipient, epoch, Body::Handoff(handoff));
         }
-        if self.draw_behavior(cluster, Behavior::UnsignedProposal) {
+        if is_leader && self.draw_behavior(cluster, Behavior::UnsignedProposal) {
             let body = Body::EarlyProposal(Box::new(EarlyProposal {
                 recipient_shard: self
                     .blocks
                     .get_shard(&unsigned_header.compute_digest(), index),
                 header: unsigned_header,
             }));
-            self.send_body(cluster, leader, recipient, epoch, body);
+            self.send_body(cluster, proposer, recipient, epoch, body);
             if self.random.random() {
                 return Some(());
             }
         }
         let mut leader_vote =
-            self.build_vote_message(cluster, leader, Vote::notarize(epoch, view, digest));
+            self.build_vote_message(cluster, proposer, Vote::notarize(epoch, view, digest));
         leader_vote.shard.take_if(|_| header.view != view);
         let recipient_shard = self
             .blocks
@@ -111,7 +117,7 @@ impl Adversary {
         };
         self.send_body(
             cluster,
-            leader,
+            proposer,
             recipient,
             epoch,
             Body::Proposal(Box::new(proposal)),
@@ -129,13 +135,27 @@ impl Adversary {
             .schedules
             .entry(validators.epoch())
             .or_insert_with(|| LeaderSchedule::new(validators.clone()));
-        let leader =
-            cluster.find_nodes(validators.members()[schedule.get_leader(view).as_usize()].id)[0];
+        let proposers = (view.0..=view.0 + SUBSTITUTE_COUNT).map(|view| {
+            let index = schedule.get_leader(View(view));
+            cluster.find_nodes(validators.members()[index.as_usize()].id)[0]
+        });
+        let Some((rank, proposer)) = proposers
+            .enumerate()
+            .find(|(_, node)| self.nodes.contains(node))
+        else {
+            return ForgedView::default();
+        };
         let mut forged = ForgedView {
-            leader,
+            proposer,
+            is_leader: rank == 0,
             ..ForgedView::default()
         };
-        if self.nodes.contains(&leader) && self.random.random_ratio(3, 4) {
+        let should_forge = if forged.is_leader {
+            self.random.random_ratio(3, 4)
+        } else {
+            self.draw_behavior(cluster, Behavior::FalseSubstitute)
+        };
+        if should_forge {
             let block_count = 1 + usize::from(self.draw_behavior(cluster, Behavior::Equivocation));
             forged.blocks.extend(
                 (0..block_count).filter_map(|_| self.forge_block(cluster, validators, view)),

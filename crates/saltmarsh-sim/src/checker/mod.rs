@@ -148,6 +148,10 @@ impl Checker {
                 CodePath::ImmediateSkip,
             ),
             (
+                counters.substitute_proposals > earlier.substitute_proposals,
+                CodePath::SubstituteProposal,
+            ),
+            (
                 counters.invalid_blocks > earlier.invalid_blocks,
                 CodePath::InvalidBlock,
             ),

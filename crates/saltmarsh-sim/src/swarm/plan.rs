@@ -71,9 +71,10 @@ impl Plan {
                 Behavior::RequestFlood => (0.1, [0.002; 3]),
                 // Junk gets its sender suspended, which suppresses the other behaviors.
                 Behavior::Junk => (0.2, [0.005, 0.05, 1.0]),
-                Behavior::DroppedMessage | Behavior::FalseStatus | Behavior::Replay => {
-                    (0.3, [0.1, 0.5, 1.0])
-                }
+                Behavior::DroppedMessage
+                | Behavior::FalseStatus
+                | Behavior::FalseSubstitute
+                | Behavior::Replay => (0.3, [0.1, 0.5, 1.0]),
                 _ => (0.5, [0.3, 0.6, 1.0]),
             };
             if random.random_bool(enabled_probability) {
