@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, VoteHistory};
+use saltmarsh_engine::Activity;
 use saltmarsh_engine::sync::{Request, SyncConfig, SyncMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, LinkState, Payload};
 use saltmarsh_storage::FileSystem;
@@ -373,11 +374,22 @@ fn validator_that_starts_after_its_skipped_view_serves_from_the_next_block() {
     for node in (0..4).filter(|&node| node != leader) {
         cluster.start_node(node);
     }
-    cluster.run_for(Duration::from_secs(1));
+    // Without the substitute's proposal, view 1 times out.
+    let filter_id = cluster.add_filter(|envelope| match envelope.payload.get_vote() {
+        Some(signed) if signed.vote.kind == VoteKind::Notarize => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    cluster.wait_until(4 * TIMEOUT, |cluster| {
+        cluster.get_view((leader + 1) % 4) == Some(View(2))
+    });
     cluster.start_node(leader);
-    cluster.run_for(Duration::from_secs(58));
+    cluster.wait_until(TIMEOUT, |cluster| {
+        cluster.get_validator(leader).unwrap().get_activity() == Activity::Voting
+    });
     assert_eq!(cluster.get_view(leader), Some(View(2)));
+    cluster.run_for(Duration::from_millis(200));
     assert_eq!(cluster.get_served_height(leader), None);
+    cluster.remove_filter(filter_id);
     cluster.wait_for_height(Duration::from_secs(2), &[leader], Height(1));
 }
 

@@ -356,19 +356,30 @@ impl Fixture {
     }
 
     pub fn build_proposal(&self, block: &TestBlock) -> Box<Proposal> {
+        self.build_proposal_from(self.get_leader(block.header.view.0), block)
+    }
+
+    fn build_proposal_from(&self, proposer: ValidatorIndex, block: &TestBlock) -> Box<Proposal> {
         Box::new(Proposal {
-            leader_vote: self.build_vote_with_shard(self.get_leader(block.header.view.0), block),
+            leader_vote: self.build_vote_with_shard(proposer, block),
             header: block.header.clone(),
             parent_view: block.parent_view,
             recipient_shard: block.dispersal.get_shard(self.config.own_index),
         })
     }
 
+    pub fn deliver_proposal_from(&mut self, proposer: ValidatorIndex, block: &TestBlock) {
+        let proposal = self.build_proposal_from(proposer, block);
+        self.deliver_body(proposer, Body::Proposal(proposal));
+    }
+
     pub fn deliver_proposal(&mut self, block: &TestBlock) {
-        self.deliver_body(
-            self.get_leader(block.header.view.0),
-            Body::Proposal(self.build_proposal(block)),
-        );
+        self.deliver_proposal_from(self.get_leader(block.header.view.0), block);
+    }
+
+    /// Delivers `block` as the proposal of the first substitute of its view.
+    pub fn deliver_substitute_proposal(&mut self, block: &TestBlock) {
+        self.deliver_proposal_from(self.get_leader(block.header.view.0 + 1), block);
     }
 
     /// Delivers every peer's notarize vote and shard.

@@ -1,9 +1,9 @@
-//! The schedule, timers, immediate skips and timestamps.
+//! The schedule, timers and timestamps.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, LeaderSchedule, Status};
+use saltmarsh_consensus::{Body, LeaderSchedule, Recipient, Status};
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_header};
 use saltmarsh_types::{ValidatorIndex, View, VoteKind};
 
@@ -100,48 +100,17 @@ fn every_way_of_entering_a_view_starts_its_timer() {
 }
 
 #[test]
-fn immediate_skips_stop_after_sixteen_views_even_across_restarts() {
-    let mut fixture = Fixture::start_leader(22, 0);
-    for view in 1..=20 {
-        fixture.restart_and_recover();
-        fixture
-            .consensus
-            .handle_disconnected(fixture.get_leader(view));
-        fixture.run_step();
-        assert_eq!(
-            fixture.own_votes.contains(&build_nullify_vote(view)),
-            view <= 16,
-            "view {view}"
-        );
-        fixture.deliver_quorum(build_nullify_vote(view));
-    }
-}
-
-#[test]
-fn leader_is_not_skipped_without_a_live_quorum() {
-    let mut fixture = Fixture::start_voter();
-    fixture.consensus.handle_disconnected(fixture.get_leader(1));
+fn proposal_of_a_leader_that_has_since_disconnected_gets_its_substitutes_vote() {
+    let mut fixture = Fixture::start_leader(4, 3);
+    let parent = fixture.build_first_block(b"");
+    let child = fixture.build_block(&parent.header, 2, PAYLOAD);
+    fixture.deliver_proposal(&parent);
+    fixture.deliver_proposal(&child);
     fixture.consensus.handle_disconnected(fixture.get_leader(2));
-    fixture.run_step();
-    assert_eq!(fixture.own_votes, []);
-}
-
-#[test]
-fn proposal_cancels_the_skip_of_an_inactive_leader() {
-    for has_proposed in [false, true] {
-        let mut fixture = Fixture::start_voter();
-        let parent = fixture.build_first_block(b"");
-        fixture.deliver_proposal(&parent);
-        if has_proposed {
-            fixture.deliver_proposal(&fixture.build_block(&parent.header, 2, PAYLOAD));
-        }
-        fixture.consensus.handle_disconnected(fixture.get_leader(2));
-        fixture.deliver_vote(fixture.get_leader(3), parent.get_notarize_vote());
-        assert_eq!(
-            fixture.own_votes.contains(&build_nullify_vote(2)),
-            !has_proposed
-        );
-    }
+    fixture.deliver_vote(fixture.get_leader(0), parent.get_notarize_vote());
+    fixture.advance_time(BLOCK_INTERVAL);
+    assert_eq!(fixture.own_votes[2..], [child.get_notarize_vote()]);
+    assert_eq!(fixture.application.built_block_count, 0);
 }
 
 #[test]
@@ -167,7 +136,7 @@ fn leader_that_missed_a_view_keeps_the_next_despite_a_byzantine_nullify_vote() {
 }
 
 #[test]
-fn leader_that_lacks_several_blocks_nullifies_its_view_at_once() {
+fn leader_that_lacks_several_blocks_advertises_at_once_that_it_cannot_lead() {
     let mut fixture = Fixture::start_leader(4, 3);
     let parent = fixture.build_first_block(PAYLOAD);
     fixture.deliver_quorum(
@@ -175,7 +144,12 @@ fn leader_that_lacks_several_blocks_nullifies_its_view_at_once() {
             .build_block(&parent.header, 2, PAYLOAD)
             .get_finalize_vote(),
     );
-    assert_eq!(fixture.own_votes, [build_nullify_vote(3)]);
+    let (recipient, message) = fixture.effects.messages.last().unwrap();
+    assert_eq!(
+        (*recipient, message.status.view, message.status.can_lead),
+        (Recipient::All, View(3), false)
+    );
+    assert_eq!(fixture.own_votes, []);
 }
 
 #[test]

@@ -12,4 +12,5 @@ mod repair;
 mod shard_format;
 mod shards;
 mod silence;
+mod substitutes;
 mod voting;

@@ -173,7 +173,7 @@ fn unacceptable_early_proposal_does_not_extend_the_timeout() {
 }
 
 #[test]
-fn early_proposal_does_not_prevent_the_skip_of_a_disconnected_leader() {
+fn early_proposal_does_not_prevent_the_substitution_of_a_disconnected_leader() {
     let (mut fixture, parent, child) = start_early_voter();
     fixture.consensus.handle_disconnected(fixture.get_leader(2));
     fixture.deliver_proposal(&parent);
@@ -183,8 +183,47 @@ fn early_proposal_does_not_prevent_the_skip_of_a_disconnected_leader() {
             Body::Vote(fixture.build_vote_with_shard(voter, &parent)),
         );
     }
-    assert_eq!(fixture.own_votes.last(), Some(&build_nullify_vote(2)));
+    let replacement = fixture.build_block(&parent.header, 2, b"another payload");
+    fixture.deliver_substitute_proposal(&replacement);
+    assert_eq!(
+        fixture.own_votes.last(),
+        Some(&replacement.get_notarize_vote())
+    );
     assert!(!fixture.own_votes.contains(&child.get_notarize_vote()));
+}
+
+#[test]
+fn substitute_sends_neither_the_leaders_early_proposal_nor_a_handoff() {
+    let mut fixture = Fixture::start_leader(7, 4);
+    fixture.config.parameters.block_interval_ms = BLOCK_INTERVAL.as_millis() as u64;
+    fixture.restart_and_recover();
+    let parent = fixture.build_first_block(b"");
+    let child = fixture.build_block(&parent.header, 2, b"another payload");
+    fixture.deliver_body(
+        fixture.get_leader(2),
+        build_early_proposal(&fixture, &child),
+    );
+    for view in [2, 3] {
+        fixture
+            .consensus
+            .handle_disconnected(fixture.get_leader(view));
+    }
+    fixture.deliver_proposal(&parent);
+    for view in [0, 5, 6] {
+        fixture.deliver_vote(fixture.get_leader(view), parent.get_notarize_vote());
+    }
+    fixture.take_unicasts();
+    fixture.advance_time(BLOCK_INTERVAL);
+    let expected = fixture.build_block(&parent.header, 2, PAYLOAD);
+    let unicasts = fixture.take_unicasts();
+    assert_eq!(unicasts.len(), fixture.peers.len());
+    for (peer, body) in unicasts {
+        let Body::Proposal(proposal) = body else {
+            panic!("sent {body:?}, expected a proposal")
+        };
+        assert_eq!(proposal.header, expected.header);
+        assert_eq!(proposal.recipient_shard, expected.dispersal.get_shard(peer));
+    }
 }
 
 #[test]

@@ -6,6 +6,13 @@ use saltmarsh_types::{Decode, Encode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES};
 
 use crate::fixture::{Fixture, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status};
 
+/// The leader of view 1 is suspended, so it is replaced without a timeout.
+fn assert_only_substitute_gets_a_vote(fixture: &mut Fixture) {
+    let block = fixture.build_first_block(b"another payload");
+    fixture.deliver_substitute_proposal(&block);
+    assert_eq!(fixture.own_votes, [block.get_notarize_vote()]);
+}
+
 #[test]
 fn shard_under_another_index_is_rejected_and_the_real_one_is_accepted() {
     let mut fixture = Fixture::start_voter();
@@ -41,7 +48,7 @@ fn committed_shards_of_the_wrong_size_get_no_vote() {
             fixture.take_offenses(),
             [(fixture.get_leader(1), Offense::InvalidShard)]
         );
-        assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
+        assert_only_substitute_gets_a_vote(&mut fixture);
     }
 }
 
@@ -76,7 +83,7 @@ fn proposal_with_any_changed_header_byte_gets_no_vote() {
             [(fixture.get_leader(1), Offense::MalformedMessage)]
         );
     }
-    assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
+    assert_only_substitute_gets_a_vote(&mut fixture);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use saltmarsh_consensus::Body;
 use saltmarsh_types::{ValidatorIndex, View};
 
-use crate::fixture::{Fixture, build_nullify_vote};
+use crate::fixture::{Fixture, PAYLOAD, build_nullify_vote};
 
 /// The status interval of 550 ms, plus a third of the initial timeout of 320 ms.
 const MAX_SILENCE: Duration = Duration::from_millis(656);
@@ -26,8 +26,12 @@ fn enter_second_view(silence: Duration, sender_views: &[u64]) -> Fixture {
     fixture
 }
 
-fn has_skipped_second_view(fixture: &Fixture) -> bool {
-    fixture.own_votes.contains(&build_nullify_vote(2))
+/// Delivers a substitute's proposal for view 2, and returns whether the validator voted for it.
+fn offer_substitute_proposal(fixture: &mut Fixture) -> bool {
+    let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
+    fixture.deliver_substitute_proposal(&block);
+    assert!(!fixture.own_votes.contains(&build_nullify_vote(2)));
+    fixture.own_votes.contains(&block.get_notarize_vote())
 }
 
 fn list_forward_targets(fixture: &Fixture) -> Vec<ValidatorIndex> {
@@ -36,34 +40,33 @@ fn list_forward_targets(fixture: &Fixture) -> Vec<ValidatorIndex> {
 }
 
 #[test]
-fn silent_leader_is_skipped_at_once_while_a_quorum_is_live() {
-    let fixture = enter_second_view(EXCESSIVE_SILENCE, &[1, 3]);
-    assert!(has_skipped_second_view(&fixture));
+fn silent_leader_is_replaced_at_once_while_a_quorum_is_live() {
+    let mut fixture = enter_second_view(EXCESSIVE_SILENCE, &[1, 3]);
+    assert!(offer_substitute_proposal(&mut fixture));
     assert_eq!(fixture.consensus.counters().timeouts, 0);
 }
 
 #[test]
-fn leader_is_not_skipped_within_the_silence_limit() {
-    assert!(!has_skipped_second_view(&enter_second_view(
-        MAX_SILENCE,
-        &[1, 3]
-    )));
+fn leader_is_not_replaced_within_the_silence_limit() {
+    let mut fixture = enter_second_view(MAX_SILENCE, &[1, 3]);
+    assert!(!offer_substitute_proposal(&mut fixture));
 }
 
 #[test]
-fn leader_is_not_skipped_after_a_message_ends_its_silence() {
-    assert!(!has_skipped_second_view(&enter_second_view(
-        EXCESSIVE_SILENCE,
-        &[1, 2, 3]
-    )));
+fn leader_is_not_replaced_after_a_message_ends_its_silence() {
+    let mut fixture = enter_second_view(EXCESSIVE_SILENCE, &[1, 2, 3]);
+    assert!(!offer_substitute_proposal(&mut fixture));
 }
 
 #[test]
-fn silent_leader_is_not_skipped_until_a_quorum_is_live() {
-    let mut fixture = enter_second_view(EXCESSIVE_SILENCE, &[1]);
-    assert!(!has_skipped_second_view(&fixture));
+fn silent_leader_is_not_replaced_until_a_quorum_is_live() {
+    let mut fixture = Fixture::start_voter();
+    fixture.advance_time(EXCESSIVE_SILENCE);
+    let block = fixture.build_first_block(PAYLOAD);
+    fixture.deliver_substitute_proposal(&block);
+    assert_eq!(fixture.own_votes, []);
     fixture.deliver_body(fixture.get_leader(3), Body::Status);
-    assert!(has_skipped_second_view(&fixture));
+    assert_eq!(fixture.own_votes, [block.get_notarize_vote()]);
 }
 
 #[test]
