@@ -146,11 +146,25 @@ test("shows markup in a validator's name as text", async () => {
   assert.equal(await page.locator("#markup").count(), 0);
 });
 
+test("counts the views between consecutive blocks as skipped", async () => {
+  const blocks = [1, 2, 5].map((view, index) => ({
+    height: index + 1,
+    view,
+    timestamp_ms: 400 * view,
+    finalized_at_ms: 400 * view + 10,
+    receipt_count: 1,
+    payload_size: 100,
+  }));
+  await page.route("**/v1/status/blocks*", (route) => route.fulfill({ json: { blocks } }));
+  await submitToken("operator");
+  await waitForText("#skipped", /^2$/);
+  await waitForText("#skipped-detail", "of the last 5 views");
+});
+
 test("reports a stopped peer, a stall, an outage and the recovery", async () => {
   await submitToken("operator");
   await killValidators(3);
   await waitForText("#legend", "1 disconnected");
-  await waitForText("#skipped", /^[1-9]/);
   await killValidators(2);
   await waitForText("#readiness", "stalled");
   await killValidators(0);
