@@ -135,10 +135,13 @@ impl Consensus {
     }
 
     fn copy_from_proposal(&mut self, digest: &Digest) {
-        let mut proposals = self
-            .inboxes
-            .values()
-            .flat_map(|inbox| inbox.proposal.iter().chain(&inbox.early_proposal));
+        let mut proposals = self.inboxes.values().flat_map(|inbox| {
+            inbox
+                .proposal
+                .iter()
+                .chain(&inbox.early_proposal)
+                .chain(inbox.other_proposals.values())
+        });
         if self.candidates[digest].header.is_none()
             && let Some(proposal) = proposals.find(|proposal| proposal.digest == *digest)
         {

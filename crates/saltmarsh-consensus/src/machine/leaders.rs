@@ -12,6 +12,9 @@ use crate::round::StoredProposal;
 
 /// The leaders of this many following views are a view's substitutes.
 const SUBSTITUTE_COUNT: u64 = 16;
+/// Substitution stops this many views above the highest finalization, so that progress never depends
+/// on a correct verdict.
+const MAX_SUBSTITUTION_VIEWS: u64 = 16;
 
 impl Consensus {
     /// Returns the lowest view that a live peer's advertisement can show.
@@ -49,12 +52,12 @@ impl Consensus {
         self.permits_vote(self.view) && !lacks_several_blocks
     }
 
-    fn has_live_quorum(&self, lowest_live_view: View) -> bool {
+    /// Whether a quorum is live, and a recent view is final.
+    fn permits_substitution(&self, lowest_live_view: View) -> bool {
         let indexes = self.config.validators.list_indexes();
-        indexes
-            .filter(|&index| self.is_live(index, lowest_live_view))
-            .count()
-            >= self.quorum()
+        let live_validators = indexes.filter(|&index| self.is_live(index, lowest_live_view));
+        self.view.0 <= self.get_finalization_view().0 + MAX_SUBSTITUTION_VIEWS
+            && live_validators.count() >= self.quorum()
     }
 
     /// Returns the leader of `view`, then its substitutes in order.
@@ -62,7 +65,7 @@ impl Consensus {
         (view.0..=view.0 + SUBSTITUTE_COUNT).map(|view| self.schedule.get_leader(View(view)))
     }
 
-    /// Whether a quorum is live, and this validator is the current view's first live proposer.
+    /// Whether this validator is the current view's first live proposer, and may act on that.
     pub(super) fn should_substitute(&mut self) -> bool {
         let lowest_live_view = self.get_lowest_live_view();
         let first_live = self
@@ -70,7 +73,7 @@ impl Consensus {
             .find(|&proposer| self.is_live(proposer, lowest_live_view));
         first_live == Some(self.config.own_index)
             && self.get_proposal(self.view).is_none()
-            && self.has_live_quorum(lowest_live_view)
+            && self.permits_substitution(lowest_live_view)
             // Validators enter an epoch at different times, and its first leader may be among the last.
             && (!self.is_first_view_after_epoch_change() || self.poll_timer(self.get_proposal_time()))
     }
@@ -86,7 +89,7 @@ impl Consensus {
             })
             .filter(|proposer| self.peers[proposer.as_usize()].absent_through <= self.view)
             .collect();
-        if !proposers.is_empty() && self.has_live_quorum(lowest_live_view) {
+        if !proposers.is_empty() && self.permits_substitution(lowest_live_view) {
             for proposer in proposers {
                 self.peers[proposer.as_usize()].absent_through = self.view.next();
             }
