@@ -276,6 +276,8 @@ fn substitute_does_not_propose_after_sixteen_views_without_finality() {
     for view in [16, 17] {
         let mut fixture = Fixture::start_leader(VALIDATOR_COUNT, view + 1);
         (1..view).for_each(|view| fixture.deliver_quorum(build_nullify_vote(view)));
+        fixture.peer_status.view = View(view);
+        fixture.deliver_from_all(Body::Status);
         disconnect_leaders(&mut fixture, view..=view);
         fixture.advance_time(BLOCK_INTERVAL);
         assert_eq!(fixture.take_proposal().is_some(), view == 16);
