@@ -19,8 +19,5 @@ Two runs then gave gaps of 647 and 636 ms and a p99 of 845 and 843 ms. The three
 measured apart, the earlier run had drifted clocks, and in these two runs no timeout occurred at the
 moment of the failure. `docs/performance.md` has runs on three other leader schedules.
 
-## Not built
-
-Each skipped view costs one hop, about 130 ms with exactly a quorum. Nullifying several dead leaders'
-views at once would save that, but it needs votes above the current view, which the recovery bound of
-R4 excludes.
+Each skipped view still cost one hop. [Substitutes](substitute-leaders.md) later replaced the skips, and use
+the same detection.
