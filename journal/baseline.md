@@ -82,3 +82,12 @@ Local `reference`, three alternating runs on a machine that ran nothing else.
 |---|---|---|---|---|---|
 | `baseline` | 299, 286, 300 | 515, 500, 515 | 109, 97, 110 | 22.9, 20.8, 22.8 | 499, 499, 502 |
 | `4e21d6f` | 264, 262, 268 | 475, 472, 480 | 73, 72, 78 | 15.5, 15.1, 16.0 | 502, 501, 501 |
+
+## Comparison with `0f79ea2`
+
+The same method, on another machine and with three new traffic seeds.
+
+| Commit | Acknowledgement p50, ms | p99, ms | Finality p50, ms | CPU per block, ms | Sent, KB |
+|---|---|---|---|---|---|
+| `baseline` | 285, 284, 277 | 500, 498, 494 | 100, 95, 93 | 21.5, 20.6, 20.1 | 502, 496, 498 |
+| `0f79ea2` | 257, 258, 257 | 470, 467, 469 | 70, 68, 69 | 14.3, 13.8, 13.8 | 503, 497, 499 |

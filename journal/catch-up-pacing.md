@@ -26,7 +26,8 @@ Two other causes remained:
 - The 15,000 handshakes of the return delay one or two blocks by up to 500 ms.
 - Schedule c has three gaps of 550 ms or more between consecutive live leaders, just after the return.
   The skipped views leave a backlog of more than a second. Pacing keeps the failed leaders out for
-  longer, which is why the first attempt lost on that schedule.
+  longer, which is why the first attempt lost on that schedule. [Substitutes](substitute-leaders.md)
+  later removed this cause; pacing was not measured again with them.
 
 ## Decision
 

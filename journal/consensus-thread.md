@@ -89,7 +89,8 @@ Whole networks on a machine of their own, alternately, each after a run of the f
 
 The ratio is still above 1.35. `slow_verify` has no verification to remove: it makes about 200 for votes,
 which two quorums need, and about five for batches. On a contended host and under `perf`, it saturated
-at 1.6 to 1.7 blocks/s, with a p99 of 2.1 to 2.9 s.
+at 1.6 to 1.7 blocks/s, with a p99 of 2.1 to 2.9 s. The short runs were optimistic: six runs of the full
+60 s gave 1,857, 1,209 and 1,063 ms at `0f79ea2`, and 1,421, 1,628 and 988 ms at `efebe6e`.
 
 ## Not built
 

@@ -6,11 +6,13 @@
 |---|---|---|---|---|
 | `1e6ae41` | 1,000,008 | 27 | 209 | 0 |
 | `9d4dd6a` | 1,000,008 | 0 | 228 | 0 |
+| `efebe6e`, new seeds | 1,000,008 | 0 | 228 | 0 |
 
 About 250,000 earlier seeds had shown none of the 27. They had four causes in the validator and two in
 the checker: see [liveness](campaign-liveness.md), [storage](campaign-storage.md) and
 [recovery](campaign-recovery.md). The second campaign finalized 30 million blocks in 3,493 virtual
-hours. Its slowest resumption with exactly a quorum took 14.7 s.
+hours. Its slowest resumption with exactly a quorum took 14.7 s, and that of the third 14.1 s. At `efebe6e`
+the simulator detected all 42 mutations.
 
 ## Real machines
 
@@ -24,13 +26,19 @@ rotation.
 |---|---|---|---|---|
 | `1e6ae41` | 77001 | 400 s | 4,039,453 | 0 |
 | `c142dcd` | 88002 | 300 s | 2,933,554 | 0 |
+| `0f79ea2` | 99003 | 350 s | 3,452,838 | 0 |
+| `efebe6e` | 99005 | 320 s | 3,057,132 | 0 |
+
+In the last run, the longest finality gaps with a quorum were 2.1 s when a region lost power, and 2.7 s
+when three machines could send but not receive.
 
 ## A ten-minute partition
 
 The first local run of `long_partition` failed its liveness check: finality resumed after 13.0 s. Other
 jobs had raised the load average to 280, and the load generator itself ran 44 s late. The same binary
 and workload, with scheduling priority over those jobs, resumed after 0.8 s. The code was not changed,
-so a machine that starves its validators can still miss the 5 s limit.
+so a machine that starves its validators can still miss the 5 s limit. Three runs of `efebe6e` on a
+nearly idle machine resumed after 1.2, 0.8 and 0.9 s.
 
 ## Soak
 

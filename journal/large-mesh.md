@@ -28,3 +28,18 @@ The next guess was that 601 machines of one core would remove that limit. The me
 9 s, but empty blocks took 0.6 to 1.3 s to finalize, and loaded ones 0.8 to 2.8 s. Two machines had
 unresponsive links afterwards. Neither a profile nor the floor was recorded there. Repair is a suspect:
 its 100 ms grace period is short against these delays, and one certificate is 267 KB.
+
+## Three validators per machine
+
+The suspicion of repair was wrong. The same code on 201 machines of three cores sent no repair request
+at the median validator, and met the target:
+
+| Setup | Floor finality, ms | Finality, ms | p99, ms | CPU per block, ms |
+|---|---|---|---|---|
+| `343a1a2`, no added delay, one run | 200 | 245 | 791 | 46.8 |
+| `343a1a2`, WAN, one run | 258 | 286 | 917 | 44.1 |
+| `efebe6e`, WAN, other machines | 257, 257, 256 | 262, 267, 269 | 763, 755, 773 | 35.7, 36.2, 35.4 |
+
+In a profile of the first run, the tunnel and its kernel workers used 41% of a machine, and the
+validators 23%. Above 256 machines, that emulated network delays packets to peers without recent
+traffic. This may explain the run on 601 machines, which was not repeated.

@@ -34,3 +34,11 @@ at 655 to 683 ms while they drifted.
 On `reference`, one, two and three targets gave a p99 of 681, 656 to 679 and 661 ms, and a maximum of
 880, 715 to 762 and 751 ms. Each target costs a validator 0.6 KB per block. The default is three,
 because two consecutive failed leaders are common when a third of the validators fail.
+
+## Unexplained stalls
+
+Full runs gave a p99 of 944 and 1,802 ms at `0f79ea2`, and 2,273, 1,338 and 892 ms at `efebe6e`. Each slow
+run stalled between seconds 35 and 44, when a machine has written about 2 GB. In the two examined, one
+proposal reached its voters late, from different leaders. Write-back was the guess. Two more runs with a
+probe on each machine did not stall (916 and 975 ms): dirty pages stayed below 30 MB, and a small sync
+below 50 ms. So the guest's write-back is an unlikely cause; the host's was not observable.

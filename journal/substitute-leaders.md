@@ -37,6 +37,8 @@ WAN `outage`. Schedules 1 to 3 ran alternately on one set of machines; schedule 
 ## Cost
 
 - A faulty validator that appears live can make the views of the failed leaders before it time out too.
+  The local `byzantine` p99 went from 1,586, 1,054 and 1,489 ms to 4,692, 1,827 and 1,673 ms. These runs
+  did not alternate, and the 4,692 had a heavily contended host, so the size of this cost is uncertain.
 - A leader that returns during its view can compete with its substitute. Voters then nullify at once.
 
 The first version had no limit on views without a finalization. A review showed that competing
