@@ -46,3 +46,9 @@ Seven validators of commit `3035237` ran for 75 minutes on one 4-core machine at
 second: 10.9 million transfers, no failed check. One validator was down for an hour and voted 1.7 s
 after its restart. The p99 of each 500 s stayed between 411 and 417 ms. Validator 0 kept 42 to 44 open
 files and a 12 MiB WAL. Its RSS was 94 to 99 MB from minute 13, and 104 MB after the rejoin.
+
+The soak of `efebe6e` had seven validators in three regions at 5,000 transfers per second: 75 minutes,
+21.8 million transfers, no failed check. The validator that was down for an hour voted 2.6 s after its
+restart. The p99 of each 300 s was 740 to 747 ms while it was down, and 647 to 656 ms otherwise. The
+others kept 42 to 45 open files and a 12 MiB WAL. Their RSS was 100 to 104 MiB from minute 15, and at most
+110 MiB after the rejoin. The returning validator had 162 MiB after its backfill.
