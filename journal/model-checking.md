@@ -10,7 +10,7 @@ faults and a Byzantine validator in one exact order.
 
 ## Models
 
-`crates/saltmarsh-model` has three `stateright` models for n = 4. The Byzantine validator has no
+`crates/saltmarsh-model` has four `stateright` models for n = 4. The Byzantine validator has no
 state: it signs everything and controls the network, so a certificate exists once two honest
 validators sign it. One model of everything was not attempted. Each model instead assumes what
 another shows.
@@ -20,6 +20,7 @@ another shows.
 | Voting | Agreement; nothing is final beyond an epoch's last block; both across the upgrade | Every leader equivocates and may mark any block as the last. Validators know every certificate and vote in any view, so W is unbounded. Assumes S1 and S2. |
 | Repair | Agreement and progress, with each validator acting on what it holds | One block per view. A notarization arrives with its block and that block's ancestors, but without their notarizations. |
 | Recovery | No signature at or below a forgotten vote, which preserves S1 and S2; progress | Votes have no kind or block. Crashes are unlimited. Assumes E1, that no view above the end of its term has a finalization, and that a validator's own query detects its rollback. |
+| Leaders | Every term ends; an honest, timely winner of the lottery keeps its term | One term, also at n = 7. Timers have no durations. Assumes that a certificate which one honest validator holds reaches all. |
 
 **Progress** is checked in every state by running the protocol from it on a timely network, with the
 Byzantine validator silent. In the repair model, the highest term must end and all three honest
@@ -27,7 +28,11 @@ validators must accept the next proposal, whichever of them leads. In the recove
 finish recovery; with one lost WAL the fourth validator cooperates, and with two at once nothing is
 promised. This is reachability, not liveness under every schedule.
 
-The models leave out timers, shards, rate limits, the admission window, leader selection, R6, catch-up
+The leader model checks liveness itself: only suspicions can be undone, so a stall is a state in which
+no honest message or timer is pending. Its Byzantine validators stay active throughout. Forks need no
+new model, because the voting model already lets each validator vote for any proposer's block.
+
+The models leave out durations, shards, rate limits, the admission window, ticket commitments, R6, catch-up
 before the first vote, the rules for serving clients, and changes of membership. They are written
 from `docs/protocol.md`, not extracted from the code. The simulator covers both gaps.
 
@@ -54,6 +59,9 @@ identified by 64-bit fingerprints.
 | Recovery | 4 | 2 | 1 | 2 disk faults | 8,964,252 | binary |
 | Recovery | 4 | 3 | 1 | 2 disk faults | 59,215,818 | binary |
 | Recovery | 6 | 5 | 2 | 1 disk fault | 25,457,015 | binary |
+| Leaders | 1 | 1 | any | n = 7 | 364,090 | tests |
+| Leaders | 1 | 1 | any | lottery | 85,505 | tests |
+| Leaders | 2 | 2 | any | | 950,305 | binary |
 
 Two epochs with terms of two views did not finish in ten minutes. They passed (3,061,317 states) under
 the first form of R4, whose answers had no votes and whose clear views started at c + 2W + 1.
@@ -65,13 +73,15 @@ cargo run --release -p saltmarsh-model -- repair --view-count 3 --term-length 3 
 cargo run --release -p saltmarsh-model -- repair --view-count 2 --term-length 2 --removed-rule follow-nullify --breadth-first
 ```
 
-The tests remove each of 48 rules in turn (`src/rule.rs`), and each removal has a counterexample:
+The tests remove each of 57 rules in turn (`src/rule.rs`), and each removal has a counterexample:
 
 | Violation | Removed rule |
 |---|---|
 | Two finalized chains | quorum size; S1; S2, and its extension to the whole term; S3's lower limit; a term's fixed end and its childless last block; V2's complete parent, nullified skips, preceding view and own vote for an optimistic parent; V4; C5's f + 1 advertisers; E3's terms of one view |
 | A final block beyond the epoch | E1, in a later term and for an optimistic parent |
 | No progress | V5's following of a peer's nullify vote; L3's timer until finalization; V6's completion of a nullified view; C1's retransmission; each of C3's six kinds of request, and the answer with a lower nullification |
+| A term that never ends | counting nullifiers toward the majority; the proposal timeout; the finalization timeout; the timeout while no leader is known |
+| An honest, timely leader loses its term | the majority and the f + 1 nullifiers (each lowered by one); voting for a block with f + 1 votes; the entry at the start of a term; more than f valid tickets before selecting a leader |
 | A second vote in one view | D1; R1; R2's nonce, claimed view, answered votes and rollback detection; R3; R4's durable record, answer count, confirmed answers, the three bounds of a clear view (each lowered by one), clearing by a finalization only, abstention until term t + 2 and in earlier terms afterwards, new query in the next epoch and clearing by a block's own view; R5; E2's durability and epoch filter |
 
 V3, V6 and S3's upper limit are the models' structure, and are not removed. C5 itself only saves
@@ -81,6 +91,34 @@ requests, so only its threshold is removed.
 view is. The models run without that rule, and the repair model reaches a final block whose parent's
 view no validator ever completed. What safety needs is each voter's own vote for the parent
 (`own-parent-vote`): the parent then has as many honest votes as a notarization would.
+
+## Where the draft for suspicions and the lottery needed correction
+
+1. **A lottery could stay open forever.** The draft sent an entry with a suspicion, a nullify vote or a
+   vote for the last block, and started the first timer once the leader was known. A validator that
+   enters the term by a certificate that it did not sign does neither (`entry-at-term-start`,
+   `timeout-without-leader`).
+2. **A restarted validator elected itself,** because its own ticket was the only one that it could
+   verify. With f validators silent, that one vote fails every term (`minimum-ticket-count`).
+3. **"Nullifiers and non-voters exceed f" is not needed.** If a minority nullifies and the rest withdraw,
+   the finalization timeout makes the rest suspect again. The nullifiers must count toward the
+   majority, because their timers have stopped (`nullifiers-accuse`).
+
+A review on paper, with a Monte Carlo calculation for n = 151, gave these figures for the draft. The
+calculation used the WAN's round trips and a mean processing delay of 8 ms; it is not in the repository.
+
+| Question | Result |
+|---|---|
+| Faulty share of terms | 33%; 45% if 39 honest validators abstain (the distant quarter and the outgoing leader) |
+| The same if abstentions count toward the quorum that closes the lottery, and a faulty leader selects the voters of its last block | Up to 79% (50 of 63 tickets) |
+| The same if a commitment can follow the seed of its 1,024 terms | 60%, 72% and 83% for 2^10, 2^20 and 2^30 chains per faulty validator |
+| The same if each seed is the hash of the previous one and the winning ticket | 35%; 49.5% with the abstentions |
+| At least 1, 2, 3 and 4 faulty leaders after a handover, with the abstentions | 45%, 15%, 5% and 1.7% |
+| Two honest proposers, if faulty entries complete the quorum early and the lottery closes 50, 100 or 150 ms later | 31%, 6.5% and 0.08% of lotteries; 10%, 0.04% and 0 of 5,000 with the abstentions |
+
+The review also found that a timeout which doubles without limit, and halves only after timely blocks,
+breaks P5. In a partition, the faulty validators can join the larger side and fail term after term.
+The timeout then grows to about the partition's duration, and one faulty leader uses all of it afterwards.
 
 ## Where the draft for terms needed correction
 

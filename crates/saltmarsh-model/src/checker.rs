@@ -22,7 +22,8 @@ const PERMUTATIONS: [Permutation; 6] = [
 
 /// A model whose actions and properties treat all honest validators alike.
 pub trait SymmetricModel: Model {
-    fn permute_validators(state: &Self::State, permutation: Permutation) -> Self::State;
+    /// Returns the same state for every permutation of the validators of `state`.
+    fn find_representative(state: &Self::State) -> Self::State;
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -64,17 +65,16 @@ where
     } else {
         build_report(
             &builder
-                .symmetry_fn(find_representative::<M>)
+                .symmetry_fn(M::find_representative)
                 .spawn_dfs()
                 .join(),
         )
     }
 }
 
-fn find_representative<M: SymmetricModel<State: Ord>>(state: &M::State) -> M::State {
-    let states = PERMUTATIONS
-        .into_iter()
-        .map(|permutation| M::permute_validators(state, permutation));
+/// Returns the lowest result of `permute_validators` over all permutations.
+pub(crate) fn find_lowest_permutation<S: Ord>(permute_validators: impl Fn(Permutation) -> S) -> S {
+    let states = PERMUTATIONS.into_iter().map(permute_validators);
     states.min().expect("PERMUTATIONS is not empty")
 }
 

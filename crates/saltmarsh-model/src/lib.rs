@@ -3,12 +3,14 @@
 //! Only the three honest validators have state. The Byzantine one signs every vote and controls the
 //! network, so a certificate exists once two honest validators have signed it, and an existing
 //! certificate reaches any validator at any time, or never. Each model can run without one
-//! [`Rule`], to show that its properties depend on that rule.
+//! [`Rule`], to show that its properties depend on that rule. [`LeaderModel`] also runs with 7 or 10
+//! validators.
 //!
 //! `journal/model-checking.md` has the bounds, the results and what the models leave out.
 
 mod bounds;
 mod checker;
+mod leaders;
 mod recovery;
 mod repair;
 mod rule;
@@ -17,6 +19,7 @@ mod voting;
 
 pub use bounds::Bounds;
 pub use checker::{Counterexample, Report, SearchOptions, SymmetricModel, check_model};
+pub use leaders::LeaderModel;
 pub use recovery::RecoveryModel;
 pub use repair::RepairModel;
 pub use rule::Rule;
@@ -35,3 +38,7 @@ pub const EPOCH_END: &str = "nothing is final beyond the last block of the epoch
 pub const NO_SECOND_VOTE: &str = "no forgotten vote can be signed again";
 /// Property: a timely network leads from the state to a new finalization.
 pub const PROGRESS: &str = "progress is reachable";
+/// Property: no honest validator stays in a term forever, whatever the Byzantine ones do.
+pub const TERM_END: &str = "every term ends";
+/// Property: no honest validator nullifies the term of an honest, timely winner of the lottery.
+pub const LEADER_RETENTION: &str = "an honest, timely leader keeps its term";

@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use saltmarsh_model::{RecoveryModel, RepairModel, SearchOptions, VotingModel, check_model};
+use saltmarsh_model::{
+    LeaderModel, RecoveryModel, RepairModel, SearchOptions, VotingModel, check_model,
+};
 
 /// Checks a model of the consensus protocol. Exits with 1 if it finds a counterexample.
 #[derive(Parser)]
@@ -23,6 +25,8 @@ enum SelectedModel {
     Repair(RepairModel),
     /// Crashes, lost WALs and rollbacks, within one epoch or across a boundary.
     Recovery(RecoveryModel),
+    /// The lottery, suspicions and the end of one term.
+    Leaders(LeaderModel),
 }
 
 fn main() -> ExitCode {
@@ -30,6 +34,7 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let report = match arguments.model {
         SelectedModel::Voting(model) => check_model(model, arguments.options),
+        SelectedModel::Leaders(model) => check_model(model, arguments.options),
         SelectedModel::Repair(model) => check_model(model, arguments.options),
         SelectedModel::Recovery(model) => check_model(model, arguments.options),
     };

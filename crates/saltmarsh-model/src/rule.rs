@@ -40,6 +40,25 @@ pub enum Rule {
     /// E3: after the upgrade, a nullification of release 0.1.0 skips the rest of a longer term.
     SingleViewTerms,
 
+    /// V5: half of the validators, rounded down, end a term by their suspicions.
+    AccuserCount,
+    /// V5: f nullify votes end a term.
+    NullifierCount,
+    /// V5: a validator that has nullified does not count toward the majority.
+    NullifiersAccuse,
+    /// V2: a validator votes only for the proposal of the leader that it has selected.
+    AdoptSupportedBlock,
+    /// L1: a validator that signed nothing at the end of a term sends no entry for the next.
+    EntryAtTermStart,
+    /// L1: a validator selects a leader although it can verify at most f tickets.
+    MinimumTicketCount,
+    /// L3: no timer runs until the leader is known.
+    TimeoutWithoutLeader,
+    /// L3: no timer runs for a missing proposal.
+    ProposalTimeout,
+    /// L3: no timer runs once a proposal has arrived.
+    FinalizationTimeout,
+
     /// C1: a vote that the network lost is not sent again.
     Retransmission,
     /// C3: an advertised finalization is not requested.

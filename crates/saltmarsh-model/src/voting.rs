@@ -9,7 +9,7 @@
 use stateright::{Model, Property};
 
 use crate::bounds::MAX_VIEW_COUNT;
-use crate::checker::Permutation;
+use crate::checker::find_lowest_permutation;
 use crate::{
     AGREEMENT, Bounds, EPOCH_END, HONEST_COUNT, HONEST_SIGNER_COUNT, Rule, SymmetricModel,
 };
@@ -420,14 +420,16 @@ impl Model for VotingModel {
 }
 
 impl SymmetricModel for VotingModel {
-    fn permute_validators(state: &State, permutation: Permutation) -> State {
-        let permute_signers = |votes: &Votes| Votes {
-            honest_signers: permutation.map(|index| votes.honest_signers[index]),
-            ..*votes
-        };
-        State {
-            votes: state.votes.iter().map(permute_signers).collect(),
-            is_upgraded: state.is_upgraded,
-        }
+    fn find_representative(state: &State) -> State {
+        find_lowest_permutation(|permutation| {
+            let permute_signers = |votes: &Votes| Votes {
+                honest_signers: permutation.map(|index| votes.honest_signers[index]),
+                ..*votes
+            };
+            State {
+                votes: state.votes.iter().map(permute_signers).collect(),
+                is_upgraded: state.is_upgraded,
+            }
+        })
     }
 }

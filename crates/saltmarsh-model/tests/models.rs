@@ -4,8 +4,8 @@ use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
 use saltmarsh_model::{
-    AGREEMENT, Bounds, EPOCH_END, NO_SECOND_VOTE, PROGRESS, RecoveryModel, RepairModel, Report,
-    Rule, SearchOptions, VotingModel, check_model,
+    AGREEMENT, Bounds, EPOCH_END, LEADER_RETENTION, LeaderModel, NO_SECOND_VOTE, PROGRESS,
+    RecoveryModel, RepairModel, Report, Rule, SearchOptions, TERM_END, VotingModel, check_model,
 };
 
 /// One thread makes the search, and so the first violated property, deterministic.
@@ -75,6 +75,27 @@ fn check_recovery(
     check_model(model, build_options(false))
 }
 
+/// Seven validators are the fewest for which f + 1, a majority and q all differ.
+fn check_suspicions(removed_rule: Option<Rule>) -> Report {
+    let model = LeaderModel {
+        faulty_count: 2,
+        view_count: 1,
+        has_lottery: false,
+        removed_rule,
+    };
+    check_model(model, build_options(false))
+}
+
+fn check_lottery(removed_rule: Option<Rule>) -> Report {
+    let model = LeaderModel {
+        faulty_count: 1,
+        view_count: 1,
+        has_lottery: true,
+        removed_rule,
+    };
+    check_model(model, build_options(removed_rule.is_some()))
+}
+
 fn assert_properties_hold(report: Report) {
     assert_eq!(report.counterexample, None);
     assert_eq!(report.unreached_situations, [""; 0]);
@@ -100,6 +121,16 @@ fn repair_restores_progress_from_every_state() {
     for term_length in 1..=3 {
         assert_properties_hold(check_repair(term_length, None));
     }
+}
+
+#[test]
+fn withdrawn_suspicions_and_selective_accusations_stall_no_term() {
+    assert_properties_hold(check_suspicions(None));
+}
+
+#[test]
+fn disagreement_on_the_lottery_winner_stalls_no_term() {
+    assert_properties_hold(check_lottery(None));
 }
 
 #[test]
@@ -148,6 +179,14 @@ fn removing_any_rule_yields_a_counterexample() {
                 (check_voting(VOTING_WITH_BOUNDARY, Some(rule)), EPOCH_END)
             }
             SingleViewTerms => (check_voting(VOTING_WITH_UPGRADE, Some(rule)), AGREEMENT),
+            AccuserCount | NullifierCount => (check_suspicions(Some(rule)), LEADER_RETENTION),
+            NullifiersAccuse | ProposalTimeout | FinalizationTimeout => {
+                (check_suspicions(Some(rule)), TERM_END)
+            }
+            AdoptSupportedBlock | EntryAtTermStart | MinimumTicketCount => {
+                (check_lottery(Some(rule)), LEADER_RETENTION)
+            }
+            TimeoutWithoutLeader => (check_lottery(Some(rule)), TERM_END),
             AdvertiserCount => (check_repair(1, Some(rule)), AGREEMENT),
             CompleteNullifiedView
             | FollowNullify

@@ -13,7 +13,7 @@ mod state;
 use stateright::{Model, Property};
 
 use self::state::{FIRST_VIEW, MAX_EPOCH_COUNT, Phase, State, Validator, Wal};
-use crate::checker::Permutation;
+use crate::checker::find_lowest_permutation;
 use crate::{Bounds, HONEST_COUNT, NO_SECOND_VOTE, PROGRESS, QUORUM, Rule, SymmetricModel};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -400,16 +400,18 @@ impl Model for RecoveryModel {
 }
 
 impl SymmetricModel for RecoveryModel {
-    fn permute_validators(state: &State, permutation: Permutation) -> State {
-        let mut validators = permutation.map(|index| state.validators[index]);
-        for validator in &mut validators {
-            if let Phase::Querying { has_answered, .. } = &mut validator.phase {
-                *has_answered = permutation.map(|index| has_answered[index]);
+    fn find_representative(state: &State) -> State {
+        find_lowest_permutation(|permutation| {
+            let mut validators = permutation.map(|index| state.validators[index]);
+            for validator in &mut validators {
+                if let Phase::Querying { has_answered, .. } = &mut validator.phase {
+                    *has_answered = permutation.map(|index| has_answered[index]);
+                }
             }
-        }
-        State {
-            validators,
-            ..*state
-        }
+            State {
+                validators,
+                ..*state
+            }
+        })
     }
 }

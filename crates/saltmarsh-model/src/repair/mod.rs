@@ -10,7 +10,7 @@ mod state;
 use stateright::{Model, Property};
 
 use self::state::{Block, State, Validator};
-use crate::checker::Permutation;
+use crate::checker::find_lowest_permutation;
 use crate::{AGREEMENT, Bounds, PROGRESS, Rule, SymmetricModel};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -218,10 +218,10 @@ impl Model for RepairModel {
 }
 
 impl SymmetricModel for RepairModel {
-    fn permute_validators(state: &State, permutation: Permutation) -> State {
-        State {
+    fn find_representative(state: &State) -> State {
+        find_lowest_permutation(|permutation| State {
             validators: permutation.map(|index| state.validators[index]),
             ..*state
-        }
+        })
     }
 }
