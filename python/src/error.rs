@@ -38,6 +38,7 @@ impl IntoException for ClientError {
             Self::UnknownValidator(_) => "unknown_validator",
             Self::Timeout { .. } => "timeout",
             Self::Unconfirmed { .. } => "unconfirmed",
+            Self::BlockTimeAhead { .. } => "block_time_ahead",
         };
         build_exception("RequestError", code, &self, None)
     }

@@ -38,7 +38,7 @@ fn build_random_id(timestamp_ms: u64) -> BatchId {
     BatchId::new(timestamp_ms, std::array::from_fn(|index| seed[index]))
 }
 
-fn get_unix_time_ms() -> u64 {
+pub(crate) fn get_unix_time_ms() -> u64 {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     unix_time.as_millis() as u64
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_api::files::FileError;
 use saltmarsh_api::{ErrorCode, ErrorResponse, Execution};
-use saltmarsh_types::{BatchKey, DecodeError, Outcome, ValidatorId};
+use saltmarsh_types::{BatchKey, DecodeError, Height, Outcome, ValidatorId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -60,6 +60,10 @@ pub enum ClientError {
     },
     #[error("{actual} validators can confirm the result, but confirmation_count is {required}")]
     Unconfirmed { actual: usize, required: usize },
+    #[error(
+        "block time is {lead_ms} ms ahead of this machine's clock, so the statement would omit the transfer at height {height}, which may have settled before the end time; end the statement at a height, or omit its end"
+    )]
+    BlockTimeAhead { lead_ms: u64, height: Height },
 }
 
 impl ClientError {

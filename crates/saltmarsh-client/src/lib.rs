@@ -27,6 +27,7 @@ mod pool;
 mod proofs;
 mod reads;
 pub mod record;
+mod reference;
 mod retry;
 mod statement;
 mod submit;
@@ -41,6 +42,7 @@ pub use observer::{Exchange, Observer};
 pub use options::{ClientOptions, EndpointOptions, read_genesis};
 pub use participant::{Participant, TransferReceipt};
 pub use proofs::CheckedProof;
+pub use reference::parse_reference;
 pub use saltmarsh_api::{self as api, Cursor, Execution};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{

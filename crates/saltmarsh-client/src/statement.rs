@@ -3,6 +3,7 @@
 use saltmarsh_api::{Cursor, MAX_PAGE_ENTRIES, StatementQuery, StatementResponse, paths};
 use saltmarsh_types::AccountId;
 
+use crate::chain_time::get_unix_time_ms;
 use crate::hedge::ReadPolicy;
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
 use crate::{Client, ClientError, Request, Response};
@@ -31,7 +32,46 @@ impl Client {
                 .await?;
             statement.append_page(page);
         }
+        if query.to_time_ms.is_some() {
+            self.check_end_time(&statement).await?;
+        }
         Ok(statement)
+    }
+
+    /// A time bound is compared with block timestamps. While those are ahead of the local clock, a
+    /// bound near the present would exclude transfers that have already settled, so that fails.
+    async fn check_end_time(&self, statement: &StatementResponse) -> Result<(), ClientError> {
+        let latest_block = self.get_block(statement.finalized_height, false).await?;
+        let now_ms = get_unix_time_ms();
+        let lead_ms = latest_block.header.timestamp_ms.saturating_sub(now_ms);
+        if lead_ms == 0 {
+            return Ok(());
+        }
+        let query = StatementQuery {
+            from_height: Some(statement.to_height.next()),
+            to_height: Some(statement.finalized_height),
+            limit: Some(1),
+            ..StatementQuery::default()
+        };
+        let mut from_height = query.from_height;
+        while from_height.is_some() {
+            let query = StatementQuery {
+                from_height,
+                ..query
+            };
+            let page = self
+                .get_statement_page(statement.account, query, None)
+                .await?;
+            match page.entries.first().map(|entry| &entry.transfer) {
+                Some(omitted) if omitted.timestamp_ms.saturating_add(lead_ms) > now_ms => {
+                    let height = omitted.cursor.height;
+                    return Err(ClientError::BlockTimeAhead { lead_ms, height });
+                }
+                Some(_) => break,
+                None => from_height = page.next_height,
+            }
+        }
+        Ok(())
     }
 
     async fn get_statement_page(

@@ -12,6 +12,8 @@ pub const REJECTED: u8 = 3;
 pub const UNRESOLVED: u8 = 4;
 /// A transfer settled, but its report or proof could not be written.
 pub const OUTPUT_INCOMPLETE: u8 = 5;
+/// The batch did not execute, and never will.
+pub const EXPIRED: u8 = 6;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
@@ -22,7 +24,8 @@ Exit codes:
   2  invalid arguments
   3  the transfer or operation is final, but was rejected
   4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
-  5  the transfer settled, but its report or proof could not be written";
+  5  the transfer settled, but its report or proof could not be written
+  6  `saltmarsh batch`: the batch expired without executing";
 
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<OutputClosed>() {

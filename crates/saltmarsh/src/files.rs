@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use saltmarsh_api::files::{read_bytes, replace_file};
+use saltmarsh_api::files::{read_bytes, replace_file, replace_private_file};
 use saltmarsh_types::Decode;
 
 /// Reads a binary file of at most `max_bytes`.
@@ -24,6 +24,11 @@ pub fn decode_file<T: Decode>(path: &Path, max_bytes: usize) -> Result<T> {
 
 pub fn write_file(path: &Path, contents: &[u8]) -> Result<()> {
     Ok(replace_file(path, contents)?)
+}
+
+/// Writes `contents`, which reveal payments or balances, with mode 0600.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
+    Ok(replace_private_file(path, contents)?)
 }
 
 pub fn create_directory(path: &Path) -> Result<()> {

@@ -75,6 +75,10 @@ impl ClockCluster {
             .arg("--json")
             .current_dir(self.directory.path())
             .env_remove("SALTMARSH_CONFIG")
+            .env(
+                "SALTMARSH_STATE_DIRECTORY",
+                self.directory.path().join("state"),
+            )
             .env("LD_PRELOAD", FAKETIME_LIBRARY)
             .env("DONT_FAKE_MONOTONIC", "1")
             .env("FAKETIME", format!("{offset_s:+}"))
@@ -174,6 +178,19 @@ fn the_cli_pays_once_with_a_wrong_clock_and_while_block_time_is_ahead() {
     network.cluster.start_all().unwrap();
     assert!(network.measure_block_time_lead_s(6) > 7 * HOUR_S);
     network.assert_payments_settle(0, 3);
+
+    // Account 700 has transfers with future timestamps, and account 1 has none.
+    let spawn_statement = |account| {
+        let now = jiff::Timestamp::now();
+        network.spawn_client(0, &format!("statement {account} --to-time {now}"))
+    };
+    let output = spawn_statement(700).wait_with_output().unwrap();
+    assert!(
+        output.status.code() == Some(1)
+            && String::from_utf8_lossy(&output.stderr).contains("would omit the transfer"),
+        "{output:?}"
+    );
+    assert_eq!(wait_for_report(spawn_statement(1))["total_debits"], "1");
 }
 
 #[test]

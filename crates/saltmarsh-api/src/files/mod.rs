@@ -17,7 +17,9 @@ use toml_parser::lexer::TokenKind::{Dot, LeftCurlyBracket, LeftSquareBracket};
 
 pub use self::client_file::{ClientFile, EndpointEntry};
 pub use self::secret::{read_secret_file, read_secret_key, write_secret_key};
-pub use self::write::{replace_file, sync_parent_directory, write_secret_file};
+pub use self::write::{
+    replace_file, replace_private_file, sync_parent_directory, write_secret_file,
+};
 
 /// Holds a genesis with 45,000 ML-DSA-44 participants.
 const MAX_JSON_BYTES: usize = 128 << 20;

@@ -30,6 +30,15 @@ pub fn write_secret_file(path: &Path, contents: &[u8]) -> Result<(), FileError> 
 /// Sets the contents of `path`, following symbolic links. An existing file keeps its mode and, if
 /// this process may set it, its owner. A device or a pipe is written directly.
 pub fn replace_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    replace_contents(path, contents, false)
+}
+
+/// Like [`replace_file`], for contents that reveal payments: the file gets mode 0600.
+pub fn replace_private_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    replace_contents(path, contents, true)
+}
+
+fn replace_contents(path: &Path, contents: &[u8], is_private: bool) -> Result<(), FileError> {
     let wrap_error = |cause| FileError::io("write", path, cause);
     let existing = fs::metadata(path).ok();
     if existing
@@ -40,13 +49,19 @@ pub fn replace_file(path: &Path, contents: &[u8]) -> Result<(), FileError> {
     }
     let target_path = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
     let replace_target = || {
-        let mode = existing.as_ref().map_or(DEFAULT_MODE, |_| SECRET_MODE);
+        let mode = if is_private || existing.is_some() {
+            SECRET_MODE
+        } else {
+            DEFAULT_MODE
+        };
         let mut file = create_temporary_file(&target_path, mode)?;
         if let Some(metadata) = &existing {
             // Only root can set the owner, but any member of the group can set the group.
             let _ = fchown(&file, None, Some(metadata.gid()));
             let _ = fchown(&file, Some(metadata.uid()), None);
-            file.as_file().set_permissions(metadata.permissions())?;
+            if !is_private {
+                file.as_file().set_permissions(metadata.permissions())?;
+            }
         }
         file.write_all(contents)?;
         file.as_file().sync_all()?;

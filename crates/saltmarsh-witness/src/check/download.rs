@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -105,7 +106,12 @@ pub async fn download_ledger(
     }
     let temporary_path = ledger_path.with_extension("partial");
     let mut writer = BufWriter::new(
-        File::create(&temporary_path)
+        File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&temporary_path)
             .with_context(|| format!("cannot create {}", temporary_path.display()))?,
     );
     (transitions, finalization).serialize(&mut writer)?;

@@ -11,6 +11,7 @@ mod traffic;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -97,7 +98,11 @@ pub async fn record_run(
         Instant::now(),
         sender,
     )?));
-    let file = File::create_new(record_path)
+    let file = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(record_path)
         .with_context(|| format!("cannot create {}", record_path.display()))?;
     let writer = tokio::task::spawn_blocking(move || write_events(file, &info, receiver));
     tokio::try_join!(

@@ -1,11 +1,14 @@
 //! `saltmarsh batch`: the status of a batch. A terminal status is verified before it is printed.
 
+use std::process::ExitCode;
+
 use anyhow::Result;
 use saltmarsh_api::{BatchQuery, BatchStatus};
 use saltmarsh_client::SubmitError;
 use saltmarsh_types::{BatchId, BatchKey, ParticipantId};
 
 use crate::connection::ConnectionArguments;
+use crate::exit;
 use crate::output::{
     OutputArguments, format_execution_block, format_outcome, format_signer, print_field,
 };
@@ -45,7 +48,8 @@ impl BatchArguments {
     }
 }
 
-pub async fn run_command(arguments: Arguments) -> Result<()> {
+/// Succeeds only if the batch is final and all of its outcomes are settled.
+pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.connection.build_client()?;
     let key = arguments.batch.get_key(&arguments.connection)?;
     let status = match client
@@ -94,5 +98,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         _ => print_absence(format!(
             "unknown: no batch of {signer} with this ID is final, but one can still execute"
         )),
-    })
+    })?;
+    Ok(ExitCode::from(match status {
+        BatchStatus::Final(execution)
+            if execution
+                .outcomes
+                .iter()
+                .all(|outcome| outcome.is_settled()) =>
+        {
+            0
+        }
+        BatchStatus::Final(_) => exit::REJECTED,
+        BatchStatus::Expired => exit::EXPIRED,
+        _ => exit::UNRESOLVED,
+    }))
 }

@@ -12,7 +12,7 @@ use saltmarsh_types::{AccountId, ParticipantId, Transfer};
 use tokio::task::JoinSet;
 
 use super::verify::verify_with_validators;
-use crate::files::{create_directory, write_file};
+use crate::files::{create_directory, write_private_file};
 use crate::local_network::{listen_for_shutdown, start_cluster};
 
 const PARTICIPANT_COUNT: u32 = 4;
@@ -66,7 +66,7 @@ async fn run_network(
     let proof = client
         .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, receipt.index)])
         .await?;
-    write_file(proof_file, &proof.file)?;
+    write_private_file(proof_file, &proof.file)?;
     write_json(validators_file, network.genesis.validator_set())?;
     print_line!(
         "Wrote {} ({} bytes) and {}",

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::connection::ConnectionArguments;
 use crate::exit;
-use crate::files::write_file;
+use crate::files::write_private_file;
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
 };
@@ -130,7 +130,7 @@ impl PaymentArguments {
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
             if let Some(path) = &self.proof {
-                write_file(
+                write_private_file(
                     path,
                     &client
                         .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, receipt.index)])

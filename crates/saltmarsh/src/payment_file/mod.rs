@@ -146,14 +146,8 @@ impl FileArguments {
         let mut result = Ok(());
         if previous_count < row_count {
             let shutdown = listen_for_shutdown()?;
-            write_results(
-                &results_path,
-                &input_path,
-                &file,
-                &journal,
-                Phase::BeforeSending,
-            )
-            .with_context(describe_refusal)?;
+            write_results(&results_path, &file, &journal, Phase::BeforeSending)
+                .with_context(describe_refusal)?;
             let progress_bar =
                 start_progress_bar("paying", (row_count - previous_count) as u64, "rows");
             let max_batches_in_flight = if self.sequential {
@@ -187,25 +181,19 @@ impl FileArguments {
         report["previously_final_count"] = json!(previous_count);
         report["rows"] = json!(counts);
         report["results_file"] = json!(results_path.to_string_lossy());
-        let output_result = write_results(
-            &results_path,
-            &input_path,
-            &file,
-            &journal,
-            Phase::AfterSending,
-        )
-        .and_then(|()| {
-            output.print_result(&report, || {
-                print_total()?;
-                print_field("previously final", previous_count)?;
-                print_field("settled", counts.settled_count)?;
-                print_field("  already paid", counts.already_paid_count)?;
-                print_field("rejected", counts.rejected_count)?;
-                print_field("unknown", counts.unknown_count)?;
-                print_field("unsent", counts.unsent_count)?;
-                print_field("results", results_path.display())
-            })
-        });
+        let output_result = write_results(&results_path, &file, &journal, Phase::AfterSending)
+            .and_then(|()| {
+                output.print_result(&report, || {
+                    print_total()?;
+                    print_field("previously final", previous_count)?;
+                    print_field("settled", counts.settled_count)?;
+                    print_field("  already paid", counts.already_paid_count)?;
+                    print_field("rejected", counts.rejected_count)?;
+                    print_field("unknown", counts.unknown_count)?;
+                    print_field("unsent", counts.unsent_count)?;
+                    print_field("results", results_path.display())
+                })
+            });
         for error in [&result, &output_result]
             .into_iter()
             .filter_map(|result| result.as_ref().err())

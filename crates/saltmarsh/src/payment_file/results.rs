@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -65,10 +65,9 @@ pub fn count_rows(journal: &Journal) -> Counts {
     counts
 }
 
-/// Replaces the file at `path` atomically and durably. It gets the permissions of `input_path`.
+/// Replaces the file at `path` atomically and durably. It gets mode 0600.
 pub fn write_results(
     path: &Path,
-    input_path: &Path,
     file: &PaymentFile,
     journal: &Journal,
     phase: Phase,
@@ -80,15 +79,11 @@ pub fn write_results(
         );
         // The journal's lock excludes other writers, and a fixed name leaves no orphaned files.
         let temporary_path = path.with_added_extension("tmp");
-        let mode = input_path
-            .metadata()
-            .map_or(0, |metadata| metadata.mode() & 0o666)
-            | 0o600;
+        let _ = std::fs::remove_file(&temporary_path);
         let mut output = std::fs::File::options()
             .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(mode)
+            .create_new(true)
+            .mode(0o600)
             .open(&temporary_path)?;
         // Spreadsheets need the byte order mark to recognize UTF-8.
         output.write_all("\u{feff}".as_bytes())?;

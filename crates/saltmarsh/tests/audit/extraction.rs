@@ -25,7 +25,8 @@ fn extracts_claims_of_every_epoch_under_one_certificate() {
     workspace.run_command(&format!(
         "audit data extract --transfer 0:{first_id}:1 --batch 0:{last_id} --reference {reference} --block 0 --balance 19 --chain-output chain.bin"
     ));
-    let proof = workspace.run_json("verify proof.bin --genesis genesis.json --chain chain.bin");
+    let proof = workspace
+        .run_json("verify proof.bin --genesis genesis.json --chain chain.bin --allow-rejected");
     let receipts = proof["receipts"].as_array().unwrap().iter();
     let receipts: Vec<_> = receipts
         .map(|receipt| {

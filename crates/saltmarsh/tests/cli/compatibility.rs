@@ -98,7 +98,7 @@ impl Fixture {
     #[track_caller]
     fn verify_proof(&self, proof_name: &str) -> Value {
         self.get_json(&format!(
-            "verify proofs/{proof_name}.proof --genesis genesis.json --chain chain.bin"
+            "verify proofs/{proof_name}.proof --genesis genesis.json --chain chain.bin --allow-rejected"
         ))
     }
 
@@ -191,7 +191,8 @@ fn serves_old_outcomes_with_new_proofs() {
     for name in TRANSFER_NAMES {
         let expected = fixture.read_acknowledgement(name);
         let batch_id = expected["batch_id"].as_str().unwrap();
-        let status = fixture.get_json(&format!("batch {batch_id}"));
+        let status = run_command(&fixture.directory, &format!("batch {batch_id} --json"))
+            .parse_json(if name == "rejected" { 3 } else { 0 });
         assert_eq!(status["height"], expected["height"]);
         assert_eq!(status["outcomes"], json!([expected["outcome"]]));
         let arguments = format!("proof transfer {batch_id} --output proofs/new.proof");

@@ -216,6 +216,11 @@ fn restart_refuses_operator_mistakes() {
         1,
         "a different report",
     );
+    let metadata = directory.join("1.report").metadata().unwrap();
+    assert_eq!(
+        std::os::unix::fs::MetadataExt::mode(&metadata) & 0o777,
+        0o600
+    );
     let mut contents = fs::read(directory.join("1.report")).unwrap();
     let index = contents.len() - 300;
     contents[index] ^= 1;

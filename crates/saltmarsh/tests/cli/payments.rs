@@ -81,7 +81,9 @@ fn repeating_a_batch_id_never_pays_twice() {
         json!(["settled"])
     );
     assert_eq!(
-        network.get_json(&format!("batch {EXPIRED_BATCH_ID}"))["status"],
+        network
+            .run_command(&format!("batch {EXPIRED_BATCH_ID} --json"))
+            .parse_json(6)["status"],
         "expired"
     );
 }
@@ -96,7 +98,7 @@ fn marks_a_rejected_transfer_in_its_result_and_its_proof() {
         .run_command("transfer --from 0 --to 1 --amount 100001 --proof proof.bin")
         .assert_result(3, "REJECTED (insufficient_funds)");
     let output = network.run_command("verify proof.bin --genesis genesis.json");
-    output.assert_result(0, "no funds moved");
+    output.assert_result(3, "no funds moved");
     assert!(
         output.stdout.lines().next().unwrap().contains("REJECTED")
             && !output.stdout.contains("SETTLED")
@@ -114,6 +116,52 @@ fn marks_a_rejected_transfer_in_its_result_and_its_proof() {
             .count(),
         2
     );
+}
+
+#[test]
+fn batch_succeeds_only_for_a_settled_batch() {
+    let network = Network::start(1);
+    let rejected = network
+        .run_command("transfer --from 0 --to 1 --amount 100001 --json")
+        .parse_json(3);
+    let rejected_id = rejected["batch_id"].as_str().unwrap();
+    let unused_id = saltmarsh_client::generate_batch_id();
+    for (arguments, expected_code, expected_text) in [
+        (format!("{rejected_id} --wait"), 3, "REJECTED"),
+        (rejected_id.to_owned(), 3, "REJECTED"),
+        (format!("{EXPIRED_BATCH_ID} --wait"), 6, "expired"),
+        (unused_id.to_string(), 4, "unknown"),
+    ] {
+        network
+            .run_command(&format!("batch {arguments}"))
+            .assert_result(expected_code, expected_text);
+    }
+}
+
+#[test]
+fn only_the_owner_can_read_outputs_with_payment_data() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+    let network = Network::start(1);
+    for name in ["payments.csv", "replaced.bin"] {
+        let path = network.get_path(name);
+        std::fs::write(&path, "payer,payee,amount\n0,700,0.01\n").unwrap();
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o644)).unwrap();
+    }
+    network.get_json("transfer --file payments.csv");
+    let report = network.get_json("transfer --from 0 --to 1 --amount 1 --proof new.bin");
+    let batch_id = report["batch_id"].as_str().unwrap();
+    network
+        .run_command(&format!("proof batch {batch_id} --output replaced.bin"))
+        .assert_result(0, "Wrote");
+    for name in [
+        "payments.results.csv",
+        "payments.csv.journal",
+        "new.bin",
+        "replaced.bin",
+    ] {
+        let mode = network.get_path(name).metadata().unwrap().mode();
+        assert_eq!(mode & 0o777, 0o600, "{name}");
+    }
 }
 
 #[test]
@@ -246,7 +294,10 @@ fn the_status_of_an_absent_batch_names_the_signer_that_was_searched() {
     let network = Network::start(1);
     let command = format!("batch {EXPIRED_BATCH_ID} --config participants/2.toml");
     for expected in ["no batch of participant 2 with this ID", "as --participant"] {
-        network.run_command(&command).assert_result(0, expected);
+        network.run_command(&command).assert_result(6, expected);
     }
-    assert_eq!(network.get_json(&command)["participant"], 2);
+    let report = network
+        .run_command(&format!("{command} --json"))
+        .parse_json(6);
+    assert_eq!(report["participant"], 2);
 }

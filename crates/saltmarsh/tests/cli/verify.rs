@@ -51,7 +51,10 @@ fn check_test_vectors(path: &str, vector_count: usize) {
             .into_iter()
             .flatten()
             .map(|link| ("link", link));
-        let mut arguments = format!("verify {}", vector["file"].as_str().unwrap());
+        let mut arguments = format!(
+            "verify {} --allow-rejected",
+            vector["file"].as_str().unwrap()
+        );
         for (name, value) in anchor
             .chain(links)
             .chain(vector.get("pin").map(|pin| ("pin", pin)))
@@ -122,6 +125,8 @@ fn accepts_only_the_expected_payment_and_names_a_retired_set() {
     verify_vector("bundle", &expected).assert_result(0, "The proof is valid");
     for (name, arguments) in [
         ("validator-change-batch", "--require-settled"),
+        ("rejected-transfer", ""),
+        ("rejected-transfer", "--allow-rejected --expect-payee 16"),
         ("rejected-transfer", "--expect-payee 16"),
         ("bundle", "--expect-payee 19 --expect-amount 110"),
         ("transfer-in-ancestor", reference),

@@ -18,7 +18,7 @@ use serde_json::json;
 use super::report::classify_lookup;
 use super::{History, start_progress_bar};
 use crate::commands::proof::BundleArguments;
-use crate::files::write_file;
+use crate::files::{write_file, write_private_file};
 use crate::output::OutputArguments;
 
 #[derive(clap::Args)]
@@ -71,7 +71,7 @@ pub(super) fn extract_proof(
         size_bytes <= MAX_PROOF_FILE_BYTES,
         "the proof has {size_bytes} bytes; the limit is {MAX_PROOF_FILE_BYTES}"
     );
-    write_file(&arguments.output, &file)?;
+    write_private_file(&arguments.output, &file)?;
     if let Some(path) = &arguments.chain_output {
         write_file(path, &chain.to_bytes())?;
     }

@@ -7,7 +7,7 @@ use saltmarsh_engine::restart::{RestartPlan, SignedReport, StoppedValidator};
 use saltmarsh_node::{NodeConfig, open_stopped_validator};
 use saltmarsh_types::{Digest, Encode, SignedVote};
 
-use crate::files::{create_directory, decode_contents, decode_file, read_file, write_file};
+use crate::files::{create_directory, decode_contents, decode_file, read_file, write_private_file};
 use crate::output::{format_timestamp, print_field};
 
 const MAX_VOTE_BYTES: usize = 64 << 10;
@@ -57,7 +57,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
     let write_output = |directory: PathBuf, extension: &str, contents: &[u8]| {
         create_directory(&directory)?;
         let path = directory.join(format!("{own_id}.{extension}"));
-        write_file(&path, contents)?;
+        write_private_file(&path, contents)?;
         print_line!(
             "Wrote {}. Do not start the validator before `recover finish`.",
             path.display()

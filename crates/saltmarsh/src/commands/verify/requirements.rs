@@ -11,6 +11,9 @@ pub struct Requirements {
     /// The file has receipts, and each is of a settled transfer that moved funds
     #[arg(long)]
     require_settled: bool,
+    /// Do not require that every receipt in the file is settled
+    #[arg(long, conflicts_with = "require_settled")]
+    allow_rejected: bool,
     /// One settled transfer moved funds from this account, and matches the other --expect options
     #[arg(long, value_name = "ACCOUNT")]
     expect_payer: Option<AccountId>,
@@ -55,6 +58,12 @@ impl Requirements {
         .into_iter()
         .flatten()
         .collect();
+        if expected_values.is_empty() {
+            let has_rejection = receipts.iter().any(|receipt| !receipt.outcome.is_settled());
+            return (has_rejection && !self.allow_rejected).then(|| {
+                "a transfer or operation was REJECTED, and --allow-rejected is not set".into()
+            });
+        }
         let is_expected = |transfer: Transfer| {
             self.expect_payer
                 .is_none_or(|payer| payer == transfer.payer)
@@ -66,7 +75,7 @@ impl Requirements {
                     .is_none_or(|amount| amount == transfer.amount)
                 && (self.expect_reference.is_none() || self.expect_reference == transfer.reference)
         };
-        (!expected_values.is_empty() && !payments.any(is_expected)).then(|| {
+        (!payments.any(is_expected)).then(|| {
             format!(
                 "no settled transfer moved funds with {}",
                 expected_values.join(", ")

@@ -1,0 +1,32 @@
+//! References from text, such as an ISO 20022 `EndToEndId`.
+
+use saltmarsh_types::Reference;
+use uuid::{Builder, Uuid};
+
+/// Returns the reference that `text` spells if it is a UUID. Any other text becomes the UUID of
+/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || text)`, so it is also paid once.
+pub fn parse_reference(text: &str) -> Reference {
+    Reference(Uuid::try_parse(text).unwrap_or_else(|_| {
+        let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
+        Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A change of these values would pay every text reference a second time.
+    #[test]
+    fn parses_uuids_and_derives_a_permanent_one_from_other_text() {
+        const UUID: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
+        for (text, expected) in [
+            (UUID, UUID),
+            ("{8A562C67-CA16-48BA-B074-65581BE6F001}", UUID),
+            ("8a562c67ca1648bab07465581be6f001", UUID),
+            ("E2E-0001", "bf79ccc0-1b19-8137-96db-96b7d40542a0"),
+        ] {
+            assert_eq!(parse_reference(text).to_string(), expected, "{text}");
+        }
+    }
+}
