@@ -1,10 +1,11 @@
 //! Submits one batch with the SDK's default retries, and records every attempt's result.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use saltmarsh_api::{ErrorCode, ErrorResponse};
+use bytes::Bytes;
+use saltmarsh_api::{BatchResponse, BatchStatus, ErrorCode, ErrorResponse};
 use saltmarsh_client::{
     ClientOptions, Exchange, Observer, Response, SubmitError, SubmitOptions, TransportError,
 };
@@ -20,8 +21,25 @@ tokio::task_local! {
 
 struct SubmissionState {
     session: Arc<Session>,
-    /// The sender of the latest successful response.
-    last_responder: Cell<Option<usize>>,
+    /// The sender and body of each successful response, in order of arrival.
+    responses: RefCell<Vec<(usize, Bytes)>>,
+}
+
+/// Returns the first validator among `responses` that stated the `execution` which the SDK returned.
+/// While the SDK verifies that statement, a lagging validator can still answer `pending`.
+fn find_acknowledging_validator(
+    responses: &[(usize, Bytes)],
+    execution: &saltmarsh_api::Execution,
+) -> Option<usize> {
+    let states_execution = |body: &[u8]| {
+        serde_json::from_slice::<BatchResponse>(body).is_ok_and(|response| {
+            matches!(response.status, BatchStatus::Final(stated) | BatchStatus::Conflict(stated) if stated == *execution)
+        })
+    };
+    // One response states it, so the usual single one needs no parsing.
+    let (last, earlier) = responses.split_last()?;
+    let response = earlier.iter().find(|(_, body)| states_execution(body));
+    Some(response.unwrap_or(last).0)
 }
 
 /// Records the attempts of the current task's submission, and ignores all other requests.
@@ -40,7 +58,8 @@ impl Observer for AttemptObserver {
         let validator = exchange.validator.0 as usize;
         let (is_refusal, error) = match result {
             Ok(response) if response.status < 300 => {
-                return SUBMISSION.with(|state| state.last_responder.set(Some(validator)));
+                let entry = (validator, response.body.clone());
+                return SUBMISSION.with(|state| state.responses.borrow_mut().push(entry));
             }
             Ok(response) => {
                 let body = serde_json::from_slice::<ErrorResponse>(&response.body);
@@ -92,16 +111,19 @@ impl Session {
         let submission = async {
             (
                 client.submit_batch_with(&batch, options).await,
-                SUBMISSION.with(|state| state.last_responder.get()),
+                SUBMISSION.with(|state| state.responses.take()),
             )
         };
         let state = SubmissionState {
             session: self.clone(),
-            last_responder: Cell::new(None),
+            responses: RefCell::default(),
         };
-        let (result, responder) = SUBMISSION.scope(state, submission).await;
+        let (result, responses) = SUBMISSION.scope(state, submission).await;
         let latency_us = self.clock.get_time_us() - plan.scheduled_us;
-        let validator = responder.filter(|_| result.is_ok());
+        let validator = result
+            .as_ref()
+            .ok()
+            .and_then(|execution| find_acknowledging_validator(&responses, execution));
         let result = match result {
             Ok(execution) => {
                 self.max_height
@@ -124,5 +146,46 @@ impl Session {
             validator,
             result,
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::{Digest, Height, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn pending_response_is_not_an_acknowledgement() {
+        let execution = saltmarsh_api::Execution {
+            digest: Digest::ZERO,
+            height: Height(125),
+            timestamp_ms: 0,
+            first_index: 0,
+            outcomes: vec![Outcome::Settled],
+        };
+        let build_body = |status, finalized_height| {
+            let response = BatchResponse {
+                status,
+                claims: Bytes::new(),
+                finalized_height,
+            };
+            Bytes::from(serde_json::to_vec(&response).unwrap())
+        };
+        let mut responses = [
+            (
+                7,
+                build_body(BatchStatus::Final(execution.clone()), Height(125)),
+            ),
+            (3, build_body(BatchStatus::Pending, Height(123))),
+            (4, build_body(BatchStatus::Unknown, Height(124))),
+        ];
+        for _ in 0..responses.len() {
+            assert_eq!(
+                find_acknowledging_validator(&responses, &execution),
+                Some(7)
+            );
+            responses.rotate_left(1);
+        }
     }
 }
