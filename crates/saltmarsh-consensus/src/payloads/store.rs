@@ -357,8 +357,28 @@ impl PayloadStore {
         }
     }
 
-    /// Returns the valid blocks with a certificate that are not in the WAL yet, parents first.
+    /// Marks the ancestors of each valid block with a certificate, which `add_candidate` skips
+    /// beyond [`REPAIR_DEPTH`]. They are all valid, so this causes no repair.
+    fn certify_valid_ancestors(&mut self) {
+        let mut digests: Vec<_> = self
+            .candidates
+            .values()
+            .filter(|candidate| candidate.is_certified && candidate.verdict == Some(Verdict::Valid))
+            .filter_map(|candidate| Some(candidate.header.as_ref()?.parent))
+            .collect();
+        while let Some(digest) = digests.pop() {
+            if let Some(ancestor) = self.candidates.get_mut(&digest)
+                && !mem::replace(&mut ancestor.is_certified, true)
+            {
+                digests.extend(ancestor.header.as_ref().map(|header| header.parent));
+            }
+        }
+    }
+
+    /// Returns the valid blocks with a certificate, and their ancestors, that are not in the WAL
+    /// yet, parents first (D1, D2).
     pub fn take_unjournaled_blocks(&mut self) -> Vec<Block> {
+        self.certify_valid_ancestors();
         let candidates = self.candidates.values_mut().filter(|candidate| {
             candidate.is_certified
                 && !candidate.is_journaled
