@@ -2,7 +2,7 @@
 
 use saltmarsh_ledger::InvalidBlock;
 use saltmarsh_storage::StorageError;
-use saltmarsh_types::{DecodeError, Epoch, Height, UnsupportedProtocol, View};
+use saltmarsh_types::{DecodeError, Digest, Epoch, Height, UnsupportedProtocol, View};
 
 use crate::Fork;
 
@@ -21,6 +21,10 @@ pub enum EngineError {
         "peers hold a vote in view {view} that has this validator's signature but is absent from its WAL; another process uses the same voting key"
     )]
     ForeignVote { view: View },
+    #[error(
+        "this validator has signed the restart block {digest}, and must not vote before that block is final; run `saltmarsh validator recover finish` with a quorum of votes"
+    )]
+    UnfinishedRestart { digest: Digest },
     #[error("{0}; keep the data directory, and follow \"A forked chain\" in docs/operations.md")]
     Forked(Box<Fork>),
     #[error("a WAL record with a valid checksum does not decode: {0}")]

@@ -65,7 +65,9 @@ impl NodeError {
             | Self::Config(_)
             | Self::Genesis(_)
             | Self::Duplicate { .. }
-            | Self::Engine(EngineError::ForeignVote { .. })
+            | Self::Engine(
+                EngineError::ForeignVote { .. } | EngineError::UnfinishedRestart { .. },
+            )
             | Self::Storage(StorageError::Locked { .. } | StorageError::Mismatch { .. }) => {
                 CONFIG_ERROR
             }

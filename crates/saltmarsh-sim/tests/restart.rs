@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltmarsh_consensus::{Body, TermLayout};
 use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
-use saltmarsh_engine::{Destination, Now, open_engine};
+use saltmarsh_engine::{Destination, EngineError, Now, open_engine};
 use saltmarsh_sim::{Cluster, FilterAction};
 use saltmarsh_storage::{FileSystem, MemoryFileSystem};
 use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
@@ -116,15 +116,19 @@ impl StoppedNetwork {
                     .list_votes(node)
                     .all(|vote| vote.view < votes[0].vote.view)
             );
+            let (config, disk) = (
+                self.cluster.get_engine_config(node).clone(),
+                Arc::new(self.disks[node].clone()),
+            );
+            assert!(matches!(
+                open_engine(config.clone(), disk.clone(), 0, NOW),
+                Err(EngineError::UnfinishedRestart { .. })
+            ));
             height = self
                 .open_validator(node)
                 .finish_restart(&votes)
                 .unwrap()
                 .height;
-            let (config, disk) = (
-                self.cluster.get_engine_config(node).clone(),
-                Arc::new(self.disks[node].clone()),
-            );
             let store = &open_engine(config, disk, 0, NOW)
                 .unwrap()
                 .services

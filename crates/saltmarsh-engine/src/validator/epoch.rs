@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, Config, Consensus, InitialState, Message, Status};
+use saltmarsh_types::Vote;
 
+use super::restart::find_unfinished_vote;
 use super::{Activity, Destination, Validator};
 use crate::{EngineError, Now};
 
@@ -33,6 +35,9 @@ impl Validator {
             .protocol_version()
             .check_supported()
             .map_err(|cause| EngineError::UnsupportedEpoch { epoch, cause })?;
+        let tip_view = self.ledger.get_finalized_header().view;
+        let restart_vote =
+            find_unfinished_vote(&self.unreplayed_records, &self.validators, tip_view);
         self.consensus = if has_replayed_all {
             self.start_consensus(now)
         } else {
@@ -40,6 +45,9 @@ impl Validator {
         };
         if self.consensus.is_err() {
             self.advertise_position();
+        } else if let Some(Vote { digest, .. }) = restart_vote {
+            // R6: other operators can still complete the restart block's finalization.
+            return Err(EngineError::UnfinishedRestart { digest });
         }
         Ok(())
     }

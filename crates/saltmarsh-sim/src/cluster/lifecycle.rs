@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use saltmarsh_engine::{Components, Driver, EngineError, Now};
 use saltmarsh_storage::{MemoryFileSystem, StorageError};
+use saltmarsh_types::VoteKind;
 
 use super::{Cluster, NodeIndex};
 use crate::coverage::CodePath;
@@ -78,6 +79,14 @@ impl Cluster {
         };
         let path = match &error {
             EngineError::ForeignVote { .. } if self.checker.may_have_foreign_votes(node) => None,
+            // A test signs a restart block through `damage_disk`. No other vote may look like that.
+            EngineError::UnfinishedRestart { digest }
+                if self
+                    .list_votes(node)
+                    .all(|vote| vote.kind != VoteKind::Finalize || vote.digest != *digest) =>
+            {
+                None
+            }
             EngineError::Storage(StorageError::Io { .. }) if state.has_disk_fault => {
                 Some(CodePath::StorageFailure)
             }

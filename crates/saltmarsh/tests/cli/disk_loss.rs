@@ -249,6 +249,9 @@ fn restart_refuses_operator_mistakes() {
     );
 
     assert_result(0, &sign_arguments, 0, "Wrote");
+    network
+        .run_command("node --config validators/0/node.toml")
+        .assert_result(78, "recover finish");
     assert_result(0, "recover finish 0.vote 0.vote", 1, "the quorum is 2");
     assert_result(1, "recover finish 0.vote", 1, "signed no restart block");
     network.restart_network(&[0, 1], &sign_arguments);

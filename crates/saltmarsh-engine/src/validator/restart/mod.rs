@@ -22,6 +22,7 @@ use saltmarsh_types::{
 
 pub use self::error::RestartError;
 pub use self::plan::RestartPlan;
+pub(super) use self::plan::find_unfinished_vote;
 use self::plan::index_blocks;
 pub use self::report::{Report, SignedReport};
 use super::{Validator, open_engine};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use saltmarsh_consensus::{Term, TermLayout};
+use saltmarsh_consensus::{Record, Term, TermLayout};
 use saltmarsh_types::{Block, Digest, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind};
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
@@ -95,10 +95,10 @@ impl StoppedValidator {
         }
         self.execute_blocks(&blocks)?;
 
-        let layout = TermLayout::new(self.validators());
-        let highest_term =
-            layout.get_term(certified_votes.last().map_or(tip.view, |vote| vote.view));
-        let view = layout.get_first_view(Term(highest_term.0 + TERM_GAP));
+        let view = get_restart_view(
+            TermLayout::new(self.validators()),
+            certified_votes.last().map_or(tip.view, |vote| vote.view),
+        );
         let mut header = blocks.last().map_or(tip, |block| block.header.clone());
         let mut counts = count_intact_members(self.validators(), &reports);
         let ledger = &self.validator.ledger;
@@ -184,6 +184,37 @@ impl StoppedValidator {
             ledger.set_state_root(job.block_digest(), job.run().state_root());
         }
     }
+}
+
+/// Returns the own vote for a restart block above `tip_view` in the epoch of `validators`.
+///
+/// Any other finalize vote follows a certificate of its view (D1), whereas this one is at least
+/// [`TERM_GAP`] terms above the tip and every certificate in its signer's report.
+pub(in crate::validator) fn find_unfinished_vote(
+    records: &[Record],
+    validators: &ValidatorSet,
+    tip_view: View,
+) -> Option<Vote> {
+    let layout = TermLayout::new(validators);
+    let records = records
+        .iter()
+        .filter(|record| record.get_position().0 == validators.epoch());
+    let certified_view = records
+        .clone()
+        .filter(|record| matches!(record, Record::Certificate(_)))
+        .map(|record| record.get_position().1)
+        .fold(tip_view, View::max);
+    let min_view = get_restart_view(layout, certified_view);
+    records
+        .filter_map(|record| match record {
+            Record::Vote(message) => Some(message.signed.vote),
+            _ => None,
+        })
+        .find(|vote| vote.kind == VoteKind::Finalize && vote.view >= min_view)
+}
+
+fn get_restart_view(layout: TermLayout, certified_view: View) -> View {
+    layout.get_first_view(Term(layout.get_term(certified_view).0 + TERM_GAP))
 }
 
 pub(super) fn index_blocks<'a>(
