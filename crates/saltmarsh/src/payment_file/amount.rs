@@ -2,8 +2,10 @@
 //! interpretation, whatever the other rows contain.
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
 pub enum AmountUnit {
     /// 1250 is 1,250.00
     Major,
@@ -11,7 +13,8 @@ pub enum AmountUnit {
     Minor,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
 pub enum DecimalSeparator {
     /// 1,234.50
     Point,
@@ -39,7 +42,7 @@ impl AmountFormat<'_> {
             .map(|separator| split_decimal(number, self.decimal_separator.unwrap_or(separator)));
         let (integer, fraction) = match candidates {
             [Some(first), Some(second)] if first != second => bail!(
-                "is ambiguous: its separator can mark decimals or thousands; pass --decimal-separator point or comma"
+                "is ambiguous: its separator can mark decimals or thousands; pass --decimal-separator point or comma, or set decimal_separator in a mapping"
             ),
             [Some(parts), _] | [_, Some(parts)] => parts,
             _ if number.is_empty() => bail!("is empty"),
@@ -58,7 +61,7 @@ impl AmountFormat<'_> {
             }
             Some(AmountUnit::Minor) => 0,
             None if !is_major_notation && self.currency_scale > 0 => bail!(
-                "is ambiguous: it can be {currency} or minor units; name the column amount_{currency} or amount_minor_units, or pass --amount-unit major or minor"
+                "is ambiguous: it can be {currency} or minor units; name the column amount_{currency} or amount_minor_units, pass --amount-unit major or minor, or set amount_unit in a mapping"
             ),
             _ => usize::from(self.currency_scale),
         };
@@ -77,8 +80,15 @@ impl AmountFormat<'_> {
             .with_context(|| format!("exceeds the limit of {} minor units", u64::MAX))
     }
 
+    /// Also accepts `-1.00`, `1.00-` and `(1.00)`, for rows that only count toward a total.
+    pub fn parse_signed_amount(&self, text: &str) -> Option<i128> {
+        let magnitude = text.replace(['-', '(', ')'], "");
+        let amount = i128::from(self.parse_amount(magnitude.trim()).ok()?);
+        Some(if magnitude == text { amount } else { -amount })
+    }
+
     pub fn is_currency(&self, text: &str) -> bool {
-        self.strip_currency(&text.to_uppercase()) == Some("")
+        text == self.currency || self.strip_currency(&text.to_uppercase()) == Some("")
     }
 
     /// Whether `text` is a decimal number in any notation, with any sign and currency.

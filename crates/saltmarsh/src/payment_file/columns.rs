@@ -1,335 +1,249 @@
-//! The meaning of each column. A column that is not sent must not contradict the payment, so its
-//! name and its values are both checked, unless the user passes `--ignore-column`.
+//! The role of each column. It comes from the mapping or from one of a few exact names; any other
+//! column can withhold or change a payment, so the file is refused until the user decides.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
+use saltmarsh_types::Reference;
 
 use super::amount::{AmountFormat, AmountUnit};
-use super::date::{parse_latest_time, parse_numeric_date};
+use super::mapping::{Condition, Mapping, Role, normalize_name};
+use super::table::Table;
 
 const MAX_COLUMNS: usize = 64;
+const REQUIRED_ROLES: [Role; 3] = [Role::Payer, Role::Payee, Role::Amount];
 
-const CURRENCY_WORDS: &str =
-    "CURRENCY CURRENCYCODE CCY CUR CURR WÄHRUNG WAEHRUNG DEVISE MONEDA DIVISA MOEDA";
-const REFERENCE_WORDS: &str = "REFERENCE REF UETR UUID ENDTOENDID E2E REFERENZ";
-/// With another word, as in `Employee UUID`, a reference can recur in later payments.
-const PAYMENT_REFERENCE_WORDS: &str = "PAYMENT PMT TRANSACTION TXN TX TRANSFER INSTRUCTION UNIQUE \
-     REFERENCE REF REFERENZ UETR UUID ENDTOEND ENDTOENDID END TO E2E ID IDENTIFIER NO NR NUMBER";
-const DATE_WORDS: &str = "DATE DT DATUM FECHA VALUEDATE VALUTA EXECUTE EXECUTION SCHEDULED DUE";
-const SCHEDULING_WORDS: &str = "EXECUTE EXECUTION SCHEDULED VALUE SETTLEMENT";
-/// With one of these words and no scheduling word, a date or amount only describes the payment.
-const DESCRIPTIVE_WORDS: &str = "INVOICE ORDER PERIOD START END UNTIL EXPIRY EXPIRATION BIRTH HIRE \
-     CREATED CREATION DOCUMENT PRINT EXPORT REPORT";
-const TEXT_WORDS: &str = "NOTE NOTES COMMENT COMMENTS MEMO DESCRIPTION NAME NARRATIVE REMITTANCE";
-const STATUS_WORDS: &str = "STATUS STATUT";
-const APPROVAL_WORDS: &str = "APPROVED APPROVAL";
-const AMOUNT_WORDS: &str = "AMOUNT FEE FEES CHARGE CHARGES FX EXCHANGE MULTIPLIER SCALE SIGN";
-const INSTRUCTION_WORDS: &str = "FREQUENCY RECURRING RECURRENCE REPEAT HOLD SKIP EXCLUDE EXCLUDED \
-     CANCEL CANCELLED CANCELED CANCELLATION VOID PAID REVERSAL";
-
-/// Statuses of a payment that is to be made. A results file supplies the last two.
-const PAYABLE_STATUSES: &str = "APPROVED AUTHORIZED AUTHORISED READY NEW OPEN UNPAID DUE OVERDUE \
-     OUTSTANDING ACTIVE OK YES Y TRUE APPROUVÉ VALIDÉ REJECTED UNSENT";
-/// Words of a title that withdraw the payments, or scale their amounts.
-const CONTRADICTING_TITLE_WORDS: &str =
-    "DRAFT CANCELLED CANCELED VOID THOUSAND THOUSANDS MILLION MILLIONS '000 '000S 000S";
-const NEUTRAL_VALUES: &str = "NO N FALSE NONE ONCE +";
-/// Values that withdraw a payment, reverse its direction or scale its amount.
-const CONTRADICTING_VALUES: &str = "CANCELLED CANCELED VOID HOLD ONHOLD DONOTPAY PAID SETTLED \
-     DRAFT REVERSAL DEBIT DBIT DIRECTDEBIT COLLECTION INCOMING THOUSANDS MILLIONS \
-     ANNULÉ ANNULE STORNIERT ANULADO CANCELADO ANNULLATO";
-const CREDIT_VALUES: &str = "C CR CREDIT CRDT";
-/// The ISO 4217 codes of widely traded currencies, without those that are English words.
-const CURRENCY_VALUES: &str = "AED AUD BGN BRL CAD CHF CNH CNY CZK DKK EUR GBP HKD HUF IDR ILS INR \
-     ISK JPY KRW MXN MYR NGN NOK NZD PLN RON RUB SAR SEK SGD THB TWD UAH USD ZAR $ £ ¥ €";
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Column {
-    Payer,
-    Payee,
-    Amount,
-    Reference,
-    Currency,
-    BatchId,
-    /// Not sent, but copied to the results.
-    Extra(Check),
+/// Assigns roles to the names in a header.
+pub struct RoleResolver<'a> {
+    /// By normalized name.
+    mapped_roles: HashMap<String, &'a Role>,
+    format: AmountFormat<'a>,
 }
 
-/// What the values of a column that is not sent must satisfy.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Check {
-    /// Free text, or a column in `--ignore-column`.
-    Nothing,
-    Currency,
-    ExecutionDate,
-    Status,
-    /// Like `Status`, but an empty value withholds the payment.
-    Approval,
-    /// A debit or credit indicator, which must say credit.
-    Direction,
-    /// Any date, amount or UUID, but no word that contradicts the payment.
-    Description,
-    /// The column asks for something that a transfer cannot do.
-    Unsupported,
-    /// The name is unknown, so no value may look like an instruction.
-    Value,
+impl<'a> RoleResolver<'a> {
+    pub fn new(mapping: &'a Mapping, format: AmountFormat<'a>) -> Self {
+        let entries = mapping.columns.iter();
+        Self {
+            mapped_roles: entries
+                .map(|(name, role)| (normalize_name(name), role))
+                .collect(),
+            format,
+        }
+    }
+
+    /// Returns the table at the first row that names two of the payer, the payee and the amount.
+    pub fn find_header<'t>(&self, text: &'t str) -> Option<Table<'t>> {
+        Table::find_header(text, |table| {
+            let names = table.record.iter().map(normalize_name);
+            let roles: Vec<_> = names
+                .filter_map(|name| match self.mapped_roles.get(&name) {
+                    Some(&role) => REQUIRED_ROLES.contains(role).then(|| role.clone()),
+                    None => self.find_standard_role(&name),
+                })
+                .collect();
+            REQUIRED_ROLES
+                .iter()
+                .filter(|role| roles.contains(role))
+                .count()
+                >= 2
+        })
+    }
+
+    fn find_standard_role(&self, normalized_name: &str) -> Option<Role> {
+        Some(match normalized_name {
+            "PAYER" | "PAYERACCOUNT" | "FROM" | "FROMACCOUNT" => Role::Payer,
+            "PAYEE" | "PAYEEACCOUNT" | "TO" | "TOACCOUNT" => Role::Payee,
+            "AMOUNT" => Role::Amount,
+            name if find_amount_unit(name, &self.format).is_some() => Role::Amount,
+            "ENDTOENDID" | "UETR" | "REFERENCE" | "PAYMENTREFERENCE" | "REF" => Role::Reference,
+            "CURRENCY" | "CURRENCYCODE" | "CCY" => Role::Currency,
+            "VALUEDATE" | "EXECUTIONDATE" => Role::ExecutionDate,
+            name if is_free_text(name) => Role::Ignore,
+            _ => return None,
+        })
+    }
+
+    /// Returns the key and the role of each column of `table`, which is at its header.
+    pub fn resolve_roles(&self, table: &Table<'_>) -> Result<Vec<(String, Role)>> {
+        let column_count = table.record.len();
+        ensure!(
+            column_count <= MAX_COLUMNS,
+            "{column_count} columns exceed the limit of {MAX_COLUMNS}"
+        );
+        let keys = list_keys(&table.record);
+        let names: Vec<_> = keys.iter().map(|key| normalize_name(key)).collect();
+        ensure!(
+            !(is_results_header(&names) && names.iter().any(|name| name == "BATCHID")),
+            "the column batch_id marks a results file, whose rows may be paid already; to pay them again, delete that column"
+        );
+        let standard_roles: Vec<_> = names
+            .iter()
+            .map(|name| self.find_standard_role(name))
+            .collect();
+        let count_columns = |role: &Role| {
+            let roles = names
+                .iter()
+                .zip(&standard_roles)
+                .map(|(name, standard_role)| {
+                    self.mapped_roles
+                        .get(name)
+                        .copied()
+                        .or(standard_role.as_ref())
+                });
+            roles.filter(|&other| other == Some(role)).count()
+        };
+        let resolve_role = |index: usize| {
+            let name = names[index].as_str();
+            if let Some(&role) = self.mapped_roles.get(name) {
+                return Some(role.clone());
+            }
+            match standard_roles[index].clone() {
+                Some(role @ (Role::Payer | Role::Payee | Role::Amount | Role::Reference))
+                    if count_columns(&role) > 1 =>
+                {
+                    None
+                }
+                // Text under `Reference` is often the same every month, such as `Rent`.
+                Some(Role::Reference) if name != "ENDTOENDID" && starts_with_text(table, index) => {
+                    None
+                }
+                Some(role) => Some(role),
+                None if table.get_field(index).is_empty() => table
+                    .find_first_value(index)
+                    .is_none()
+                    .then_some(Role::Ignore),
+                None => find_results_role(name).filter(|_| is_results_header(&names)),
+            }
+        };
+        let roles = (0..column_count).map(|index| resolve_role(index).unwrap_or(Role::Undecided));
+        Ok(keys.into_iter().zip(roles).collect())
+    }
 }
 
-pub fn normalize_name(name: &str) -> String {
-    name.to_uppercase().replace(
-        |character: char| character.is_whitespace() || "_-.()[]\"".contains(character),
-        "",
+pub fn is_free_text(normalized_name: &str) -> bool {
+    matches!(
+        normalized_name,
+        "NOTE" | "NOTES" | "MEMO" | "DESCRIPTION" | "NAME" | "PAYERNAME" | "PAYEENAME"
     )
 }
 
-fn is_listed(list: &str, word: &str) -> bool {
-    list.split(' ').any(|listed| listed == word)
+/// Returns the name of each column, or `column N` if it is empty or that of an earlier column.
+fn list_keys(header: &StringRecord) -> Vec<String> {
+    let mut names = HashSet::from([String::new()]);
+    let get_key = |(index, name): (usize, &str)| match names.insert(normalize_name(name)) {
+        true => name.trim().to_owned(),
+        false => format!("column {}", index + 1),
+    };
+    header.iter().enumerate().map(get_key).collect()
 }
 
-/// Returns the words of `name` in upper case, as in `value_date` and `ValueDate`.
-fn split_words(name: &str) -> Vec<String> {
-    let mut text = String::new();
-    for character in name.chars() {
-        if character.is_uppercase() && text.ends_with(char::is_lowercase) {
-            text.push(' ');
-        }
-        text.push(character);
-    }
-    text.split(|character: char| !character.is_alphanumeric())
-        .filter(|word| !word.is_empty())
-        .map(str::to_uppercase)
-        .collect()
+fn is_results_header(normalized_names: &[String]) -> bool {
+    normalized_names
+        .iter()
+        .take(3)
+        .eq(["LINE", "STATUS", "REASON"])
 }
 
-pub fn classify_column(name: &str) -> Column {
-    match normalize_name(name).trim_end_matches("ACCOUNT") {
-        "PAYER" | "FROM" => Column::Payer,
-        "PAYEE" | "TO" => Column::Payee,
-        "REFERENCE" | "UETR" => Column::Reference,
-        "CURRENCY" | "CURRENCYCODE" | "CCY" => Column::Currency,
-        "BATCHID" => Column::BatchId,
-        "PAY" | "PAY?" | "INCLUDE" | "INCLUDE?" | "SELECTED" => Column::Extra(Check::Approval),
-        "D/C" | "C/D" | "DR/CR" | "CR/DR" | "DRCR" | "DEBIT/CREDIT" | "CREDIT/DEBIT"
-        | "CDTDBTIND" => Column::Extra(Check::Direction),
-        normalized if normalized.starts_with("AMOUNT") => Column::Amount,
-        normalized if normalized.contains("ENDTOEND") => Column::Extra(Check::Value),
-        _ => Column::Extra(select_check(name)),
+/// Rows of a results file can be copied to a new file to retry them.
+fn find_results_role(normalized_name: &str) -> Option<Role> {
+    match normalized_name {
+        "LINE" | "REASON" | "INDEX" | "HEIGHT" | "TIME" => Some(Role::Ignore),
+        "STATUS" => Some(Role::Condition(Condition {
+            pay: vec!["rejected".into(), "unsent".into()],
+            skip: Vec::new(),
+        })),
+        _ => None,
     }
 }
 
-/// A word that can stop a payment outranks one that only describes it, as in `Invoice paid`.
-fn select_check(name: &str) -> Check {
-    let mut words = split_words(name);
-    words.push(normalize_name(name));
-    let has_word = |list| words.iter().any(|word| is_listed(list, word));
-    let is_descriptive = has_word(DESCRIPTIVE_WORDS);
-    let is_date = has_word(DATE_WORDS) && (!is_descriptive || has_word(SCHEDULING_WORDS));
-    [
-        (has_word(CURRENCY_WORDS), Check::Currency),
-        (has_word(INSTRUCTION_WORDS), Check::Unsupported),
-        (has_word(STATUS_WORDS) && !has_word("DATE"), Check::Status),
-        (is_date, Check::ExecutionDate),
-        (has_word(APPROVAL_WORDS) && !has_word("BY"), Check::Approval),
-        (is_descriptive, Check::Description),
-        (has_word(AMOUNT_WORDS), Check::Unsupported),
-        (
-            has_word(TEXT_WORDS) && !has_word(REFERENCE_WORDS),
-            Check::Nothing,
-        ),
-    ]
-    .into_iter()
-    .find_map(|(is_match, check)| is_match.then_some(check))
-    .unwrap_or(Check::Value)
+/// Whether the first value of the column with `index` is not a UUID.
+fn starts_with_text(table: &Table<'_>, index: usize) -> bool {
+    table
+        .find_first_value(index)
+        .is_some_and(|value| value.parse::<Reference>().is_err())
 }
 
-/// Whether `name` says that its values identify one payment, not a payee or a contract.
-fn is_payment_reference(name: &str) -> bool {
-    let (words, normalized) = (split_words(name), normalize_name(name));
-    normalized != "UUID"
-        && (normalized.contains("ENDTOEND")
-            || words.iter().any(|word| is_listed(REFERENCE_WORDS, word)))
-        && (words.iter()).all(|word| is_listed(PAYMENT_REFERENCE_WORDS, word))
+/// Returns the unit that a name such as `amount_EUR` states.
+pub fn find_amount_unit(normalized_name: &str, format: &AmountFormat<'_>) -> Option<AmountUnit> {
+    match normalized_name.strip_prefix("AMOUNT")? {
+        "MINOR" | "MINORUNITS" | "INMINORUNITS" => Some(AmountUnit::Minor),
+        suffix => matches!(format.strip_currency(suffix)?, "" | "IN").then_some(AmountUnit::Major),
+    }
 }
 
-/// Accepts every common spelling, also those that a reference must not use.
-pub fn is_uuid(text: &str) -> bool {
-    let digits = text.trim_start_matches("urn:uuid:").bytes();
-    text.len() >= 32
-        && digits
-            .filter(|byte| !b"-{}".contains(byte))
-            .try_fold(0, |count, byte| {
-                byte.is_ascii_hexdigit().then_some(count + 1)
-            })
-            == Some(32)
-}
-
+/// A header in which every column has a role.
 pub struct Columns {
     pub header: StringRecord,
-    pub meanings: Vec<Column>,
+    pub keys: Vec<String>,
+    pub roles: Vec<Role>,
     pub payer_index: usize,
     pub payee_index: usize,
     pub amount_index: usize,
     pub reference_index: Option<usize>,
+    /// Whether the reference column has its role only because it starts with a UUID.
+    pub requires_uuids: bool,
+    /// The columns that are copied to the results.
+    pub extra_indexes: Vec<usize>,
 }
 
 impl Columns {
-    /// `contains_uuid` tells whether any row has a UUID in the column with the given index.
-    pub fn new(
-        header: StringRecord,
-        ignored_names: &[String],
-        contains_uuid: impl Fn(usize) -> bool,
-    ) -> Result<Self> {
+    pub fn new(table: &Table<'_>, resolver: &RoleResolver<'_>, mapping: &Mapping) -> Result<Self> {
+        let (keys, roles): (Vec<_>, Vec<_>) = resolver.resolve_roles(table)?.into_iter().unzip();
+        let list_indexes = |role: Role| {
+            (0..roles.len())
+                .filter(|&index| roles[index] == role)
+                .collect::<Vec<_>>()
+        };
+        let undecided_keys: Vec<_> = list_indexes(Role::Undecided)
+            .into_iter()
+            .map(|index| &keys[index])
+            .collect();
         ensure!(
-            header.len() <= MAX_COLUMNS,
-            "{} columns exceed the limit of {MAX_COLUMNS}",
-            header.len()
+            undecided_keys.is_empty(),
+            "the columns {undecided_keys:?} can affect the payments, so a mapping must state their roles"
         );
-        let is_ignored = |name: &str| {
-            let name = normalize_name(name);
-            ignored_names
-                .iter()
-                .any(|ignored| normalize_name(ignored) == name)
+        let names: HashSet<_> = keys.iter().map(|key| normalize_name(key)).collect();
+        for (name, role) in &mapping.columns {
+            ensure!(
+                *role == Role::Ignore || names.contains(&normalize_name(name)),
+                "the header lacks the mapping's column {name:?}"
+            );
+        }
+        let find_column = |role| match list_indexes(role)[..] {
+            [first, second, ..] => bail!(
+                "the columns {:?} and {:?} have the same role",
+                keys[first],
+                keys[second]
+            ),
+            ref indexes => Ok(indexes.first().copied()),
         };
-        let has_reference = header
-            .iter()
-            .any(|name| classify_column(name) == Column::Reference);
-        let get_meaning = |(index, name)| match classify_column(name) {
-            Column::Extra(_) if is_ignored(name) => Column::Extra(Check::Nothing),
-            // `Payment Reference` holds a UETR in some files, and free text in others.
-            Column::Extra(Check::Value)
-                if !has_reference && is_payment_reference(name) && contains_uuid(index) =>
-            {
-                Column::Reference
-            }
-            column => column,
-        };
-        let meanings: Vec<_> = header.iter().enumerate().map(get_meaning).collect();
-        let find_column = |column| {
-            let mut indexes = (0..header.len()).filter(|&index| meanings[index] == column);
-            match (indexes.next(), indexes.next()) {
-                (Some(first), Some(second)) => bail!(
-                    "the columns {:?} and {:?} have the same meaning; rename one",
-                    &header[first],
-                    &header[second]
-                ),
-                (index, _) => Ok(index),
-            }
-        };
+        let reference_index = find_column(Role::Reference)?;
+        let has_reference_parts =
+            mapping.references_per_payee || roles.contains(&Role::ReferencePart);
         ensure!(
-            find_column(Column::BatchId)?.is_none(),
-            "the column batch_id marks a results file, whose rows may be paid already; to pay them again, delete that column"
+            reference_index.is_some() || !has_reference_parts,
+            "\"reference_part\" and references_per_payee need a column with the role \"reference\""
         );
+        let is_extra = |&index: &usize| match roles[index] {
+            Role::Payer | Role::Payee | Role::Amount | Role::Currency => false,
+            Role::Reference => has_reference_parts || starts_with_text(table, index),
+            _ => true,
+        };
         Ok(Self {
-            amount_index: find_column(Column::Amount)?
-                .context("the header has no amount column")?,
-            payer_index: find_column(Column::Payer)?.context("the header has no payer column")?,
-            payee_index: find_column(Column::Payee)?.context("the header has no payee column")?,
-            reference_index: find_column(Column::Reference)?,
-            header,
-            meanings,
+            amount_index: find_column(Role::Amount)?.context("the header has no amount column")?,
+            payer_index: find_column(Role::Payer)?.context("the header has no payer column")?,
+            payee_index: find_column(Role::Payee)?.context("the header has no payee column")?,
+            reference_index,
+            requires_uuids: reference_index
+                .map(|index| normalize_name(&keys[index]))
+                .is_some_and(|name| {
+                    name != "ENDTOENDID" && !resolver.mapped_roles.contains_key(&name)
+                }),
+            extra_indexes: (0..roles.len()).filter(is_extra).collect(),
+            header: table.record.clone(),
+            keys,
+            roles,
         })
     }
-
-    pub fn list_extra_indexes(&self) -> Vec<usize> {
-        (0..self.meanings.len())
-            .filter(|&index| matches!(self.meanings[index], Column::Extra(_)))
-            .collect()
-    }
-}
-
-/// Checks `value`, which is not sent. An error message continues the phrase `NAME "VALUE"`.
-pub fn check_value(
-    check: Check,
-    value: &str,
-    format: &AmountFormat<'_>,
-    now: jiff::Timestamp,
-) -> Result<()> {
-    if value.is_empty() && check != Check::Approval {
-        return Ok(());
-    }
-    let check_time = |time: jiff::Timestamp| {
-        ensure!(
-            time <= now,
-            "can mean {time}, but a payment executes at once, and the network's time is {now:.0}"
-        );
-        Ok(())
-    };
-    match check {
-        Check::Nothing => {}
-        Check::Currency => ensure!(
-            format.is_currency(value),
-            "is not the network's currency {}",
-            format.currency
-        ),
-        Check::ExecutionDate => check_time(
-            parse_latest_time(value)
-                .or_else(|| parse_numeric_date(value))
-                .context("is not a date such as 2027-01-31")?,
-        )?,
-        Check::Status | Check::Approval => ensure!(
-            is_listed(PAYABLE_STATUSES, &normalize_name(value)),
-            "does not state that the payment is to be made"
-        ),
-        Check::Direction => ensure!(
-            is_listed(CREDIT_VALUES, &normalize_name(value)),
-            "does not state that the payee is credited"
-        ),
-        Check::Unsupported => ensure!(
-            // The accounting format writes zero as a dash.
-            (format.strip_currency(value).unwrap_or(value).bytes())
-                .all(|byte| b"0.,-".contains(&byte))
-                || is_listed(NEUTRAL_VALUES, &normalize_name(value)),
-            "can change the payment, but only the amount column is paid, once and in full"
-        ),
-        Check::Value if is_listed(CURRENCY_VALUES, &value.to_uppercase()) => {
-            check_value(Check::Currency, value, format, now)?;
-        }
-        Check::Description => ensure!(
-            !is_listed(CONTRADICTING_VALUES, &normalize_name(value)),
-            "contradicts a payment of the amount from the payer to the payee"
-        ),
-        Check::Value => {
-            check_value(Check::Description, value, format, now)?;
-            parse_latest_time(value).map_or(Ok(()), check_time)?;
-        }
-    }
-    Ok(())
-}
-
-/// Checks that `line`, which is above the header, does not change the payments below it.
-pub fn check_title(line: &str, format: &AmountFormat<'_>, now: jiff::Timestamp) -> Result<()> {
-    let is_separator = |character| ":,;\t|".contains(character);
-    let is_padding = |character| is_separator(character) || " \"".contains(character);
-    let line = line.trim_matches(is_padding);
-    let (name, value) = line.split_once(is_separator).unwrap_or_default();
-    let value = value.trim_matches(is_padding);
-    let check = match classify_column(name) {
-        Column::Currency | Column::Extra(Check::Currency) => Check::Currency,
-        Column::Extra(Check::ExecutionDate | Check::Status) => Check::Value,
-        _ => Check::Nothing,
-    };
-    check_value(check, value, format, now)
-        .map_err(|reason| anyhow!("{name} {value:?} {reason}"))?;
-
-    ensure!(
-        !normalize_name(line).contains("DONOTPAY"),
-        "it withdraws the payments"
-    );
-    let has_execution_date = select_check(line) == Check::ExecutionDate;
-    for word in line.split(|character| is_padding(character) || "()[]".contains(character)) {
-        let upper = word.trim_end_matches('.').to_uppercase();
-        ensure!(
-            !(is_listed(CONTRADICTING_TITLE_WORDS, &upper)
-                || upper.strip_prefix(['K', 'M', 'T']) == Some(format.currency)
-                || (is_listed("CENTS PENCE", &upper) && format.unit != Some(AmountUnit::Minor))),
-            "{word:?} can withdraw the payments or scale their amounts; if it does not, delete it"
-        );
-        if is_listed(CURRENCY_VALUES, word)
-            || (has_execution_date && parse_latest_time(word).is_some())
-        {
-            check_value(Check::Value, word, format, now)
-                .map_err(|reason| anyhow!("{word:?} {reason}"))?;
-        }
-    }
-    Ok(())
 }

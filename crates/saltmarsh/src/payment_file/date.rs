@@ -1,9 +1,10 @@
-//! Dates as spreadsheets format them. Only their order against the present matters, so an
-//! ambiguous date such as `01/02/2027` counts as its latest interpretation. The zone is UTC.
+//! Dates as spreadsheets format them. A date such as `01/02/2027` has several interpretations
+//! unless the mapping states the order. The zone is UTC.
 
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
+use serde::{Deserialize, Serialize};
 
 use super::amount::is_digits;
 
@@ -23,51 +24,100 @@ const MONTHS: [&str; 12] = [
     "DEC DEZ DÉC DIC",
 ];
 
-/// Parses three date components, optionally followed by a time.
-pub fn parse_latest_time(text: &str) -> Option<Timestamp> {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DateOrder {
+    #[serde(rename = "day_first")]
+    DayMonthYear,
+    #[serde(rename = "month_first")]
+    MonthDayYear,
+    #[serde(rename = "year_first")]
+    YearMonthDay,
+}
+
+impl DateOrder {
+    const ALL: [Self; 3] = [Self::DayMonthYear, Self::MonthDayYear, Self::YearMonthDay];
+
+    fn parse_components(self, [first, second, third]: [&str; 3]) -> Option<Date> {
+        build_date(match self {
+            Self::DayMonthYear => [third, second, first],
+            Self::MonthDayYear => [third, first, second],
+            Self::YearMonthDay => [first, second, third],
+        })
+    }
+
+    /// Parses six or eight `digits` without separators.
+    fn parse_digits(self, digits: &str) -> Option<Date> {
+        let first_length = if self == Self::YearMonthDay {
+            digits.len() - 4
+        } else {
+            2
+        };
+        let (first, rest) = digits.split_at(first_length);
+        self.parse_components([first, &rest[..2], &rest[2..]])
+    }
+}
+
+/// Returns the earliest and the latest time that `text` can mean.
+pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timestamp, Timestamp)> {
+    let convert_range = |time| convert_to_timestamp(time).map(|timestamp| (timestamp, timestamp));
     if text.get(4..5) == Some("-") {
-        if let Ok(timestamp) = text.parse() {
-            return Some(timestamp);
+        // Only text that is longer than a date can have an offset.
+        if let Some(Ok(timestamp)) = (text.len() > "2027-01-31".len()).then(|| text.parse()) {
+            return Some((timestamp, timestamp));
         }
         if let Ok(time) = text.parse() {
-            return convert_to_timestamp(time);
+            return convert_range(time);
         }
     }
+    let digits = Some(text.strip_suffix(".0").unwrap_or(text)).filter(|text| is_digits(text));
+    let (dates, time) = match digits {
+        // A spreadsheet's serial number.
+        Some(digits) if digits.len() == 5 => {
+            return convert_range(
+                (Date::constant(1899, 12, 30) + digits.parse::<i32>().ok()?.days()).into(),
+            );
+        }
+        Some(digits) if matches!(digits.len(), 6 | 8) => (
+            DateOrder::ALL.map(|order| order.parse_digits(digits)),
+            Time::midnight(),
+        ),
+        _ => parse_separated_date(text, order)?,
+    };
+    // A date that starts with a four-digit year is valid under every `order`.
+    let has_leading_year = text.get(..4).is_some_and(is_digits)
+        && digits.is_none_or(|digits| digits.len() == 8)
+        && dates[2].is_some();
+    let candidates = DateOrder::ALL
+        .into_iter()
+        .zip(dates)
+        .filter(|&(candidate, _)| has_leading_year || order.is_none_or(|order| order == candidate))
+        .filter_map(|(_, date)| convert_to_timestamp(date?.to_datetime(time)));
+    candidates.clone().min().zip(candidates.max())
+}
+
+/// Returns the date under each of [`DateOrder::ALL`], and the time that follows it.
+fn parse_separated_date(text: &str, order: Option<DateOrder>) -> Option<([Option<Date>; 3], Time)> {
     let text = text.to_uppercase();
     let mut parts = text
         .split(['-', '/', '.', ',', ' '])
         .filter(|part| !part.is_empty())
         .skip_while(|part| is_weekday(part));
-    let [first, second, third] = [parts.next()?, parts.next()?, parts.next()?];
+    let components @ [first, second, _] = [parts.next()?, parts.next()?, parts.next()?];
     let time = match (parts.next(), parts.next()) {
         (None, _) => Time::midnight(),
         (Some(time), suffix) => parse_time(time, suffix)?,
     };
-    let mut orders = vec![[third, second, first]];
-    if first.len() == 4 {
-        orders.push([first, second, third]);
-    }
-    // No common locale puts the month first in a date with dots.
-    if !text.contains('.') || !is_digits(first) {
-        orders.push([third, first, second]);
-    }
-    let date = orders.into_iter().filter_map(build_date).max()?;
-    convert_to_timestamp(date.to_datetime(time))
-}
-
-/// Parses `20270131`, `270131` or a spreadsheet's serial number, which only a column's name tells
-/// from another number.
-pub fn parse_numeric_date(text: &str) -> Option<Timestamp> {
-    let digits = Some(text.strip_suffix(".0").unwrap_or(text)).filter(|text| is_digits(text))?;
-    let date = match digits.len() {
-        5 => Date::constant(1899, 12, 30) + digits.parse::<i32>().ok()?.days(),
-        length @ (6 | 8) => {
-            let (year, rest) = digits.split_at(length - 4);
-            build_date([year, &rest[..2], &rest[2..]])?
-        }
-        _ => return None,
+    // Common locales put the day first in `08.01.27` and `08-Jan-27`.
+    let is_day_first = order.is_none()
+        && is_digits(first)
+        && first.len() <= 2
+        && (text.contains('.') || !is_digits(second));
+    let parse_date = |candidate: DateOrder| {
+        candidate
+            .parse_components(components)
+            .filter(|_| !is_day_first || candidate == DateOrder::DayMonthYear)
     };
-    convert_to_timestamp(date.into())
+    Some((DateOrder::ALL.map(parse_date), time))
 }
 
 fn is_weekday(text: &str) -> bool {
@@ -102,7 +152,8 @@ fn parse_time(text: &str, suffix: Option<&str>) -> Option<Time> {
     let hour = match suffix {
         Some("AM") => hour % 12,
         Some("PM") => hour % 12 + 12,
-        _ => hour,
+        None | Some("UTC" | "GMT") => hour,
+        Some(_) => return None,
     };
     Time::new(hour, minute, 0, 0).ok()
 }

@@ -1,19 +1,19 @@
-//! Turns the text of a payment file into transfers. Every nonempty record below the header becomes
-//! a transfer or an error, unless it repeats the header.
+//! Turns the text of a payment file into transfers. Every nonempty record becomes a transfer, a row
+//! that the mapping skips, a checked title or an error, unless it repeats the header.
 
-use std::collections::HashMap;
-
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
 use rangemap::RangeSet;
-use saltmarsh_types::{AccountId, Reference, Transfer};
+use saltmarsh_types::Transfer;
 
-use super::amount::{AmountFormat, AmountUnit};
-use super::columns::{
-    Check, Column, Columns, check_title, check_value, classify_column, is_uuid, normalize_name,
-};
-use super::structure::{StructureChecker, parse_account_number, resembles_payment};
+use super::amount::AmountFormat;
+use super::columns::{Columns, RoleResolver, find_amount_unit};
+use super::mapping::{Mapping, normalize_name};
+use super::row::RowParser;
+use super::structure::{StructureChecker, check_text, resembles_payment};
 use super::table::{MAX_HEADER_RECORDS, Table};
+use super::titles::{TitleChecker, TitleMatcher, describe_unknown_title, join_words};
+use super::values::ValueChecker;
 
 const MAX_ROWS: usize = 5_000_000;
 
@@ -29,19 +29,22 @@ pub struct PaymentFile {
     pub delimiter: u8,
     pub transfers: Vec<Transfer>,
     pub line_numbers: Vec<usize>,
-    /// The names of the columns that are only copied to the results.
+    /// The earliest Unix time that each transfer's execution date can mean, or 0.
+    pub execution_times_ms: Vec<u64>,
+    /// Whether a reference is derived from text, which is more likely to recur than a UUID.
+    pub has_text_references: bool,
+    /// The names of the columns that are copied to the results.
     pub extra_names: Vec<String>,
     /// `extra_names.len()` fields per transfer.
     pub extra_fields: StringRecord,
+    /// The lines of the rows that the mapping skips.
+    pub skipped_line_numbers: Vec<usize>,
+    /// `extra_names.len()` fields per skipped row.
+    pub skipped_fields: StringRecord,
+    /// The text of the rows that match a title of the mapping.
+    pub titles: Vec<String>,
     /// The evidence that the file was cut off inside its last row.
     pub truncation: Option<String>,
-}
-
-struct RowParser<'a> {
-    columns: &'a Columns,
-    format: AmountFormat<'a>,
-    ledger: &'a LedgerFacts,
-    reference_lines: HashMap<Reference, usize>,
 }
 
 /// Parses `text` and passes each error to `report_error` with its line number.
@@ -50,47 +53,51 @@ struct RowParser<'a> {
 /// Fails if the header or any row is invalid.
 pub fn parse_payments(
     text: &str,
-    format: AmountFormat<'_>,
-    ignored_names: &[String],
+    mut format: AmountFormat<'_>,
+    mapping: &Mapping,
     ledger: &LedgerFacts,
     mut report_error: impl FnMut(usize, anyhow::Error),
 ) -> Result<PaymentFile> {
-    let mut table = find_table(text)?;
-    let header_line = format!("line {}", table.line_number);
-    let contains_uuid = |index| {
-        find_table(text).is_ok_and(|mut table| {
-            std::iter::from_fn(|| {
-                table
-                    .read_record()
-                    .ok()?
-                    .then(|| is_uuid(table.get_field(index)))
-            })
-            .any(|is_match| is_match)
-        })
-    };
-    let columns = Columns::new(table.record.clone(), ignored_names, contains_uuid)
-        .context(header_line.clone())?;
-    let mut parser = RowParser::new(&columns, format, ledger).context(header_line.clone())?;
-    let mut structure = StructureChecker::new(&columns, parser.format);
-    structure
-        .check_quotes(&table, &table.list_quotings())
-        .context(header_line.clone())?;
-    for (index, line) in table.list_previous_lines().enumerate() {
-        parser
-            .check_title(line)
-            .with_context(|| format!("line {} is above the header on {header_line}", index + 1))?;
-    }
+    let resolver = RoleResolver::new(mapping, format);
+    let header = resolver.find_header(text).with_context(|| {
+        format!("none of the first {MAX_HEADER_RECORDS} rows is a header with the columns payer, payee and amount, or with those of a mapping; the file must be CSV, separated by commas, semicolons, tabs or vertical bars")
+    })?;
+    let columns = check_text(&header, &format)
+        .and_then(|_| Columns::new(&header, &resolver, mapping))
+        .with_context(|| format!("line {}", header.line_number))?;
+    let amount_name = &columns.keys[columns.amount_index];
+    let unit = find_amount_unit(&normalize_name(amount_name), &format);
+    format.unit = format.unit.or(unit);
+    ensure!(
+        unit.is_none() || unit == format.unit,
+        "the column {amount_name:?} contradicts --amount-unit or amount_unit"
+    );
 
-    let extra_indexes = columns.list_extra_indexes();
-    let mut file = PaymentFile {
-        delimiter: table.delimiter,
-        extra_names: extra_indexes
-            .iter()
-            .map(|&index| table.get_field(index).into())
-            .collect(),
-        ..PaymentFile::default()
+    let checker = ValueChecker {
+        format,
+        date_order: mapping.date_order,
+        network_time: ledger.time,
     };
-    let mut row_count = 0;
+    let mut parser = FileParser {
+        columns: &columns,
+        format,
+        header_line_number: header.line_number,
+        structure: StructureChecker::new(&columns, format, ledger.account_count),
+        rows: RowParser::new(&columns, checker, ledger, mapping.references_per_payee),
+        title_matcher: TitleMatcher::new(mapping, format),
+        title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
+        file: PaymentFile {
+            delimiter: header.delimiter,
+            extra_names: columns
+                .extra_indexes
+                .iter()
+                .map(|&index| header.get_field(index).into())
+                .collect(),
+            ..PaymentFile::default()
+        },
+    };
+    let mut table = header.rewind();
+    let (mut row_count, mut invalid_count) = (0, 0);
     while table.read_record()? {
         if table.record == columns.header {
             continue;
@@ -100,19 +107,18 @@ pub fn parse_payments(
             row_count <= MAX_ROWS,
             "the file exceeds the limit of {MAX_ROWS} rows"
         );
-        let report_row_error = &mut |error| report_error(table.line_number, error);
-        if let Err(error) = structure.check_row(&table) {
+        let mut is_invalid = false;
+        let mut report_row_error = |error| {
+            is_invalid = true;
+            report_error(table.line_number, error);
+        };
+        if let Err(error) = parser.parse_record(&table, &mut report_row_error) {
             report_row_error(error);
-        } else if let Some(transfer) = parser.parse_row(&table, report_row_error) {
-            file.transfers.push(transfer);
-            file.line_numbers.push(table.line_number);
-            file.extra_fields
-                .extend(extra_indexes.iter().map(|&index| table.get_field(index)));
-            file.truncation = structure.find_truncation(&table, ledger.account_count);
         }
+        invalid_count += usize::from(is_invalid);
     }
-    let mut invalid_count = row_count - file.transfers.len();
-    for &line_number in structure.list_shifted_lines() {
+    let file = parser.file;
+    for &line_number in parser.structure.list_shifted_lines() {
         invalid_count += usize::from(file.line_numbers.binary_search(&line_number).is_ok());
         report_error(
             line_number,
@@ -125,155 +131,76 @@ pub fn parse_payments(
         invalid_count == 0,
         "{invalid_count} of {row_count} rows are invalid"
     );
-    ensure!(row_count > 0, "the file has no rows below its header");
+    ensure!(
+        !file.transfers.is_empty(),
+        "the file has no rows to pay below its header"
+    );
+    parser.title_checker.check_end()?;
     Ok(file)
 }
 
-fn find_table(text: &str) -> Result<Table<'_>> {
-    let is_header = |record: &StringRecord| {
-        let columns: Vec<_> = record.iter().map(classify_column).collect();
-        let required = [Column::Payer, Column::Payee, Column::Amount].iter();
-        required.filter(|column| columns.contains(column)).count() >= 2
-    };
-    Table::find_header(text, is_header).with_context(|| {
-        format!("none of the first {MAX_HEADER_RECORDS} rows is a header with the columns payer, payee and amount; the file must be CSV in UTF-8, separated by commas, semicolons, tabs or vertical bars")
-    })
+struct FileParser<'a> {
+    columns: &'a Columns,
+    format: AmountFormat<'a>,
+    header_line_number: usize,
+    structure: StructureChecker<'a>,
+    rows: RowParser<'a>,
+    title_matcher: TitleMatcher<'a>,
+    title_checker: TitleChecker<'a>,
+    file: PaymentFile,
 }
 
-impl<'a> RowParser<'a> {
-    fn new(
-        columns: &'a Columns,
-        mut format: AmountFormat<'a>,
-        ledger: &'a LedgerFacts,
-    ) -> Result<Self> {
-        let (name, currency) = (&columns.header[columns.amount_index], format.currency);
-        let unit = match normalize_name(name).trim_start_matches("AMOUNT") {
-            "" => None,
-            "MINOR" | "MINORUNITS" | "INMINORUNITS" => Some(AmountUnit::Minor),
-            suffix if matches!(format.strip_currency(suffix), Some("" | "IN")) => {
-                Some(AmountUnit::Major)
-            }
-            _ => {
-                bail!("the column {name:?} is not amount, amount_{currency} or amount_minor_units")
-            }
-        };
-        format.unit = format.unit.or(unit);
-        ensure!(
-            unit.is_none() || unit == format.unit,
-            "the column {name:?} contradicts --amount-unit"
-        );
-        Ok(Self {
-            columns,
-            format,
-            ledger,
-            reference_lines: HashMap::new(),
-        })
-    }
-
-    /// Fails if `line` can be a payment, or changes the rows below it.
-    fn check_title(&self, line: &str) -> Result<()> {
-        ensure!(
-            !resembles_payment(line, self.columns, &self.format),
-            "it can be a payment; move it below the header, or delete it"
-        );
-        check_title(line, &self.format, self.ledger.time)
-    }
-
-    fn parse_row(
+impl FileParser<'_> {
+    /// Adds the current record of `table` to the file. Errors of single fields go to `report_error`.
+    fn parse_record(
         &mut self,
         table: &Table<'_>,
         report_error: &mut impl FnMut(anyhow::Error),
-    ) -> Option<Transfer> {
-        let payer = self
-            .parse_payer(table.get_field(self.columns.payer_index))
-            .map_err(&mut *report_error);
-        let payee = self
-            .parse_account("payee", table.get_field(self.columns.payee_index))
-            .map_err(&mut *report_error);
-        let amount = self.parse_amount(table).map_err(&mut *report_error);
-        let reference = self.parse_reference(table).map_err(&mut *report_error);
-        self.check_other_columns(table, reference != Ok(None))
-            .map_err(&mut *report_error)
-            .ok()?;
-        Some(Transfer {
-            payer: payer.ok()?,
-            payee: payee.ok()?,
-            amount: amount.ok()?,
-            reference: reference.ok()?,
-        })
-    }
-
-    fn check_other_columns(&self, table: &Table<'_>, has_reference: bool) -> Result<()> {
-        for (index, &column) in self.columns.meanings.iter().enumerate() {
-            let (name, value) = (self.columns.header[index].trim(), table.get_field(index));
-            match column {
-                Column::Currency => ensure!(
-                    self.format.is_currency(value),
-                    "currency {value:?} is not the network's currency {}",
-                    self.format.currency
-                ),
-                Column::Extra(Check::Value) if !has_reference && is_uuid(value) => bail!(
-                    "{name} {value:?} would not be sent as the payment's reference; if it identifies this one payment, name the column reference; otherwise pass --ignore-column {name:?}"
-                ),
-                Column::Extra(check) => check_value(check, value, &self.format, self.ledger.time)
-                    .map_err(|reason| anyhow!("{name} {value:?} {reason}; if the column does not affect the payment, pass --ignore-column {name:?}"))?,
-                _ => {}
+    ) -> Result<()> {
+        let record = &table.record;
+        let is_above_header = table.line_number < self.header_line_number;
+        let account_count = self.rows.count_accounts(table);
+        let amount = table.get_field(self.columns.amount_index);
+        if is_above_header || account_count < 2 {
+            check_text(table, &self.format)?;
+            if let Some(title) = self.title_matcher.match_row(record) {
+                self.file
+                    .titles
+                    .extend(title.pattern.map(|_| join_words(record)));
+                return self
+                    .title_checker
+                    .check_row(&title, record, table.line_number);
+            }
+            ensure!(
+                !(is_above_header && resembles_payment(record, &self.format)),
+                "the row can be a payment, but is above the header on line {}",
+                self.header_line_number
+            );
+            if is_above_header || (account_count == 0 && !self.format.is_number(amount)) {
+                return Err(describe_unknown_title(record));
             }
         }
+        self.structure.check_row(table)?;
+        let file = &mut self.file;
+        let extra_fields = self
+            .columns
+            .extra_indexes
+            .iter()
+            .map(|&index| table.get_field(index));
+        if self.rows.is_skipped(table) {
+            let amount = self.format.parse_signed_amount(amount);
+            self.title_checker.add_amounts(0, amount.unwrap_or(0));
+            file.skipped_line_numbers.push(table.line_number);
+            file.skipped_fields.extend(extra_fields);
+        } else if let Some(row) = self.rows.parse_row(table, report_error) {
+            self.title_checker.add_amounts(row.transfer.amount, 0);
+            file.transfers.push(row.transfer);
+            file.execution_times_ms.push(row.execution_time_ms);
+            file.has_text_references |= row.has_text_reference;
+            file.line_numbers.push(table.line_number);
+            file.extra_fields.extend(extra_fields);
+        }
+        file.truncation = self.structure.find_truncation(table);
         Ok(())
     }
-
-    fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {
-        let account_count = self.ledger.account_count;
-        let account = parse_account_number(text)
-            .with_context(|| format!("{name} {text:?} is not an account number"))?;
-        ensure!(
-            account < account_count,
-            "{name} {account} does not exist: the ledger has {account_count} accounts"
-        );
-        Ok(AccountId(account))
-    }
-
-    fn parse_payer(&self, text: &str) -> Result<AccountId> {
-        let payer = self.parse_account("payer", text)?;
-        ensure!(
-            self.ledger.owned_accounts.contains(&payer.0),
-            "payer {payer} belongs to another participant"
-        );
-        Ok(payer)
-    }
-
-    fn parse_amount(&self, table: &Table<'_>) -> Result<u64> {
-        let text = table.get_field(self.columns.amount_index);
-        self.format
-            .parse_amount(text)
-            .map_err(|reason| anyhow!("amount {text:?} {reason}"))
-    }
-
-    fn parse_reference(&mut self, table: &Table<'_>) -> Result<Option<Reference>> {
-        let text = self
-            .columns
-            .reference_index
-            .map_or("", |index| table.get_field(index));
-        if text.is_empty() {
-            return Ok(None);
-        }
-        let reference = text.parse().map_err(|_| {
-            anyhow!("reference {text:?} is not a UUID; put free text in a column with another name")
-        })?;
-        check_reference(reference)?;
-        match self.reference_lines.insert(reference, table.line_number) {
-            Some(line_number) => bail!("reference {reference} is also on line {line_number}"),
-            None => Ok(Some(reference)),
-        }
-    }
-}
-
-/// Programs write the nil UUID for "no value". Paying it once would skip every later payment.
-pub fn check_reference(reference: Reference) -> Result<()> {
-    ensure!(
-        !reference.0.is_nil(),
-        "reference {reference} is a placeholder; omit it, or use a unique UUID"
-    );
-    Ok(())
 }

@@ -6,15 +6,20 @@
 mod amount;
 mod columns;
 mod date;
+mod draft;
 mod import;
 mod input;
 mod journal;
+mod mapping;
 mod results;
+mod row;
 mod send;
 mod structure;
 mod table;
 #[cfg(test)]
 mod tests;
+mod titles;
+mod values;
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -27,14 +32,17 @@ use saltmarsh_types::{Digest, Encode, ParticipantId, Transfer};
 use serde_json::json;
 
 use crate::exit;
+use crate::files::read_file;
 use crate::local_network::listen_for_shutdown;
 use crate::output::{OutputArguments, format_amount, print_field, start_progress_bar};
 use amount::{AmountFormat, AmountUnit, DecimalSeparator};
+use draft::Draft;
 pub use import::{check_journal_headers, import_journals, open_record};
-pub use input::check_reference;
 use input::{LedgerFacts, PaymentFile, parse_payments};
 use journal::{Identity, JOURNAL_EXTENSION, Journal, JournalReader, ROWS_PER_BATCH};
+use mapping::{Mapping, Role, normalize_name};
 use results::{Phase, check_journal_coverage, count_rows, write_results};
+pub use row::check_reference;
 use send::Sender;
 
 const MAX_INPUT_BYTES: usize = 512 << 20;
@@ -50,6 +58,12 @@ pub struct FileArguments {
     /// Check every row and print the total, but send and write nothing
     #[arg(long, alias = "dry-run")]
     check: bool,
+    /// A TOML file with the roles of the columns and titles. An error message drafts it
+    #[arg(long, value_name = "FILE")]
+    mapping: Option<PathBuf>,
+    /// Print a draft of the mapping, and send nothing
+    #[arg(long, conflicts_with_all = ["check", "json"])]
+    print_mapping: bool,
     /// The unit of the amounts, if the column's name does not state it
     #[arg(long, value_name = "UNIT")]
     amount_unit: Option<AmountUnit>,
@@ -94,6 +108,13 @@ impl FileArguments {
         participant: &Participant,
         output: OutputArguments,
     ) -> Result<ExitCode> {
+        if self.print_mapping {
+            let mapping = self.build_mapping()?;
+            let format = build_amount_format(participant, &mapping);
+            let draft = Draft::new(&read_file(path, MAX_INPUT_BYTES)?, &mapping, format)?;
+            print_line!("{}", draft.format_toml())?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let describe_refusal = || format!("this run sent nothing from {}", path.display());
         // All symbolic links to a file share its journal.
         let input_path = path.canonicalize().unwrap_or_else(|_| path.into());
@@ -210,12 +231,40 @@ impl FileArguments {
         }))
     }
 
+    /// Returns the mapping, extended with the options that describe the file.
+    fn build_mapping(&self) -> Result<Mapping> {
+        let mut mapping = self
+            .mapping
+            .as_deref()
+            .map(Mapping::read)
+            .transpose()?
+            .unwrap_or_default();
+        mapping.amount_unit = merge_setting("amount_unit", mapping.amount_unit, self.amount_unit)?;
+        mapping.decimal_separator = merge_setting(
+            "decimal_separator",
+            mapping.decimal_separator,
+            self.decimal_separator,
+        )?;
+        for name in &self.ignore_column {
+            let is_mapped = |(other, role): (&String, &Role)| {
+                normalize_name(other) == normalize_name(name) && *role != Role::Ignore
+            };
+            ensure!(
+                !mapping.columns.iter().any(is_mapped),
+                "--ignore-column {name:?} contradicts the mapping"
+            );
+            mapping.columns.insert(name.clone(), Role::Ignore);
+        }
+        Ok(mapping)
+    }
+
     async fn read_payments(&self, path: &Path, participant: &Participant) -> Result<Payments> {
         ensure!(
             participant.id() != ParticipantId::AUTHORITY,
             "the authority owns no accounts; use a participant's configuration"
         );
-        let text = table::read_text(path, MAX_INPUT_BYTES)?;
+        let mapping = self.build_mapping()?;
+        let contents = read_file(path, MAX_INPUT_BYTES)?;
         ensure!(
             self.check || path.is_file(),
             "the input must be a regular file, because its journal is stored beside it"
@@ -234,26 +283,18 @@ impl FileArguments {
             account_count: supply.account_count,
             time: jiff::Timestamp::from_millisecond(current_id.timestamp_ms().try_into()?)?,
         };
-        let fields = client.genesis().fields();
-        let format = AmountFormat {
-            currency: &fields.currency,
-            currency_scale: fields.currency_scale,
-            unit: self.amount_unit,
-            decimal_separator: self.decimal_separator,
-        };
+        let format = build_amount_format(participant, &mapping);
         let mut stderr = BufWriter::new(std::io::stderr());
         let mut report_error = |line_number, error: anyhow::Error| {
             // The exit code reports the failure even if standard error is closed.
             let _ = writeln!(stderr, "line {line_number}: {error}");
         };
-        let file = parse_payments(
-            &text,
-            format,
-            &self.ignore_column,
-            &ledger,
-            &mut report_error,
-        )?;
+        // Invalid bytes become U+FFFD, which no account, amount or reference accepts.
+        let text = mapping.get_encoding()?.decode(&contents).0;
+        let file = parse_payments(&text, format, &mapping, &ledger, &mut report_error)
+            .map_err(|error| append_draft(error, &contents, &mapping, format))?;
         drop(text);
+        drop(contents);
         let mut payments = Payments {
             identity: Identity {
                 network_id: *client.genesis().network_id(),
@@ -282,8 +323,7 @@ impl FileArguments {
             && !(is_resumed || self.expect_total.is_some() || self.expect_digest.is_some())
         {
             bail!(
-                "line {}: the file may be cut off: the row has no line break, and {evidence}. If the file is complete, add the line break, or pass --expect-total or --expect-digest",
-                payments.file.line_numbers.last().expect("a file has rows")
+                "{evidence}. If the file is complete, add the line break, or pass --expect-total or --expect-digest"
             );
         }
         Ok(payments)
@@ -422,6 +462,45 @@ impl Payments {
             "{conflict_count} rows have the references of other payments"
         );
         Ok(())
+    }
+}
+
+fn merge_setting<T: PartialEq>(
+    key: &str,
+    mapped: Option<T>,
+    option: Option<T>,
+) -> Result<Option<T>> {
+    ensure!(
+        mapped.is_none() || option.is_none() || mapped == option,
+        "--{} contradicts {key} in the mapping",
+        key.replace('_', "-")
+    );
+    Ok(mapped.or(option))
+}
+
+fn build_amount_format<'a>(participant: &'a Participant, mapping: &Mapping) -> AmountFormat<'a> {
+    let fields = participant.client().genesis().fields();
+    AmountFormat {
+        currency: &fields.currency,
+        currency_scale: fields.currency_scale,
+        unit: mapping.amount_unit,
+        decimal_separator: mapping.decimal_separator,
+    }
+}
+
+/// Adds the draft of a mapping to `error` if the file with `contents` needs a decision.
+fn append_draft(
+    error: anyhow::Error,
+    contents: &[u8],
+    mapping: &Mapping,
+    format: AmountFormat<'_>,
+) -> anyhow::Error {
+    match Draft::new(contents, mapping, format) {
+        Ok(draft) if draft.undecided_count > 0 => anyhow!(
+            "{error:#}\nSave this draft, which --print-mapping also prints, replace each \"?\", and pass it as --mapping FILE for every file of this format:\n\n{}",
+            draft.format_toml()
+        ),
+        _ => error,
     }
 }
 

@@ -11,7 +11,7 @@ use saltmarsh_types::{BatchId, Height};
 
 use super::input::PaymentFile;
 use super::journal::{BatchState, FirstPayment, Journal, RowState};
-use super::table::{Table, read_text};
+use super::table::Table;
 use crate::output::format_timestamp;
 
 const COLUMNS: [&str; 11] = [
@@ -205,10 +205,11 @@ fn escape_formula(text: &str) -> Cow<'_, [u8]> {
 
 /// Fails if the results at `path` name a batch that `journal` lacks, as an old backup of it would.
 pub fn check_journal_coverage(path: &Path, journal: &Journal) -> Result<()> {
-    let text = read_text(path, MAX_RESULTS_BYTES)?;
+    let contents = crate::files::read_file(path, MAX_RESULTS_BYTES)?;
+    let text = encoding_rs::UTF_8.decode(&contents).0;
     let find_column =
         |record: &csv::StringRecord| record.iter().position(|name| name == "batch_id");
-    let mut table = Table::find_header(&text, |record| find_column(record).is_some())
+    let mut table = Table::find_header(&text, |table| find_column(&table.record).is_some())
         .with_context(|| {
             format!(
                 "{} has no batch_id column and would be overwritten; rename it",

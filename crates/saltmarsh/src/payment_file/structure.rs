@@ -2,10 +2,13 @@
 //! a stray quote merged, payments above the header, and a file that ends inside a value.
 
 use anyhow::{Result, bail, ensure};
+use csv::StringRecord;
+use saltmarsh_types::Reference;
 
 use super::amount::{AmountFormat, is_digits};
-use super::columns::{Check, Column, Columns, classify_column};
-use super::table::{DELIMITERS, Quoting, Table};
+use super::columns::{Columns, is_free_text};
+use super::mapping::{Role, normalize_name};
+use super::table::{Quoting, Table};
 
 /// The largest amount has six group separators.
 const MAX_AMOUNT_COMMAS: usize = 6;
@@ -18,6 +21,7 @@ pub fn parse_account_number(text: &str) -> Option<u32> {
 pub struct StructureChecker<'a> {
     columns: &'a Columns,
     format: AmountFormat<'a>,
+    account_count: u32,
     /// Whether a previous row has an amount with a decimal point, and one with a decimal comma.
     has_decimal_marks: [bool; 2],
     has_empty_reference: bool,
@@ -30,26 +34,32 @@ pub struct StructureChecker<'a> {
 }
 
 impl<'a> StructureChecker<'a> {
-    pub fn new(columns: &'a Columns, format: AmountFormat<'a>) -> Self {
+    pub fn new(columns: &'a Columns, format: AmountFormat<'a>, account_count: u32) -> Self {
         Self {
             columns,
             format,
+            account_count,
             has_decimal_marks: [false; 2],
             has_empty_reference: false,
-            has_text_after_amount: (columns.header.get(columns.amount_index + 1))
-                .is_some_and(|name| classify_column(name) == Column::Extra(Check::Nothing)),
+            has_text_after_amount: columns
+                .header
+                .get(columns.amount_index + 1)
+                .is_some_and(|name| is_free_text(&normalize_name(name))),
             has_number_after_amount: false,
             short_line_numbers: Vec::new(),
         }
     }
 
     pub fn check_row(&mut self, table: &Table<'_>) -> Result<()> {
-        ensure!(
-            !table.get_text().contains('\0'),
-            "the row contains NUL characters, so a part of the file may be overwritten"
-        );
-        let quotings = table.list_quotings();
-        self.check_quotes(table, &quotings)?;
+        let quotings = check_text(table, &self.format)?;
+        for (index, &quoting) in quotings.iter().enumerate() {
+            ensure!(
+                quoting != Quoting::Continued
+                    || self.columns.roles.get(index) == Some(&Role::Ignore),
+                "field {} continues after its closing quote",
+                index + 1
+            );
+        }
         let Columns { amount_index, .. } = *self.columns;
         let (field_count, column_count) = (table.record.len(), self.columns.header.len());
         let split_amount = self
@@ -96,47 +106,13 @@ impl<'a> StructureChecker<'a> {
     /// Returns the lines that may lack a field before the amount, which then is the next column's.
     pub fn list_shifted_lines(&self) -> &[usize] {
         let Columns { amount_index, .. } = *self.columns;
-        let is_optional = |column: &Column| !matches!(column, Column::Payer | Column::Payee);
-        let can_shift = self.columns.meanings[..amount_index]
-            .iter()
-            .any(is_optional);
+        let is_optional = |role: &Role| !matches!(role, Role::Payer | Role::Payee);
+        let can_shift = self.columns.roles[..amount_index].iter().any(is_optional);
         if can_shift && self.has_number_after_amount {
             &self.short_line_numbers
         } else {
             &[]
         }
-    }
-
-    pub fn check_quotes(&self, table: &Table<'_>, quotings: &[Quoting]) -> Result<()> {
-        let is_payment_row = |line: &str| {
-            [self.columns.payer_index, self.columns.payee_index]
-                .into_iter()
-                .all(|index| {
-                    let field = line.split(char::from(table.delimiter)).nth(index);
-                    parse_account_number(field.unwrap_or_default().trim_matches([' ', '"']))
-                        .is_some()
-                })
-        };
-        // The lines of the record are split, because a row may continue after the stray quote.
-        let mut continuation_lines = table.get_text().split(['\r', '\n']).skip(1);
-        let has_line_break = |field: &str| field.contains(['\r', '\n']);
-        ensure!(
-            !(table.record.iter().any(has_line_break) && continuation_lines.any(is_payment_row)),
-            "a quoted field contains the following rows; add the closing quote"
-        );
-        for (index, &quoting) in quotings.iter().enumerate() {
-            let is_extra = matches!(self.columns.meanings.get(index), Some(Column::Extra(_)));
-            ensure!(
-                quoting != Quoting::Unclosed,
-                "a quoted field has no closing quote; the file may be cut off"
-            );
-            ensure!(
-                quoting != Quoting::Continued || is_extra,
-                "field {} continues after its closing quote",
-                index + 1
-            );
-        }
-        Ok(())
     }
 
     /// Returns the amount that the row has if the commas after its amount field are part of it.
@@ -159,37 +135,108 @@ impl<'a> StructureChecker<'a> {
         })
     }
 
-    /// Returns the evidence that the file was cut off inside the current row, which is valid.
-    pub fn find_truncation(&self, table: &Table<'_>, account_count: u32) -> Option<String> {
-        let index = table.record.len() - 1;
+    /// Returns the line and the evidence if the file may be cut off inside the current row.
+    pub fn find_truncation(&self, table: &Table<'_>) -> Option<String> {
         if table.is_terminated() {
             return None;
         }
+        let describe_cut = |evidence: &str| {
+            format!(
+                "line {}: the file may be cut off: the row has no line break, and {evidence}",
+                table.line_number
+            )
+        };
         if table.record.len() < self.columns.header.len() {
-            return Some("it has fewer fields than the header".into());
+            return Some(describe_cut("it has fewer fields than the header"));
         }
+        let index = table.record.len() - 1;
         let value = table.get_field(index);
-        let can_continue = match self.columns.meanings.get(index)? {
+        let can_continue = match self.columns.roles.get(index)? {
             _ if table.list_quotings().get(index) == Some(&Quoting::Closed) => false,
-            Column::Amount => {
-                // `1,25` is the start of `1,250.00` where other rows have a decimal point.
-                let can_be_group = self.format.decimal_separator.is_none()
-                    && find_decimal_mark(value)
-                        .is_some_and(|mark| self.has_decimal_marks[1 - mark]);
-                can_be_group || !self.format.is_complete(value)
+            Role::Amount => {
+                self.can_be_group(value, table.delimiter) || !self.format.is_complete(value)
             }
-            Column::Payer | Column::Payee => {
+            Role::Payer | Role::Payee => {
                 is_digits(value)
-                    && u64::from(parse_account_number(value)?) * 10 < account_count.into()
+                    && u64::from(parse_account_number(value)?) * 10 < self.account_count.into()
             }
-            Column::Reference => value.is_empty() && !self.has_empty_reference,
-            Column::Extra(Check::ExecutionDate) => value.len() < "2027-01-31".len(),
-            Column::Extra(Check::Currency | Check::Status) => value.is_empty(),
+            Role::Reference if value.is_empty() => !self.has_empty_reference,
+            Role::Reference | Role::ReferencePart => value.parse::<Reference>().is_err(),
+            Role::ExecutionDate => {
+                value.len()
+                    < if is_digits(value) {
+                        "20270131"
+                    } else {
+                        "2027-01-31"
+                    }
+                    .len()
+                    || value.contains(char::is_alphabetic) && !value.ends_with('Z')
+            }
+            Role::Condition(condition) => {
+                let prefix = value.to_lowercase();
+                let mut values = condition
+                    .pay
+                    .iter()
+                    .chain(&condition.skip)
+                    .map(|other| other.to_lowercase());
+                value.is_empty()
+                    || values.any(|other| other != prefix && other.starts_with(&prefix))
+            }
             _ => false,
         };
-        let name = self.columns.header[index].trim();
-        can_continue.then(|| format!("{name} {value:?} can be the start of a longer value"))
+        let name = &self.columns.keys[index];
+        can_continue.then(|| {
+            describe_cut(&format!(
+                "{name} {value:?} can be the start of a longer value"
+            ))
+        })
     }
+
+    /// Whether the last separator of `amount` can mark thousands, as `1.25` starts `1.250,00`.
+    fn can_be_group(&self, amount: &str, delimiter: u8) -> bool {
+        let Some(mark) = find_decimal_mark(amount) else {
+            return false;
+        };
+        // Programs that write decimal commas use semicolons as delimiters, and never unquoted commas.
+        let has_decimal_comma = self.has_decimal_marks[1] || delimiter == b';';
+        let has_decimal_point = self.has_decimal_marks[0] || delimiter == b',';
+        let is_decimal_mark = match mark {
+            0 => has_decimal_point && !has_decimal_comma,
+            _ => self.has_decimal_marks[1] && !has_decimal_point,
+        };
+        let continued_amount = format!("{amount}0{}00", [',', '.'][mark]);
+        self.format.decimal_separator.is_none()
+            && !is_decimal_mark
+            && self.format.is_number(&continued_amount)
+    }
+}
+
+/// Checks what applies to headers and titles too, and returns [`Table::list_quotings`].
+pub fn check_text(table: &Table<'_>, format: &AmountFormat<'_>) -> Result<Vec<Quoting>> {
+    ensure!(
+        !table.get_text().contains('\0'),
+        "the row contains NUL characters, so a part of the file may be overwritten"
+    );
+    let is_payment_row = |line: &str| {
+        let fields = line.split(char::from(table.delimiter));
+        resembles_payment(
+            &fields.map(|field| field.trim_matches([' ', '"'])).collect(),
+            format,
+        )
+    };
+    // The lines of the record are split, because a row may continue after the stray quote.
+    let mut continuation_lines = table.get_text().split(['\r', '\n']).skip(1);
+    let has_line_break = |field: &str| field.contains(['\r', '\n']);
+    ensure!(
+        !(table.record.iter().any(has_line_break) && continuation_lines.any(is_payment_row)),
+        "a quoted field contains the following rows; add the closing quote"
+    );
+    let quotings = table.list_quotings();
+    ensure!(
+        !quotings.contains(&Quoting::Unclosed),
+        "a quoted field has no closing quote; the file may be cut off"
+    );
+    Ok(quotings)
 }
 
 /// Returns 0 if the last separator of `amount` is a decimal point, and 1 for a decimal comma.
@@ -202,21 +249,16 @@ fn find_decimal_mark(amount: &str) -> Option<usize> {
     (digit_count != 3).then(|| usize::from(amount[offset..].starts_with(',')))
 }
 
-/// Whether `line`, which is above the header, can be a payment, perhaps a damaged one or one of a
-/// table with another delimiter or column order.
-pub fn resembles_payment(line: &str, columns: &Columns, format: &AmountFormat<'_>) -> bool {
-    DELIMITERS.into_iter().any(|delimiter| {
-        let fields: Vec<_> = line
-            .split(char::from(delimiter))
-            .map(|field| field.trim_matches([' ', '"', '\u{feff}']))
-            .collect();
-        let is_account = |field: &&str| parse_account_number(field).is_some();
-        let number_count = fields
-            .iter()
+/// Whether `record` has two account numbers and a third number, in any order.
+pub fn resembles_payment(record: &StringRecord, format: &AmountFormat<'_>) -> bool {
+    let fields = record.iter().map(str::trim);
+    fields
+        .clone()
+        .filter_map(parse_account_number)
+        .nth(1)
+        .is_some()
+        && fields
             .filter(|field| format.is_number(field))
-            .count();
-        let account_count = fields.iter().copied().filter(is_account).count();
-        (account_count >= 2 && number_count >= 3)
-            || (fields.get(columns.payer_index).is_some_and(is_account) && number_count >= 2)
-    })
+            .nth(2)
+            .is_some()
 }

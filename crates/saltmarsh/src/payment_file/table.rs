@@ -1,25 +1,15 @@
 //! The records of a CSV file as spreadsheets save it, with their line numbers.
 
 use std::io::{Read, Take};
-use std::path::Path;
 
 use anyhow::{Result, ensure};
 use csv::StringRecord;
-
-use crate::files::read_file;
 
 pub const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The reader needs 8 bytes for each field, however short.
 const MAX_RECORD_BYTES: u64 = 1 << 20;
 /// The header is among this many leading nonempty records.
 pub const MAX_HEADER_RECORDS: usize = 100;
-
-/// Reads UTF-8, or UTF-16 with a byte order mark. Invalid bytes become U+FFFD, which no account,
-/// amount or reference accepts.
-pub fn read_text(path: &Path, max_bytes: usize) -> Result<String> {
-    let contents = read_file(path, max_bytes)?;
-    Ok(encoding_rs::UTF_8.decode(&contents).0.into_owned())
-}
 
 /// How a field is written. The CSV reader accepts all four forms silently.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,23 +34,51 @@ pub struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
+    fn new(text: &'a str, delimiter: u8) -> Self {
+        Self {
+            delimiter,
+            record: StringRecord::new(),
+            line_number: 1,
+            line_offset: 0,
+            text,
+            reader: csv::ReaderBuilder::new()
+                .delimiter(delimiter)
+                .has_headers(false)
+                .flexible(true)
+                .from_reader(text.as_bytes().take(0)),
+        }
+    }
+
+    /// Returns a table that reads the same text from its start.
+    pub fn rewind(&self) -> Self {
+        Self::new(self.text, self.delimiter)
+    }
+
+    /// Returns a table of the text after the current record.
+    pub fn open_remainder(&self) -> Self {
+        Self::new(
+            &self.text[self.reader.position().byte() as usize..],
+            self.delimiter,
+        )
+    }
+
+    /// Returns the first nonempty field with `index` after the current record.
+    pub fn find_first_value(&self, index: usize) -> Option<String> {
+        let mut table = self.open_remainder();
+        while table.read_record().ok()? {
+            if !table.get_field(index).is_empty() && table.record != self.record {
+                return Some(table.get_field(index).into());
+            }
+        }
+        None
+    }
+
     /// Returns the table at the first record for which `is_header` holds under any delimiter.
-    pub fn find_header(text: &'a str, is_header: impl Fn(&StringRecord) -> bool) -> Option<Self> {
+    pub fn find_header(text: &'a str, is_header: impl Fn(&Self) -> bool) -> Option<Self> {
         let find_with_delimiter = |delimiter| {
-            let mut table = Self {
-                delimiter,
-                record: StringRecord::new(),
-                line_number: 1,
-                line_offset: 0,
-                text,
-                reader: csv::ReaderBuilder::new()
-                    .delimiter(delimiter)
-                    .has_headers(false)
-                    .flexible(true)
-                    .from_reader(text.as_bytes().take(0)),
-            };
+            let mut table = Self::new(text, delimiter);
             for _ in 0..MAX_HEADER_RECORDS {
-                if table.read_record().ok()? && is_header(&table.record) {
+                if table.read_record().ok()? && is_header(&table) {
                     return Some(table);
                 }
             }
@@ -109,13 +127,6 @@ impl<'a> Table<'a> {
     /// Returns the text of the current record, with its line break.
     pub fn get_text(&self) -> &'a str {
         &self.text[self.line_offset..self.reader.position().byte() as usize]
-    }
-
-    /// Returns the lines before the current record.
-    pub fn list_previous_lines(&self) -> impl Iterator<Item = &'a str> {
-        self.text[..self.line_offset]
-            .lines()
-            .flat_map(|line| line.split('\r'))
     }
 
     /// Whether a line break ends the current record.

@@ -128,7 +128,7 @@ fn reports_every_invalid_row_and_then_every_outcome() {
     ] {
         output.assert_result(1, expected);
     }
-    let text = "\u{feff}Payer;Payee;Amount;=Note\r\n0;700;12,50;=1+1\r\n0;700;9.999,00;Müller\r\n";
+    let text = "\u{feff}Payer;Payee;Amount;-Note\r\n0;700;12,50;=1+1\r\n0;700;9.999,00;Müller\r\n";
     fs::write(
         &path,
         text.encode_utf16()
@@ -146,7 +146,7 @@ fn reports_every_invalid_row_and_then_every_outcome() {
         .assert_result(3, "2, for 10011.50 EUR");
     let results = fs::read_to_string(network.get_path(RESULTS)).unwrap();
     for expected in [
-        ";'=Note\n2;settled;;0;700;1250;",
+        ";'-Note\n2;settled;;0;700;1250;",
         ";'=1+1\n3;rejected;insufficient_funds;0;700;999900;",
         ";Müller\n",
     ] {
@@ -172,7 +172,7 @@ fn accepts_a_resaved_file_but_not_a_changed_or_renamed_one() {
     for name in ["payments.csv", "copy.csv"] {
         fs::write(
             network.get_path(name),
-            "May\r\nAMOUNT;Payer;Payee\r\n0,01;0;700\r\n;;\r\n0,01;1;700",
+            "AMOUNT;Payer;Payee\r\n0,01;0;700\r\n;;\r\n0,01;1;700",
         )
         .unwrap();
     }

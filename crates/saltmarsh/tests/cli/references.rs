@@ -209,7 +209,7 @@ fn does_not_skip_a_second_payroll_with_the_same_employee_uuids() {
         let command = format!("transfer --file {month}.csv --allow-duplicate");
         network
             .run_command(&command)
-            .assert_result(1, "pass --ignore-column");
+            .assert_result(1, "\"EmployeeUUID\" = \"?\"");
         network.get_json(&format!("{command} --ignore-column EmployeeUUID"));
     }
     assert_paid_amount(&network, 4);

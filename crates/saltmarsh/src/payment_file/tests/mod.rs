@@ -1,5 +1,7 @@
 //! Parsing of amounts and files, and recovery of the journal.
 
+mod mappings;
+
 use std::fs;
 
 use rand::rngs::StdRng;
@@ -19,8 +21,27 @@ const FORMAT: AmountFormat = AmountFormat {
     decimal_separator: None,
 };
 
-/// Returns the file, or all error messages.
 fn parse_text(text: &str) -> Result<PaymentFile, String> {
+    parse_with_mapping(text, "")
+}
+
+/// Returns the file, or all error messages.
+fn parse_with_mapping(
+    contents: impl AsRef<[u8]>,
+    mapping_text: &str,
+) -> Result<PaymentFile, String> {
+    let contents = contents.as_ref();
+    let mut mapping = Mapping::default();
+    if !mapping_text.is_empty() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, mapping_text).unwrap();
+        mapping = Mapping::read(file.path()).map_err(|error| format!("{error:#}"))?;
+    }
+    let format = AmountFormat {
+        unit: mapping.amount_unit,
+        decimal_separator: mapping.decimal_separator,
+        ..FORMAT
+    };
     let ledger = LedgerFacts {
         owned_accounts: std::iter::once(0..250).collect(),
         account_count: 1000,
@@ -28,13 +49,18 @@ fn parse_text(text: &str) -> Result<PaymentFile, String> {
     };
     let mut messages = String::new();
     parse_payments(
-        text,
-        FORMAT,
-        &["legacy id".into()],
+        &mapping.get_encoding().unwrap().decode(contents).0,
+        format,
+        &mapping,
         &ledger,
         |line_number, error| messages += &format!("line {line_number}: {error}\n"),
     )
-    .map_err(|error| format!("{messages}{error:#}"))
+    .map_err(|error| {
+        format!(
+            "{messages}{:#}",
+            append_draft(error, contents, &mapping, format)
+        )
+    })
 }
 
 #[test]
@@ -107,7 +133,8 @@ fn reads_spreadsheet_dialects_with_their_line_numbers() {
             [2, 5],
         ),
     ] {
-        let file = parse_text(text).unwrap();
+        let mapping = "titles.'Payroll, *' = 'ignore'";
+        let file = parse_with_mapping(text, mapping).unwrap();
         assert_eq!(
             file.transfers,
             [
@@ -133,10 +160,13 @@ fn names_the_cause_of_an_invalid_file() {
             "payer,amount\n0,1.00",
             "line 1: the header has no payee column",
         ),
-        ("payer,payee,amount,amount_eur\n", "same meaning"),
+        (
+            "payer,payee,amount,amount_eur\n",
+            r#"["amount", "amount_eur"] can affect"#,
+        ),
         (
             "payer,payee,Amount (USD)\n0,1,1.00",
-            "is not amount, amount_EUR",
+            r#"["Amount (USD)"] can affect"#,
         ),
         (
             "payer,payee,amount,currency\n0,1,1.00,USD",
@@ -155,8 +185,8 @@ fn names_the_cause_of_an_invalid_file() {
             "line 2: a quoted field",
         ),
         (
-            "payer,payee,amount\n0,1,1.00\nTotal,,1.00",
-            "line 3: payer \"Total\"",
+            "payer,payee,amount\n0,1,1.00\nAlice,Bob,1.00",
+            "line 3: payer \"Alice\"",
         ),
         (
             &format!("payer,payee,amount,uetr\n{row}{row}"),
@@ -222,7 +252,7 @@ fn refuses_rows_whose_structure_is_ambiguous() {
             "line 1: a quoted field",
         ),
         (
-            "payer,payee,invoice,amount,tax\n0,700,17,9.00,1.00\n0,701,9.00,1.00\n",
+            "payer,payee,memo,amount,note\n0,700,17,9.00,1.00\n0,701,9.00,1.00\n",
             "line 3: the row has fewer",
         ),
     ] {
@@ -235,7 +265,7 @@ fn refuses_rows_whose_structure_is_ambiguous() {
         "payer,payee,amount_EUR,tax\n0,701,100,19.00\n",
         "payer,payee,amount_minor_units,invoice\n0,701,1250,17\n",
     ] {
-        parse_text(text).unwrap();
+        parse_with_mapping(text, "columns = { tax = 'ignore', invoice = 'ignore' }").unwrap();
     }
 }
 
@@ -246,6 +276,11 @@ fn detects_every_cut_that_changes_the_last_payment() {
         "payer,payee,amount_EUR,note\r\n0,700,12.50,a\r\n1,701,\"1,250.75\",b\r\n",
         "payer;payee;amount_EUR\n0;700;12.50\n1;701;1,250.75\n",
         "payer\tpayee\tamount_minor_units\n0\t700\t1250\n1\t701\t125075\n",
+        "payer;payee;amount_EUR\n0;701;1.250,00\n",
+        "payer;payee;amount_EUR\n0;700;12.50\n0;701;1.250,00\n",
+        "payer;payee;amount_EUR\n0;700;12\n0;701;1,250.00\n",
+        "payer|payee|amount_EUR\n0|701|1.250,00\n",
+        "payer,payee,amount,EndToEndId\n0,700,1.00,E2E-9\n0,701,1.00,E2E-10\n",
         "amount,payer,payee\n12.50,0,700\n1250.75,1,701\n",
         "payer,payee,amount,uetr\n0,700,12.50,8a562c67-ca16-48ba-b074-65581be6f001\n1,701,1250.75,8a562c67-ca16-48ba-b074-65581be6f002\n",
     ] {
@@ -264,141 +299,12 @@ fn detects_every_cut_that_changes_the_last_payment() {
     }
     for text in [
         "payer,payee,amount\r\n0,700,12.50",
-        "payer;payee;amount\n0;700;12,50",
+        "payer;payee;amount\n0;700;7,00\n0;700;12,50",
+        "payer;payee;amount\n0;700;1250,00",
+        "payer;payee;amount\n0;700;1.250,00",
         "payer,payee,amount_EUR,note\n0,700,12,Rent",
     ] {
         assert_eq!(parse_text(text).unwrap().truncation, None, "{text:?}");
-    }
-}
-
-#[test]
-fn refuses_payments_and_instructions_above_the_header() {
-    let table = "payer,payee,amount\n0,700,12.50\n";
-    for title in [
-        "1,701,5.00",
-        "1;701;5,00",
-        "\"1\",\"701\",\"1,250.00\",Rent",
-        "1,7O1,5.00",
-        "Rent\t€5\t701\t1",
-        "Currency:,USD",
-        "Value date: 2027-02-01",
-        ",Value date,2027-03-01",
-        "Execution date 2027-03-01",
-        "Payments in USD",
-        "All amounts in thousands",
-        "Amounts in EUR '000",
-        "Beträge in TEUR",
-        "Amounts in cents",
-        "Status: Cancelled",
-        "Do not pay",
-    ] {
-        assert_refused(
-            &format!("Payroll\r\n{title}\n{table}"),
-            "line 2 is above the header on line 3",
-        );
-    }
-    for title in [
-        "Payroll, January 2027",
-        "Total,3,1250.00",
-        "Created,08.01.2027,14:00",
-        "2027,,",
-        "Currency,EUR,",
-        "Date: 2027-01-08",
-        "Payroll until 2027-01-31 (EUR)",
-        "Print date: 08/01/2027",
-    ] {
-        parse_text(&format!("{title}\n{table}")).unwrap();
-    }
-}
-
-#[test]
-fn honors_or_refuses_each_column_that_changes_a_payment() {
-    const UUID: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
-    let build_text = |name, value| format!("payer;payee;amount;{name}\n0;700;12.50;{value}\n");
-    for (name, value) in [
-        ("Settlement Currency", "USD"),
-        ("InstdCcy", "TRY"),
-        ("Valuutta", "usd"),
-        ("Value Date", "2027-01-09"),
-        ("execution_date", "01/02/2027"),
-        ("ValueDate", "9-Jan-27"),
-        ("Date", "Jan 9, 2027"),
-        ("Valuta", "20270109"),
-        ("Due", "46400"),
-        ("Payment date", "next Friday"),
-        ("Pay at", "2027-01-08T13:00:00Z"),
-        ("Ausführungstag", "09.01.2027"),
-        ("Transaction ID", UUID),
-        ("Status", "Cancelled"),
-        ("Type", "Direct debit"),
-        ("Net amount", "10.00"),
-        ("Frequency", "monthly"),
-        ("Employee UUID", UUID),
-        ("Mandate Reference", UUID),
-        ("Remittance Reference", UUID),
-        ("UUID", UUID),
-        ("Order Status", "Cancelled"),
-        ("Order type", "Direct debit"),
-        ("Order execution date", "2027-03-01"),
-        ("Standing order frequency", "monthly"),
-        ("Invoice paid", "yes"),
-        ("Date paid", "2027-01-05"),
-        ("Hold until", "2027-03-01"),
-        ("ReqdExctnDt", "20270301"),
-        ("Pay?", "FALSE"),
-        ("Approved", ""),
-        ("Exclude", "x"),
-        ("Units", "thousands"),
-        ("Zahltag", "1. März 2027"),
-        ("D/C", "D"),
-        ("Dr/Cr", "DR"),
-        ("Statut", "En attente"),
-        ("Estado", "Anulado"),
-    ] {
-        assert_refused(
-            &build_text(name, value),
-            &format!("pass --ignore-column {name:?}"),
-        );
-    }
-    for (name, value) in [
-        ("Settlement Currency", "eur"),
-        ("Value Date", "2027-01-08"),
-        ("Value Date", "08.01.2027"),
-        ("Value Date", "12/31/2026 1:30 PM"),
-        ("Value Date", ""),
-        ("Period end", "2027-01-31"),
-        ("Payment Reference", "Invoice 17"),
-        ("Status", "rejected"),
-        ("Type", "Salary"),
-        ("D/C", "C"),
-        ("Statut", "Validé"),
-        ("Fee", "0.00"),
-        ("Fee", "0,00 €"),
-        ("Fee", " -  "),
-        ("Approved by", "J. Smith"),
-        ("Invoice Status", "Overdue"),
-        ("Invoice amount", "20.00"),
-        ("Invoice due date", "2027-03-01"),
-        ("Order ID", UUID),
-        ("Note", "USD"),
-        ("Legacy_ID", UUID),
-    ] {
-        let file = parse_text(&build_text(name, value)).unwrap();
-        assert_eq!(
-            (file.transfers[0].reference, file.extra_names),
-            (None, vec![name.to_owned()])
-        );
-    }
-    for name in [
-        "Payment Reference",
-        "EndToEndId",
-        "Payment UETR",
-        "Ref.",
-        "End-to-End ID",
-        "Transaction ref no",
-    ] {
-        let file = parse_text(&build_text(name, UUID)).unwrap();
-        assert_eq!(file.transfers[0].reference, UUID.parse().ok(), "{name}");
     }
 }
 

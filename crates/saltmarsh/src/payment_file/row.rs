@@ -1,0 +1,216 @@
+//! Turns the fields of one row into a transfer.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use saltmarsh_client::parse_reference;
+use saltmarsh_types::{AccountId, Reference, Transfer};
+
+use super::amount::is_digits;
+use super::columns::Columns;
+use super::input::LedgerFacts;
+use super::mapping::{Role, contains_value, normalize_name};
+use super::structure::parse_account_number;
+use super::table::Table;
+use super::values::ValueChecker;
+
+/// The `EndToEndId` that ISO 20022 programs write for a payment without one.
+const ABSENT_REFERENCE: &str = "NOTPROVIDED";
+/// Joins the parts of a reference, none of which contains a control character.
+const PART_SEPARATOR: char = '\u{1f}';
+
+pub struct Row {
+    pub transfer: Transfer,
+    /// The earliest Unix time that the execution date can mean, or 0.
+    pub execution_time_ms: u64,
+    pub has_text_reference: bool,
+}
+
+pub struct RowParser<'a> {
+    columns: &'a Columns,
+    checker: ValueChecker<'a>,
+    ledger: &'a LedgerFacts,
+    reference_part_indexes: Vec<usize>,
+    reference_lines: HashMap<Reference, usize>,
+}
+
+impl<'a> RowParser<'a> {
+    pub fn new(
+        columns: &'a Columns,
+        checker: ValueChecker<'a>,
+        ledger: &'a LedgerFacts,
+        has_references_per_payee: bool,
+    ) -> Self {
+        let mut reference_part_indexes: Vec<_> = (0..columns.roles.len())
+            .filter(|&index| columns.roles[index] == Role::ReferencePart)
+            .collect();
+        // A reference must not depend on the order of the columns.
+        reference_part_indexes.sort_by_key(|&index| normalize_name(&columns.keys[index]));
+        reference_part_indexes.extend(has_references_per_payee.then_some(columns.payee_index));
+        Self {
+            columns,
+            checker,
+            ledger,
+            reference_part_indexes,
+            reference_lines: HashMap::new(),
+        }
+    }
+
+    /// Returns how many of the payer and payee fields are account numbers.
+    pub fn count_accounts(&self, table: &Table<'_>) -> usize {
+        [self.columns.payer_index, self.columns.payee_index]
+            .into_iter()
+            .filter_map(|index| parse_account_number(table.get_field(index)))
+            .count()
+    }
+
+    pub fn is_skipped(&self, table: &Table<'_>) -> bool {
+        self.columns.roles.iter().enumerate().any(|(index, role)| {
+            matches!(role, Role::Condition(condition) if contains_value(&condition.skip, table.get_field(index)))
+        })
+    }
+
+    pub fn parse_row(
+        &mut self,
+        table: &Table<'_>,
+        report_error: &mut impl FnMut(anyhow::Error),
+    ) -> Option<Row> {
+        let payer = self
+            .parse_payer(table.get_field(self.columns.payer_index))
+            .map_err(&mut *report_error);
+        let payee = self
+            .parse_account("payee", table.get_field(self.columns.payee_index))
+            .map_err(&mut *report_error);
+        let amount = self.parse_amount(table).map_err(&mut *report_error);
+        let reference = self.parse_reference(table).map_err(&mut *report_error);
+        let execution_time_ms = self
+            .check_other_columns(table)
+            .map_err(&mut *report_error)
+            .ok()?;
+        let (reference, has_text_reference) = reference.ok()?;
+        Some(Row {
+            transfer: Transfer {
+                payer: payer.ok()?,
+                payee: payee.ok()?,
+                amount: amount.ok()?,
+                reference,
+            },
+            execution_time_ms,
+            has_text_reference,
+        })
+    }
+
+    /// Returns [`Row::execution_time_ms`].
+    fn check_other_columns(&self, table: &Table<'_>) -> Result<u64> {
+        let mut execution_time = None;
+        for (index, (name, role)) in self
+            .columns
+            .keys
+            .iter()
+            .zip(&self.columns.roles)
+            .enumerate()
+        {
+            let value = table.get_field(index);
+            let result = self.checker.check_value(role, value);
+            execution_time =
+                execution_time.max(result.map_err(|reason| anyhow!("{name} {value:?} {reason}"))?);
+        }
+        Ok(execution_time.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)))
+    }
+
+    fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {
+        let account_count = self.ledger.account_count;
+        let account = parse_account_number(text)
+            .with_context(|| format!("{name} {text:?} is not an account number"))?;
+        ensure!(
+            account < account_count,
+            "{name} {account} does not exist: the ledger has {account_count} accounts"
+        );
+        Ok(AccountId(account))
+    }
+
+    fn parse_payer(&self, text: &str) -> Result<AccountId> {
+        let payer = self.parse_account("payer", text)?;
+        ensure!(
+            self.ledger.owned_accounts.contains(&payer.0),
+            "payer {payer} belongs to another participant"
+        );
+        Ok(payer)
+    }
+
+    fn parse_amount(&self, table: &Table<'_>) -> Result<u64> {
+        let text = table.get_field(self.columns.amount_index);
+        self.checker
+            .format
+            .parse_amount(text)
+            .map_err(|reason| anyhow!("amount {text:?} {reason}"))
+    }
+
+    /// Returns the reference, and whether it is derived from text.
+    fn parse_reference(&mut self, table: &Table<'_>) -> Result<(Option<Reference>, bool)> {
+        let columns = self.columns;
+        let field = columns
+            .reference_index
+            .map_or("", |index| table.get_field(index));
+        if is_absent_reference(field) {
+            return Ok((None, false));
+        }
+        let mut text = Cow::from(normalize_reference(field)?);
+        for &index in &self.reference_part_indexes {
+            let part = normalize_reference(table.get_field(index))?;
+            text = format!("{text}{PART_SEPARATOR}{part}").into();
+        }
+        let is_text = text.parse::<Reference>().is_err();
+        ensure!(
+            !(is_text && columns.requires_uuids && field.parse::<Reference>().is_err()),
+            "reference {field:?} is not a UUID like the first one; to use text, give the column the role \"reference\" in a mapping"
+        );
+        ensure!(
+            field.contains(|character: char| character.is_alphanumeric() && character != '0'),
+            "reference {field:?} is a placeholder; omit it, or use a unique value"
+        );
+        let reference = parse_reference(&text);
+        check_reference(reference)?;
+        match self.reference_lines.insert(reference, table.line_number) {
+            Some(line_number) => bail!("reference {field:?} is also on line {line_number}"),
+            None => Ok((Some(reference), is_text)),
+        }
+    }
+}
+
+pub fn is_absent_reference(field: &str) -> bool {
+    field.is_empty() || field.eq_ignore_ascii_case(ABSENT_REFERENCE)
+}
+
+/// Returns a spelling of `field` that does not change when a spreadsheet saves the file again, as
+/// `007` becomes `7` or `7.0`.
+pub fn normalize_reference(field: &str) -> Result<&str> {
+    ensure!(
+        !field
+            .contains(|character: char| character == char::REPLACEMENT_CHARACTER
+                || character.is_control()),
+        "reference {field:?} has a control character, or needs the encoding in a mapping"
+    );
+    ensure!(
+        !(field.contains('+')
+            && field.contains(['E', 'e'])
+            && field.replace(',', ".").parse::<f64>().is_ok()),
+        "reference {field:?} is in scientific notation, which spreadsheets round; export the column as text"
+    );
+    let digits = field.strip_suffix(".0").unwrap_or(field);
+    // A UUID without hyphens can consist of decimal digits.
+    Ok(match is_digits(digits) && digits.len() != 32 {
+        true => digits.trim_start_matches('0'),
+        false => field,
+    })
+}
+
+/// Programs write the nil and the max UUID for "no value". Paying one once would skip every later payment.
+pub fn check_reference(reference: Reference) -> Result<()> {
+    ensure!(
+        !reference.0.is_nil() && !reference.0.is_max(),
+        "reference {reference} is a placeholder; omit it, or use a unique value"
+    );
+    Ok(())
+}

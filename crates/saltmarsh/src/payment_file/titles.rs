@@ -1,0 +1,235 @@
+//! Rows that are not payments: titles above the header, and totals and footers below it. Each needs
+//! a pattern in the mapping, apart from a row that only says `Total`. Totals are checked.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
+
+use super::amount::AmountFormat;
+use super::mapping::{Mapping, Role, split_pattern};
+use super::values::ValueChecker;
+
+fn list_values(record: &StringRecord) -> impl DoubleEndedIterator<Item = &str> {
+    record
+        .iter()
+        .map(str::trim)
+        .filter(|field| !field.is_empty())
+}
+
+/// Returns the words of all fields, separated by single spaces. Patterns match this text.
+pub fn join_words<'a>(fields: impl IntoIterator<Item = &'a str>) -> String {
+    let words: Vec<_> = fields.into_iter().flat_map(str::split_whitespace).collect();
+    words.join(" ")
+}
+
+pub struct TitleMatch<'a> {
+    /// `None` for a row that needs no mapping.
+    pub pattern: Option<&'a str>,
+    pub role: &'a Role,
+    /// The text that the pattern's `*` matched, in upper case.
+    value: String,
+}
+
+pub struct TitleMatcher<'a> {
+    /// Each pattern in its normalized and its original form, from the longest to the shortest.
+    patterns: Vec<(String, &'a str, &'a Role)>,
+    format: AmountFormat<'a>,
+}
+
+impl<'a> TitleMatcher<'a> {
+    pub fn new(mapping: &'a Mapping, format: AmountFormat<'a>) -> Self {
+        let mut patterns: Vec<_> = mapping
+            .titles
+            .iter()
+            .map(|(pattern, role)| {
+                (
+                    join_words([pattern.as_str()]).to_uppercase(),
+                    pattern.as_str(),
+                    role,
+                )
+            })
+            .collect();
+        patterns.sort_by_key(|(pattern, ..)| std::cmp::Reverse(pattern.len()));
+        Self { patterns, format }
+    }
+
+    pub fn match_row(&self, record: &StringRecord) -> Option<TitleMatch<'a>> {
+        let text = join_words(record).to_uppercase();
+        let mapped = self
+            .patterns
+            .iter()
+            .find_map(|(normalized, pattern, role)| {
+                let value = match split_pattern(normalized) {
+                    Some((prefix, suffix)) => text.strip_prefix(prefix)?.strip_suffix(suffix)?,
+                    None => (*normalized == text).then_some("")?,
+                };
+                Some(TitleMatch {
+                    pattern: Some(pattern),
+                    role,
+                    value: value.trim().into(),
+                })
+            });
+        mapped.or_else(|| {
+            let labels = list_values(record)
+                .filter(|value| !self.format.is_number(value) && !self.format.is_currency(value));
+            let role = match join_words(labels).to_uppercase().trim_end_matches(':') {
+                "TOTAL" | "SUBTOTAL" | "GRAND TOTAL" => &Role::Total,
+                // Excel's declaration of the delimiter.
+                _ if text == "SEP=" => &Role::Ignore,
+                _ => return None,
+            };
+            Some(TitleMatch {
+                pattern: None,
+                role,
+                value: String::new(),
+            })
+        })
+    }
+}
+
+/// Sums of minor units. An export's total can include or exclude the rows that the mapping skips.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    paid: i128,
+    skipped: i128,
+}
+
+impl Sums {
+    fn matches_total(self, total: u64) -> bool {
+        [self.paid, self.paid + self.skipped].contains(&total.into())
+    }
+}
+
+/// Checks the rows of one file in order.
+pub struct TitleChecker<'a> {
+    checker: ValueChecker<'a>,
+    amount_index: usize,
+    /// The patterns with a checked value that no row has matched.
+    missing_patterns: BTreeSet<&'a str>,
+    file_sums: Sums,
+    /// The sums since the last total, or `None` if no row has followed it.
+    section_sums: Option<Sums>,
+    has_payments: bool,
+    has_trailing_total: bool,
+    /// The totals above the first payment, with their line numbers.
+    leading_totals: Vec<(usize, u64)>,
+}
+
+impl<'a> TitleChecker<'a> {
+    pub fn new(mapping: &'a Mapping, checker: ValueChecker<'a>, amount_index: usize) -> Self {
+        let checked_titles = mapping
+            .titles
+            .iter()
+            .filter(|(_, role)| **role != Role::Ignore);
+        Self {
+            checker,
+            amount_index,
+            missing_patterns: checked_titles
+                .map(|(pattern, _)| pattern.as_str())
+                .collect(),
+            file_sums: Sums::default(),
+            section_sums: None,
+            has_payments: false,
+            has_trailing_total: false,
+            leading_totals: Vec::new(),
+        }
+    }
+
+    pub fn add_amounts(&mut self, paid: u64, skipped: i128) {
+        self.has_payments = true;
+        for sums in [
+            &mut self.file_sums,
+            self.section_sums.get_or_insert_default(),
+        ] {
+            sums.paid += i128::from(paid);
+            sums.skipped += skipped;
+        }
+    }
+
+    pub fn check_row(
+        &mut self,
+        title: &TitleMatch<'a>,
+        record: &StringRecord,
+        line_number: usize,
+    ) -> Result<()> {
+        if let Some(pattern) = title.pattern {
+            self.missing_patterns.remove(pattern);
+        }
+        let TitleMatch { role, value, .. } = title;
+        match role {
+            Role::Undecided => Err(describe_unknown_title(record)),
+            Role::Total => self.check_total(record, value, line_number),
+            _ => match self.checker.check_value(role, value) {
+                Ok(_) => Ok(()),
+                Err(reason) => bail!("{value:?} {reason}"),
+            },
+        }
+    }
+
+    fn check_total(
+        &mut self,
+        record: &StringRecord,
+        matched_value: &str,
+        line_number: usize,
+    ) -> Result<()> {
+        let format = self.checker.format;
+        let text = [
+            record.get(self.amount_index).unwrap_or_default().trim(),
+            matched_value,
+        ]
+        .into_iter()
+        .chain(list_values(record).rev())
+        .find(|text| format.is_number(text))
+        .context("the total has no amount")?;
+        let total = format
+            .parse_amount(text)
+            .map_err(|reason| anyhow!("the total {text:?} {reason}"))?;
+        if !self.has_payments {
+            self.leading_totals.push((line_number, total));
+            return Ok(());
+        }
+        self.has_trailing_total = true;
+        let is_subtotal = self
+            .section_sums
+            .take()
+            .is_some_and(|sums| sums.matches_total(total));
+        if is_subtotal {
+            Ok(())
+        } else {
+            self.compare_total(total)
+        }
+    }
+
+    fn compare_total(&self, total: u64) -> Result<()> {
+        ensure!(
+            self.file_sums.matches_total(total),
+            "the total is {total} minor units, but the valid payments sum to {}",
+            self.file_sums.paid
+        );
+        Ok(())
+    }
+
+    /// Checks what depends on the whole file.
+    pub fn check_end(&self) -> Result<()> {
+        for &(line_number, total) in &self.leading_totals {
+            self.compare_total(total)
+                .with_context(|| format!("line {line_number}"))?;
+        }
+        if let Some(pattern) = self.missing_patterns.first() {
+            bail!("no row matches the mapping's title {pattern:?}; the file may be cut off");
+        }
+        ensure!(
+            !(self.has_trailing_total && self.section_sums.is_some()),
+            "payments follow the last total, which does not cover them"
+        );
+        Ok(())
+    }
+}
+
+pub fn describe_unknown_title(record: &StringRecord) -> anyhow::Error {
+    anyhow!(
+        "the row {:?} can affect the payments, so a mapping must state its role",
+        join_words(record)
+    )
+}
