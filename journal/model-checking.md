@@ -20,7 +20,7 @@ another shows.
 | Voting | Agreement; nothing is final beyond an epoch's last block; both across the upgrade | Every leader equivocates and may mark any block as the last. Validators know every certificate and vote in any view, so W is unbounded. Assumes S1 and S2. |
 | Repair | Agreement and progress, with each validator acting on what it holds | One block per view. A notarization arrives with its block and that block's ancestors, but without their notarizations. |
 | Recovery | No signature at or below a forgotten vote, which preserves S1 and S2; progress | Votes have no kind or block. Crashes are unlimited. Assumes E1, that no view above the end of its term has a finalization, and that a validator's own query detects its rollback. |
-| Leaders | Every term ends; an honest, timely winner of the lottery keeps its term | One term, also at n = 7. Timers have no durations. Assumes that a certificate which one honest validator holds reaches all. |
+| Leaders | Every term ends; an honest, timely winner of the lottery keeps its term | One term, also at n = 7 and 10. Timers have no durations. Assumes that a certificate which one honest validator holds reaches all. |
 
 **Progress** is checked in every state by running the protocol from it on a timely network, with the
 Byzantine validator silent. In the repair model, the highest term must end and all three honest
@@ -61,7 +61,9 @@ identified by 64-bit fingerprints.
 | Recovery | 6 | 5 | 2 | 1 disk fault | 25,457,015 | binary |
 | Leaders | 1 | 1 | any | n = 7 | 364,090 | tests |
 | Leaders | 1 | 1 | any | lottery | 85,505 | tests |
+| Leaders | 1 | 1 | any | n = 10 | 12,109,431 | binary |
 | Leaders | 2 | 2 | any | | 950,305 | binary |
+| Leaders | 2 | 2 | any | lottery | 8,867,591 | binary |
 
 Two epochs with terms of two views did not finish in ten minutes. They passed (3,061,317 states) under
 the first form of R4, whose answers had no votes and whose clear views started at c + 2W + 1.

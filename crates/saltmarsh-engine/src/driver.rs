@@ -1,7 +1,7 @@
 //! A whole validator without I/O: its components, and the work that they pass to each other.
 //!
-//! The components decide when another one must run, and for how long they sleep. [`Driver`] applies
-//! those decisions on one thread. The node takes [`Components`] and applies them to one thread each.
+//! [`Driver`] runs them on one thread, and the node on one thread each. Both follow each task's
+//! [`Schedule`].
 
 use std::collections::VecDeque;
 use std::mem;
@@ -14,8 +14,8 @@ use saltmarsh_types::{Batch, Height, ValidatorId};
 
 use crate::sync::{Import, SyncOutput, Synchronizer};
 use crate::{
-    Archiver, BatchRelay, Engine, EngineConfig, EngineError, Lane, MIN_RELAY_INTERVAL, Now,
-    PeerEvent, RelayOutput, Services, StepOutput, Validator, open_engine,
+    Archiver, BatchRelay, Engine, EngineConfig, EngineError, Lane, Now, PeerEvent, RelayOutput,
+    Schedule, Services, StepOutput, Task, Validator, open_engine,
 };
 
 pub struct Components {
@@ -50,30 +50,6 @@ impl Components {
     }
 }
 
-/// A unit of scheduling. Tasks that are due together may run in any order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Task {
-    Sync,
-    /// Applies one import of the synchronizer to the validator.
-    Import,
-    Relay,
-    Consensus,
-    /// Computes one state root.
-    Checkpoint,
-    Archive,
-}
-
-impl Task {
-    pub const ALL: [Self; 6] = [
-        Self::Sync,
-        Self::Import,
-        Self::Relay,
-        Self::Consensus,
-        Self::Checkpoint,
-        Self::Archive,
-    ];
-}
-
 /// What a task did. The caller sends the messages and suspends the peers; the driver has taken the
 /// imports and checkpoint jobs.
 pub enum TaskOutput {
@@ -85,21 +61,13 @@ pub enum TaskOutput {
     None,
 }
 
-/// All times are monotonic.
-#[derive(Clone, Copy, Default)]
-struct Schedule {
-    is_woken: bool,
-    /// Until this time the task sleeps, so that one run handles many inputs.
-    resume_at: Duration,
-    deadline: Option<Duration>,
-}
-
 /// After every call, ask [`take_wake_time`](Self::take_wake_time) and
 /// [`get_deadline`](Self::get_deadline) when each task must run. After an error the driver must not
 /// be used again (D3).
 pub struct Driver {
     components: Components,
     schedules: [Schedule; Task::ALL.len()],
+    is_woken: [bool; Task::ALL.len()],
     has_consensus_events: bool,
     checkpoint_jobs: VecDeque<CheckpointJob>,
     imports: VecDeque<Import>,
@@ -110,6 +78,7 @@ impl Driver {
         let mut driver = Self {
             components,
             schedules: Default::default(),
+            is_woken: Default::default(),
             has_consensus_events: false,
             checkpoint_jobs: VecDeque::new(),
             imports: VecDeque::new(),
@@ -141,14 +110,7 @@ impl Driver {
                 Task::Relay
             }
             Lane::Sync => {
-                let synchronizer = &mut self.components.synchronizer;
-                match event {
-                    PeerEvent::Connected(_) => {}
-                    PeerEvent::Disconnected(peer) => synchronizer.handle_disconnected(now, peer),
-                    PeerEvent::Message(peer, bytes) => {
-                        synchronizer.handle_message(now, peer, bytes)?
-                    }
-                }
+                self.components.synchronizer.handle_event(now, event)?;
                 Task::Sync
             }
         };
@@ -163,23 +125,20 @@ impl Driver {
 
     /// Admits a client's `batch`.
     pub fn submit_batch(&mut self, now: Now, batch: &Batch) -> Result<Admission, SubmitError> {
-        let services = &self.components.services;
-        let admission = services.mempool.submit_batch(batch, now.unix_ms)?;
-        if admission == Admission::Inserted {
-            self.wake_task(Task::Consensus, services.is_leader_with_full_block());
-            self.wake_task(Task::Relay, true);
-        }
-        Ok(admission)
+        let wake_task = |task| self.is_woken[task as usize] = true;
+        self.components
+            .services
+            .submit_batch(batch, now.unix_ms, wake_task)
     }
 
     fn wake_task(&mut self, task: Task, has_work: bool) {
-        self.schedules[task as usize].is_woken |= has_work;
+        self.is_woken[task as usize] |= has_work;
     }
 
     /// If `task` has got work since the previous call, returns the earliest time at which it runs.
     pub fn take_wake_time(&mut self, task: Task) -> Option<Duration> {
-        let schedule = &mut self.schedules[task as usize];
-        mem::take(&mut schedule.is_woken).then_some(schedule.resume_at)
+        mem::take(&mut self.is_woken[task as usize])
+            .then_some(self.schedules[task as usize].resume_at)
     }
 
     /// Returns the time at which `task` must run if it gets no work.
@@ -189,18 +148,18 @@ impl Driver {
 
     pub fn run_task(&mut self, now: Now, task: Task) -> Result<TaskOutput, EngineError> {
         self.schedules[task as usize] = Schedule::default();
+        self.is_woken[task as usize] = false;
         match task {
             Task::Consensus => self.step_validator(now).map(TaskOutput::Consensus),
             Task::Relay => {
                 let output = self.components.relay.step(now);
-                self.schedules[task as usize].deadline = output.deadline;
-                self.schedules[task as usize].resume_at = now.monotonic + MIN_RELAY_INTERVAL;
-                self.wake_task(Task::Consensus, output.should_wake_validator);
+                let wake_task = |task| self.is_woken[task as usize] = true;
+                self.schedules[task as usize] = Schedule::from_relay_step(now, &output, wake_task);
                 Ok(TaskOutput::Relay(output))
             }
             Task::Sync => {
                 let mut output = self.components.synchronizer.step(now)?;
-                self.schedules[task as usize].deadline = Some(output.deadline);
+                self.schedules[task as usize] = Schedule::from_deadline(output.deadline);
                 self.wake_task(Task::Import, !output.imports.is_empty());
                 self.imports.extend(output.imports.drain(..));
                 Ok(TaskOutput::Sync(output))
@@ -208,7 +167,8 @@ impl Driver {
             Task::Import => self.apply_import(now),
             Task::Checkpoint => Ok(self.run_checkpoint_job()),
             Task::Archive => {
-                self.schedules[task as usize].deadline = Some(self.components.archiver.step(now)?);
+                self.schedules[task as usize] =
+                    Schedule::from_deadline(self.components.archiver.step(now)?);
                 Ok(TaskOutput::None)
             }
         }
@@ -217,12 +177,10 @@ impl Driver {
     fn step_validator(&mut self, now: Now) -> Result<StepOutput, EngineError> {
         let validator = &mut self.components.validator;
         let mut output = validator.step(now)?;
-        let schedule = &mut self.schedules[Task::Consensus as usize];
-        schedule.deadline = Some(validator.get_deadline());
-        if mem::take(&mut self.has_consensus_events) && output.messages.is_empty() {
-            schedule.resume_at = now.monotonic + validator.get_sleep_duration(now);
-        }
-        self.wake_task(Task::Relay, output.should_wake_relay);
+        let had_events = mem::take(&mut self.has_consensus_events);
+        let wake_task = |task| self.is_woken[task as usize] = true;
+        self.schedules[Task::Consensus as usize] =
+            Schedule::from_consensus_step(now, validator, had_events, &output, wake_task);
         self.wake_task(Task::Checkpoint, !output.checkpoint_jobs.is_empty());
         self.checkpoint_jobs
             .extend(output.checkpoint_jobs.drain(..));
@@ -236,7 +194,7 @@ impl Driver {
         let is_snapshot = import.is_snapshot();
         self.components.validator.apply_import(now, import)?;
         self.wake_task(Task::Import, !self.imports.is_empty());
-        self.schedules[Task::Consensus as usize].deadline = Some(now.monotonic);
+        self.schedules[Task::Consensus as usize] = Schedule::from_deadline(now.monotonic);
         Ok(TaskOutput::Import { is_snapshot })
     }
 

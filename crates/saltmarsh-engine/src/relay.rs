@@ -17,7 +17,7 @@ use crate::{Now, PeerEvent, Services};
 
 /// Batches that arrive within this time share a message. TCP's congestion window counts packets, so
 /// one packet per small batch would exhaust it on a distant connection.
-pub const MIN_RELAY_INTERVAL: Duration = Duration::from_millis(3);
+pub(crate) const MIN_RELAY_INTERVAL: Duration = Duration::from_millis(3);
 
 /// What the caller must do after a step.
 #[derive(Default)]
@@ -37,7 +37,7 @@ pub struct RelayOutput {
 
 /// Call [`step`](Self::step) after events and submissions, at its deadline, and when
 /// [`StepOutput::should_wake_relay`](crate::StepOutput::should_wake_relay) is set, but at most once
-/// per [`MIN_RELAY_INTERVAL`].
+/// per `MIN_RELAY_INTERVAL`.
 pub struct BatchRelay {
     services: Arc<Services>,
     relay: Relay,

@@ -103,13 +103,6 @@ impl TickTimer {
         self.next_tick_at
     }
 
-    /// Returns the time from `now` until `deadline` or the next tick, whichever is earlier.
-    pub fn get_timeout(&self, now: Now, deadline: Duration) -> Duration {
-        deadline
-            .min(self.next_tick_at.unwrap_or(deadline))
-            .saturating_sub(now.monotonic)
-    }
-
     /// Returns whether a tick is due, and schedules the next one if so.
     pub fn take_tick(&mut self, now: Now) -> bool {
         let is_due = self

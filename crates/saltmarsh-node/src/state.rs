@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltmarsh_api::{CatchUpProgress, Leadership, RecentBlock};
 use saltmarsh_consensus::{AbandonedTerm, Counters, Demotion};
-use saltmarsh_engine::{Activity, EngineError, Now, Services, Validator};
+use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
 use saltmarsh_types::{ValidatorId, View};
 use tokio::sync::{Notify, watch};
@@ -122,10 +122,13 @@ impl NodeState {
         }
     }
 
-    /// Lets a leader that holds a full block propose before its interval ends (L2).
-    pub fn wake_leader_if_block_is_full(&self) {
-        if self.services.is_leader_with_full_block() {
-            self.consensus_waker.wake();
+    pub fn wake_task(&self, task: Task) {
+        match task {
+            Task::Consensus | Task::Import => self.consensus_waker.wake(),
+            Task::Relay => self.batch_waker.wake(),
+            Task::Sync => self.sync_waker.wake(),
+            // Their threads wait on the channels that carry their work.
+            Task::Checkpoint | Task::Archive => {}
         }
     }
 

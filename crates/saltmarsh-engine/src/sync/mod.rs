@@ -34,7 +34,7 @@ use self::requester::Requester;
 use self::server::Server;
 use self::verify::{Verified, Violation};
 use crate::fork::check_headers;
-use crate::{EngineConfig, EngineError, Now, Services};
+use crate::{EngineConfig, EngineError, Now, PeerEvent, Services};
 
 /// The caller sends no response to a peer that has left more than this unread.
 pub const MAX_UNREAD_BYTES: usize = 64 << 10;
@@ -172,6 +172,16 @@ impl Synchronizer {
             progress: SyncProgress::default(),
             services,
         }
+    }
+
+    /// Handles an event of the sync lane.
+    pub fn handle_event(&mut self, now: Now, event: PeerEvent) -> Result<(), EngineError> {
+        match event {
+            PeerEvent::Connected(_) => {}
+            PeerEvent::Disconnected(peer) => self.handle_disconnected(now, peer),
+            PeerEvent::Message(peer, bytes) => self.handle_message(now, peer, bytes)?,
+        }
+        Ok(())
     }
 
     /// Handles an encoded [`SyncMessage`] from the authenticated connection of `peer`.

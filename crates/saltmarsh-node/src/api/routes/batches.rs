@@ -14,7 +14,7 @@ use saltmarsh_api::{
     CERTIFICATE_SESSION_HEADER, ErrorCode, JSON_CONTENT_TYPE, MAX_WAIT_MS, READINESS_HEADER,
     Readiness, SubmitQuery, paths,
 };
-use saltmarsh_ledger::{Admission, BatchError, ExecutionStatus, SubmitError};
+use saltmarsh_ledger::{BatchError, ExecutionStatus, SubmitError};
 use saltmarsh_types::{
     Batch, BatchId, BatchKey, Decode, GovernanceError, MAX_PAYLOAD_BYTES, ParticipantId,
 };
@@ -222,9 +222,8 @@ fn insert_batch(node: &NodeState, batch: &Batch) -> Result<(), SubmitError> {
     let (services, now_ms) = (&node.services, get_unix_time_ms());
     if !node.hooks.should_keep_submitted_batch(batch) {
         services.ledger.verify_batch(batch, now_ms)?;
-    } else if services.mempool.submit_batch(batch, now_ms)? == Admission::Inserted {
-        node.batch_waker.wake();
-        node.wake_leader_if_block_is_full();
+    } else {
+        services.submit_batch(batch, now_ms, |task| node.wake_task(task))?;
     }
     Ok(())
 }
