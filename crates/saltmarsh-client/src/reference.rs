@@ -1,12 +1,14 @@
 //! References from text, such as an ISO 20022 `EndToEndId`.
 
 use saltmarsh_types::Reference;
+use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
 /// Returns the reference that `text` spells if it is a UUID. Any other text becomes the UUID of
-/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || text)`, so it is also paid once.
+/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(text))`.
 pub fn parse_reference(text: &str) -> Reference {
     Reference(Uuid::try_parse(text).unwrap_or_else(|_| {
+        let text: String = text.nfkc().collect();
         let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
         Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
     }))
@@ -28,5 +30,9 @@ mod tests {
         ] {
             assert_eq!(parse_reference(text).to_string(), expected, "{text}");
         }
+        assert_eq!(
+            parse_reference("Mu\u{308}ller\u{a0}1"),
+            parse_reference("Müller 1")
+        );
     }
 }

@@ -10,7 +10,7 @@ use super::amount::AmountFormat;
 use super::columns::RoleResolver;
 use super::date::parse_time_range;
 use super::mapping::{Mapping, Role, normalize_name};
-use super::structure::resembles_payment;
+use super::structure::{has_two_accounts, resembles_payment};
 use super::table::Table;
 use super::titles::{TitleMatcher, join_words};
 
@@ -59,7 +59,7 @@ impl Draft {
         table = table.rewind();
         while table.read_record()? {
             let is_below_header = table.line_number > header_line_number;
-            if is_below_header && resembles_payment(&table.record, &format) {
+            if is_below_header && has_two_accounts(&table.record) {
                 for (index, values) in examples.iter_mut().enumerate() {
                     let value = table.get_field(index);
                     if values.len() <= MAX_EXAMPLE_COUNT

@@ -251,14 +251,14 @@ fn find_decimal_mark(amount: &str) -> Option<usize> {
 
 /// Whether `record` has two account numbers and a third number, in any order.
 pub fn resembles_payment(record: &StringRecord, format: &AmountFormat<'_>) -> bool {
-    let fields = record.iter().map(str::trim);
-    fields
-        .clone()
-        .filter_map(parse_account_number)
-        .nth(1)
-        .is_some()
-        && fields
-            .filter(|field| format.is_number(field))
-            .nth(2)
-            .is_some()
+    let mut numbers = record.iter().filter(|field| format.is_number(field.trim()));
+    has_two_accounts(record) && numbers.nth(2).is_some()
+}
+
+pub fn has_two_accounts(record: &StringRecord) -> bool {
+    let mut accounts = record
+        .iter()
+        .map(str::trim)
+        .filter_map(parse_account_number);
+    accounts.nth(1).is_some()
 }
