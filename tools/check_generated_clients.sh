@@ -39,6 +39,8 @@ timeout 120 sh -c 'until "$0" status --all >/dev/null 2>&1; do sleep 0.2; done' 
 "$program" open-accounts --owner 4 --count 1
 "$program" issue --account 1000 --amount 5000
 url=$(grep -o -m 1 'http://[0-9.:]*' devnet/genesis.json)
+TOKEN=$(<devnet/operator.token)
+export TOKEN
 
 PYTHONPATH=python environment/bin/python -B "$checks/tests/check_python_client.py" "$url" 4 1000 bank.key
 java -classpath "$class_path" CheckJavaClient "$url"

@@ -68,10 +68,12 @@ impl Address {
 
     /// Whether traffic is encrypted or stays on this machine.
     pub fn is_confidential(&self) -> bool {
+        self.uses_tls() || self.is_loopback()
+    }
+
+    pub fn is_loopback(&self) -> bool {
         let host = self.uri.host().unwrap_or_default().trim_matches(['[', ']']);
-        self.uses_tls()
-            || host == "localhost"
-            || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
 }
 

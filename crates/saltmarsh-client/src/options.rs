@@ -5,10 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_api::files::{ClientFile, FileError, read_json, read_secret_file, read_text};
+use saltmarsh_api::files::{
+    ClientFile, FileError, OPERATOR_TOKEN_FILE_NAME, read_json, read_secret_file, read_text,
+};
 use saltmarsh_types::{Genesis, ValidatorId};
 
 use crate::Observer;
+use crate::connection::Address;
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -69,6 +72,9 @@ impl ClientOptions {
                 token: token.map(|token| token.trim().to_owned()),
             });
         }
+        if endpoints.is_empty() {
+            endpoints = list_local_endpoints(&file.genesis_file)?;
+        }
         Ok(Self {
             endpoints,
             ca_certificates: file.ca_file.as_deref().map(read_file).transpose()?,
@@ -76,6 +82,25 @@ impl ClientOptions {
             ..Self::default()
         })
     }
+}
+
+/// Returns the genesis validators with the token beside `genesis_file`, if it exists and all of them
+/// are on loopback, as in a development network. Otherwise the result is empty.
+fn list_local_endpoints(genesis_file: &Path) -> Result<Vec<EndpointOptions>, FileError> {
+    let token_file = genesis_file.with_file_name(OPERATOR_TOKEN_FILE_NAME);
+    if !token_file.exists() {
+        return Ok(Vec::new());
+    }
+    let (genesis, token) = (read_genesis(genesis_file)?, read_secret_file(&token_file)?);
+    let endpoints = genesis.validator_set().members().iter().map(|member| {
+        let address = Address::parse(&member.api_url).ok()?;
+        address.is_loopback().then(|| EndpointOptions {
+            validator: member.id,
+            url: Some(address.base_url),
+            token: Some(token.trim().to_owned()),
+        })
+    });
+    Ok(endpoints.collect::<Option<_>>().unwrap_or_default())
 }
 
 /// Reads a genesis file in its JSON form.

@@ -1,16 +1,16 @@
-//! TLS certificates and access tokens for a generated network whose API is not on loopback.
+//! TLS certificates and access tokens for a generated network.
 
 use std::path::Path;
 
+use rayon::prelude::*;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
-use saltmarsh_api::files::{FileError, replace_file, write_secret_file};
-use saltmarsh_node::{AccessScope, AccessTokens, ApiConfig};
+use saltmarsh_api::files::{FileError, read_secret_file, replace_file, write_secret_file};
+use saltmarsh_node::{AccessScope, AccessTokens, ApiConfig, NodeConfig};
 use saltmarsh_types::ParticipantId;
 
 use crate::error::{DevnetError, Result};
-use crate::generate::map_in_parallel;
 use crate::layout::{KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name};
 
 /// Every generated certificate is also valid for this name, which readiness probes use.
@@ -79,11 +79,8 @@ pub(crate) fn generate_access_tokens(
     layout: &NetworkLayout,
     participants: &[ParticipantId],
 ) -> Result<()> {
-    let mut access_tokens = AccessTokens::default();
-    let mut token_files = vec![(
-        layout.get_operator_token_file(),
-        access_tokens.generate_token("operator", AccessScope::Operator),
-    )];
+    let mut access_tokens = AccessTokens::load_operator_token(&layout.get_operator_token_file())?;
+    let mut token_files = Vec::new();
     for &participant in participants {
         let name = format_participant_name(participant);
         token_files.push((
@@ -91,8 +88,24 @@ pub(crate) fn generate_access_tokens(
             access_tokens.generate_token(&name, AccessScope::Participant(participant)),
         ));
     }
-    map_in_parallel(&token_files, |_, (path, token)| {
-        Ok(write_secret_file(path, token.as_bytes())?)
-    })?;
+    token_files
+        .par_iter()
+        .try_for_each(|(path, token)| write_secret_file(path, token.as_bytes()))?;
     Ok(access_tokens.save(&layout.get_access_tokens_file())?)
+}
+
+/// Copies the network's operator token, which is generated if necessary, to each validator that
+/// has no token yet.
+pub fn distribute_operator_token(layout: &NetworkLayout) -> Result<()> {
+    AccessTokens::load_operator_token(&layout.get_operator_token_file())?;
+    let token = read_secret_file(&layout.get_operator_token_file())?;
+    (0..layout.count_validators())
+        .into_par_iter()
+        .try_for_each(|index| {
+            let config = NodeConfig::load(&layout.get_node_config_file(index))?;
+            if config.api.access_tokens_file.is_none() && !config.get_token_file().exists() {
+                write_secret_file(&config.get_token_file(), token.as_bytes())?;
+            }
+            Ok(())
+        })
 }

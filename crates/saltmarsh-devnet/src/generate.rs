@@ -1,9 +1,8 @@
 //! Writes every file of a network: genesis, keys, WALs and configurations.
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
-use std::thread;
+use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use saltmarsh_api::files::{ClientFile, EndpointEntry, write_json, write_secret_key};
 use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_clocks};
@@ -14,15 +13,12 @@ use saltmarsh_types::{
     ValidatorKeys,
 };
 
-use crate::credentials::{CertificateAuthority, generate_access_tokens};
+use crate::credentials::{CertificateAuthority, distribute_operator_token, generate_access_tokens};
 use crate::endpoints::{Endpoints, PortReservation};
 use crate::error::{DevnetError, Result};
 use crate::layout::{
     DATA_DIRECTORY_NAME, KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name,
 };
-
-/// Threads mostly wait for syncs, so small machines use more threads than cores.
-const MIN_THREAD_COUNT: usize = 8;
 
 /// Input of [`generate_network`].
 #[derive(Debug, Clone)]
@@ -32,7 +28,7 @@ pub struct NetworkSpec {
     pub validator_count: usize,
     /// One entry per validator. `None` reserves loopback ports.
     pub endpoints: Option<Vec<Endpoints>>,
-    /// Whether APIs on loopback require access tokens too.
+    /// Whether participants have their own access tokens on loopback too, instead of the operator's.
     pub has_loopback_tokens: bool,
     pub network_name: String,
     /// The genesis block's Unix time.
@@ -133,11 +129,10 @@ pub fn generate_network(spec: &NetworkSpec) -> Result<GeneratedNetwork> {
     create_private_directory(&layout.get_participant_directory())?;
     create_private_directory(&layout.get_administration_directory())?;
     let has_tls = endpoints.iter().any(Endpoints::requires_tls);
-    let has_tokens = has_tls || spec.has_loopback_tokens;
-    let token_count = if has_tokens { spec.validator_count } else { 0 };
+    let has_participant_tokens = has_tls || spec.has_loopback_tokens;
     let mut signers: Vec<_> = (0..spec.participant_count).map(ParticipantId).collect();
     signers.push(ParticipantId::AUTHORITY);
-    let mut participant_keys = map_in_parallel(&signers, |_, &signer| {
+    let participant_keys = signers.par_iter().map(|&signer| {
         let key = SecretKey::generate(spec.scheme);
         write_secret_key(&layout.get_participant_key_file(signer), &key)?;
         let config_file = layout.get_participant_config_file(signer);
@@ -146,25 +141,32 @@ pub fn generate_network(spec: &NetworkSpec) -> Result<GeneratedNetwork> {
         } else {
             ".."
         });
-        let token_files = vec![root.get_participant_token_file(signer); token_count];
-        build_client_file(&root, signer, token_files, has_tls).write(&config_file)?;
+        let token_file = match has_participant_tokens {
+            true => root.get_participant_token_file(signer),
+            false => root.get_operator_token_file(),
+        };
+        build_client_file(spec, &root, signer, &token_file, has_tls).write(&config_file)?;
         Ok(key)
-    })?;
+    });
+    let mut participant_keys: Vec<_> = participant_keys.collect::<Result<_>>()?;
     let authority_key = participant_keys
         .pop()
         .expect("signers ends with the authority");
 
     let mut issuer = None;
-    if has_tokens {
+    if has_participant_tokens {
         generate_access_tokens(&layout, &signers)?;
     }
     if has_tls {
         issuer = Some(CertificateAuthority::generate(&layout.get_tls_ca_file())?);
     }
-    let validator_keys = map_in_parallel(&endpoints, |index, endpoints| {
+    let validator_keys = endpoints.par_iter().enumerate().map(|(index, endpoints)| {
         let issuer = issuer.as_ref().filter(|_| endpoints.requires_tls());
         generate_validator(spec, &layout, index, endpoints, issuer)
-    })?;
+    });
+    let validator_keys: Vec<_> = validator_keys.collect::<Result<_>>()?;
+
+    distribute_operator_token(&layout)?;
 
     let genesis = build_genesis(
         spec,
@@ -175,9 +177,14 @@ pub fn generate_network(spec: &NetworkSpec) -> Result<GeneratedNetwork> {
     )?;
     write_json(&layout.get_genesis_file(), &genesis)?;
     let root = NetworkLayout::new("");
-    let token_files = vec![root.get_operator_token_file(); token_count];
-    build_client_file(&root, ParticipantId(0), token_files, has_tls)
-        .write(&layout.get_client_config_file())?;
+    build_client_file(
+        spec,
+        &root,
+        ParticipantId(0),
+        &root.get_operator_token_file(),
+        has_tls,
+    )
+    .write(&layout.get_client_config_file())?;
     Ok(GeneratedNetwork {
         layout,
         genesis,
@@ -188,12 +195,12 @@ pub fn generate_network(spec: &NetworkSpec) -> Result<GeneratedNetwork> {
     })
 }
 
-/// `root` is the network's directory relative to the file. `token_files` has one entry per
-/// validator, or none in a network without tokens.
+/// `root` is the network's directory relative to the file.
 fn build_client_file(
+    spec: &NetworkSpec,
     root: &NetworkLayout,
     signer: ParticipantId,
-    token_files: Vec<PathBuf>,
+    token_file: &Path,
     has_tls: bool,
 ) -> ClientFile {
     ClientFile {
@@ -202,12 +209,11 @@ fn build_client_file(
         participant: (signer != ParticipantId::AUTHORITY).then_some(signer),
         key_file: Some(root.get_participant_key_file(signer)),
         ca_file: has_tls.then(|| root.get_tls_ca_file()),
-        endpoints: (0..)
-            .zip(token_files)
-            .map(|(id, token_file)| EndpointEntry {
+        endpoints: (0..spec.validator_count as u32)
+            .map(|id| EndpointEntry {
                 validator: ValidatorId(id),
                 url: None,
-                token_file: Some(token_file),
+                token_file: Some(token_file.to_owned()),
             })
             .collect(),
     }
@@ -301,38 +307,4 @@ fn build_genesis(
         participants,
         accounts,
     })?)
-}
-
-/// Returns `map_item(index, item)` of each of `items` in order, or the first error.
-pub(crate) fn map_in_parallel<T: Sync, U: Send>(
-    items: &[T],
-    map_item: impl Fn(usize, &T) -> Result<U> + Sync,
-) -> Result<Vec<U>> {
-    let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let chunk_length = items
-        .len()
-        .div_ceil(core_count.max(MIN_THREAD_COUNT))
-        .max(1);
-    let map_chunk = |first_index: usize, chunk: &[T]| -> Result<Vec<U>> {
-        (first_index..)
-            .zip(chunk)
-            .map(|(index, item)| map_item(index, item))
-            .collect()
-    };
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..)
-            .step_by(chunk_length)
-            .zip(items.chunks(chunk_length))
-            .map(|(first_index, chunk)| scope.spawn(move || map_chunk(first_index, chunk)))
-            .collect();
-        let mut results = Vec::with_capacity(items.len());
-        for thread in threads {
-            results.extend(
-                thread
-                    .join()
-                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
-            );
-        }
-        Ok(results)
-    })
 }

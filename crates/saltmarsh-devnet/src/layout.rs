@@ -3,6 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
+use saltmarsh_api::files::OPERATOR_TOKEN_FILE_NAME;
 use saltmarsh_types::ParticipantId;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -55,14 +56,14 @@ impl NetworkLayout {
             .join(format!("{index}.key"))
     }
 
-    /// The file exists only in a network with TLS, as do those of the next three methods.
+    /// The file exists only in a network with TLS or `has_loopback_tokens`.
     pub fn get_participant_token_file(&self, participant: ParticipantId) -> PathBuf {
         self.get_participant_key_file(participant)
             .with_extension("token")
     }
 
     pub fn get_operator_token_file(&self) -> PathBuf {
-        self.0.join("operator.token")
+        self.0.join(OPERATOR_TOKEN_FILE_NAME)
     }
 
     pub fn get_access_tokens_file(&self) -> PathBuf {

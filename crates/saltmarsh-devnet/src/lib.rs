@@ -10,6 +10,7 @@ mod probe;
 mod spawn;
 
 pub use cluster::LocalCluster;
+pub use credentials::distribute_operator_token;
 pub use endpoints::{Endpoints, PortReservation};
 pub use error::{DevnetError, Result};
 pub use generate::{GeneratedNetwork, NetworkSpec, generate_network};

@@ -118,7 +118,13 @@ async fn main() -> Result<()> {
     }
     let network = generate_network(&spec)?;
     let node = start_node(NodeConfig::load(&network.layout.get_node_config_file(0))?)?;
+    let token = std::fs::read_to_string(network.layout.get_operator_token_file())?;
+    let header = (
+        reqwest::header::AUTHORIZATION,
+        format!("Bearer {token}").parse()?,
+    );
     let client = Client::builder()
+        .default_headers([header].into_iter().collect())
         .no_proxy()
         .tls_certs_only([])
         .http2_prior_knowledge()

@@ -1,15 +1,18 @@
-//! Access tokens of the HTTP API. A node stores only their SHA-256 digests.
+//! Access tokens of the HTTP API. `api.access_tokens_file` has only their SHA-256 digests.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use saltmarsh_api::files::{read_toml, write_toml};
+use saltmarsh_api::files::{read_secret_file, read_toml, write_secret_file, write_toml};
 use saltmarsh_crypto::{Digest, Zeroizing, generate_seed, hash_bytes};
 use saltmarsh_types::ParticipantId;
 use serde::{Deserialize, Serialize};
 use subtle::{ConditionallySelectable, ConstantTimeEq};
 
 use crate::error::{NodeError, Result};
+
+/// A truncated file must not yield a token that can be guessed.
+const MIN_OPERATOR_TOKEN_BYTES: usize = 32;
 
 /// What the holder of a token may see.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,19 +64,44 @@ impl AccessTokens {
         Ok(tokens)
     }
 
+    /// Reads one operator token from `path`, which is created with mode 0600 if it is missing.
+    pub fn load_operator_token(path: &Path) -> Result<Self> {
+        check_regular_file(path)?;
+        if !path.exists() {
+            write_secret_file(path, generate_secret().as_bytes())?;
+        }
+        let contents = read_secret_file(path)?;
+        let token = contents.trim();
+        if token.len() < MIN_OPERATOR_TOKEN_BYTES {
+            let reason = format!(
+                "the token has {} bytes, expected at least {MIN_OPERATOR_TOKEN_BYTES}; delete the \
+                 file to generate a new one",
+                token.len()
+            );
+            return Err(NodeError::from_invalid_file(path, reason));
+        }
+        let mut tokens = Self::default();
+        tokens.add_token("operator", token, AccessScope::Operator);
+        Ok(tokens)
+    }
+
     pub fn save(&self, path: &Path) -> Result<()> {
         Ok(write_toml(path, self)?)
     }
 
     /// Adds a random 256-bit token and returns it. It cannot be recovered later.
     pub fn generate_token(&mut self, name: &str, scope: AccessScope) -> Zeroizing<String> {
-        let token = Zeroizing::new(hex::encode(generate_seed()));
+        let token = generate_secret();
+        self.add_token(name, &token, scope);
+        token
+    }
+
+    fn add_token(&mut self, name: &str, token: &str, scope: AccessScope) {
         self.entries.push(TokenEntry {
             name: name.to_owned(),
             sha256: hash_bytes(token.as_bytes()),
             scope,
         });
-        token
     }
 
     /// Returns the scope of the token whose SHA-256 digest is `digest`. The comparisons take the
@@ -88,6 +116,10 @@ impl AccessTokens {
             .get(matching_index as usize)
             .map(|entry| entry.scope)
     }
+}
+
+fn generate_secret() -> Zeroizing<String> {
+    Zeroizing::new(hex::encode(generate_seed()))
 }
 
 /// Fails for a pipe or a device. Reading one can block forever, and no later revocation would apply.

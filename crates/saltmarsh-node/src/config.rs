@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use saltmarsh_api::files::{read_toml, write_toml};
+use saltmarsh_api::files::{OPERATOR_TOKEN_FILE_NAME, read_toml, write_toml};
 use saltmarsh_engine::sync::SyncConfig;
 use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::ValidatorId;
@@ -91,7 +91,7 @@ pub struct ApiConfig {
     pub tls_certificate_file: Option<PathBuf>,
     /// PEM private key with mode 0600.
     pub tls_key_file: Option<PathBuf>,
-    /// See [`crate::AccessTokens`].
+    /// See [`crate::AccessTokens`]. Without it, the only token is `operator.token` in `key_directory`.
     pub access_tokens_file: Option<PathBuf>,
     /// Whether a TLS client needs X25519MLKEM768 for routes with payment data.
     pub require_hybrid_key_exchange: bool,
@@ -244,6 +244,12 @@ impl NodeConfig {
     /// Writes the configuration to `path`, replacing any file there.
     pub fn save(&self, path: &Path) -> Result<()> {
         Ok(write_toml(path, self)?)
+    }
+
+    /// Returns the file that defines the API's access tokens.
+    pub fn get_token_file(&self) -> PathBuf {
+        let default_file = self.key_directory.join(OPERATOR_TOKEN_FILE_NAME);
+        self.api.access_tokens_file.clone().unwrap_or(default_file)
     }
 
     /// Checks the values' ranges and combinations without reading any file.

@@ -124,7 +124,11 @@ impl NodeState {
         }
         let monitor = self.monitor.lock().clone();
         let invalid_tokens = monitor.has_invalid_tokens_file.then(|| {
-            "api.access_tokens_file is missing or invalid, so no token is valid".to_owned()
+            let file_name = match self.config.api.access_tokens_file {
+                Some(_) => "api.access_tokens_file",
+                None => saltmarsh_api::files::OPERATOR_TOKEN_FILE_NAME,
+            };
+            format!("{file_name} is missing or invalid, so no token is valid")
         });
         let is_recovering = self.get_snapshot().is_none() || self.catch_up.lock().is_some();
         let problems = [

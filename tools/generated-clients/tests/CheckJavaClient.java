@@ -20,6 +20,7 @@ public class CheckJavaClient {
     public static void main(String[] arguments) throws Exception {
         ApiClient client = new ApiClient();
         client.updateBaseUri(arguments[0]);
+        client.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + System.getenv("TOKEN")));
         DefaultApi api = new DefaultApi(client);
         BatchJson batch = client.getObjectMapper().readValue(new File("final.json"), BatchJson.class);
         BatchJson other = client.getObjectMapper().readValue(new File("conflict.json"), BatchJson.class);

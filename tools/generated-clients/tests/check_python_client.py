@@ -1,6 +1,6 @@
 """Pays with the generated Python client, signing as the OpenAPI document describes.
 
-Usage: check_python_client.py URL PARTICIPANT ACCOUNT ML_DSA_KEY_FILE
+Usage: TOKEN=... check_python_client.py URL PARTICIPANT ACCOUNT ML_DSA_KEY_FILE
 It also writes the batches that the Java client submits, to `final.json` and `conflict.json`.
 """
 
@@ -113,7 +113,8 @@ def check_reads(client: api.DefaultApi, signer: Signer) -> None:
 
 def main() -> None:
     url, participant, account, key_file = sys.argv[1:]
-    client = api.DefaultApi(api.ApiClient(api.Configuration(host=url)))
+    configuration = api.Configuration(host=url, access_token=os.environ["TOKEN"])
+    client = api.DefaultApi(api.ApiClient(configuration))
     signer = Signer(client, int(participant), int(account), Path(key_file))
     check_payments(client, signer)
     check_reads(client, signer)

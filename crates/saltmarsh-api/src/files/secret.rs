@@ -10,6 +10,9 @@ use zeroize::Zeroizing;
 
 use super::{FileError, read_text, write_secret_file};
 
+/// The token of an API without `api.access_tokens_file`. A validator has it in its `key_directory`,
+/// and a development network also beside its genesis file.
+pub const OPERATOR_TOKEN_FILE_NAME: &str = "operator.token";
 const SECRET_KEY_PREFIX: &str = "saltmarsh-secret-key-v1:";
 
 /// Reads the file at `path`. Besides its owner, only a group of this process may be able to read it,

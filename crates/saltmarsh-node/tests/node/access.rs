@@ -1,8 +1,9 @@
 //! TLS and access tokens.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::net::{Ipv4Addr, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use reqwest::header::{AUTHORIZATION, HOST};
@@ -375,13 +376,13 @@ async fn serves_a_new_certificate_once_its_key_is_present() {
 }
 
 #[tokio::test]
-async fn api_without_tokens_refuses_a_foreign_host_header() {
+async fn monitoring_without_a_token_refuses_a_foreign_host_header() {
     let cluster = TestCluster::start(1, |_| {}).await;
     let endpoint = Endpoint {
         client: configure_client().http1_only().build().unwrap(),
         ..cluster.get_endpoint(0)
     };
-    let build_request = |host| endpoint.build_get(paths::SUPPLY, &[]).header(HOST, host);
+    let build_request = |host| endpoint.build_get(paths::STATUS, &[]).header(HOST, host);
     for host in ["localhost:7401", "127.0.0.1", "[::1]:7401"] {
         fetch_bytes(build_request(host)).await;
     }
@@ -422,60 +423,81 @@ async fn one_participant_cannot_occupy_every_waiter() {
 }
 
 #[tokio::test]
-async fn api_without_tokens_refuses_proxies() {
-    let cluster = TestCluster::start(1, |_| {}).await;
-    let endpoint = cluster.get_endpoint(0);
-    for header in [
-        "forwarded",
-        "via",
-        "x-forwarded-for",
-        "x-forwarded-user",
-        "x-real-ip",
-    ] {
-        let request = endpoint
-            .build_get(paths::FEED, &[])
-            .header(header, "192.0.2.1");
-        expect_error(request, ErrorCode::Forbidden).await;
-    }
-    let request = endpoint
-        .build_get(paths::FEED, &[])
-        .version(Version::HTTP_10);
-    expect_error(request, ErrorCode::Forbidden).await;
-}
+async fn payment_data_on_loopback_needs_the_owner_only_token_file() {
+    let mut cluster = TestCluster::generate(1, |_| {});
+    let token_file = cluster.load_config(0).get_token_file();
+    fs::remove_file(&token_file).unwrap();
+    cluster.start_validator(0);
+    let token = fs::read_to_string(&token_file).unwrap();
+    let mode = fs::metadata(&token_file).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o600);
+    cluster.stop_validator(0);
+    cluster.start_validator(0);
 
-#[tokio::test]
-async fn api_without_tokens_shows_other_users_no_payment_data() {
-    const OTHER_USER_ID: u32 = 65_534;
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can open a socket as another user");
-    }
-    let cluster = TestCluster::start(1, |_| {}).await;
-    let address = cluster.load_config(0).api.listen_address;
-    let get_status_line = move |path: &str| {
-        let mut stream = TcpStream::connect(address).unwrap();
-        write!(
-            stream,
-            "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
-        )
-        .unwrap();
-        std::io::read_to_string(stream).unwrap()[..12].to_owned()
+    let endpoint = Endpoint {
+        client: configure_client().build().unwrap(),
+        ..cluster.get_endpoint(0)
     };
-    let payment_paths = [
+    endpoint.wait_for_height(1).await;
+    for path in [
         paths::FEED,
         "/v1/accounts/0",
         "/v1/blocks/1?include_batches=true",
-    ];
-    cluster.get_endpoint(0).wait_for_height(1).await;
-    assert_eq!(payment_paths.map(get_status_line), ["HTTP/1.1 200"; 3]);
-    let thread = std::thread::spawn(move || {
-        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(OTHER_USER_ID)).unwrap();
-        assert_eq!(payment_paths.map(get_status_line), ["HTTP/1.1 403"; 3]);
-        assert_eq!(
-            [paths::READINESS, paths::METRICS].map(get_status_line),
-            ["HTTP/1.1 200"; 2]
-        );
-    });
-    thread.join().unwrap();
+    ] {
+        let error = expect_error(endpoint.build_get(path, &[]), ErrorCode::Unauthenticated).await;
+        assert!(error.message.contains("operator.token"), "{error}");
+        fetch_bytes(endpoint.build_get(path, &[]).bearer_auth(&token)).await;
+    }
+    for path in [paths::STATUS, paths::METRICS] {
+        fetch_bytes(endpoint.build_get(path, &[])).await;
+    }
+}
+
+#[test]
+fn refuses_an_operator_token_file_that_is_truncated_or_readable_by_others() {
+    let cluster = TestCluster::generate(1, |_| {});
+    let token_file = cluster.load_config(0).get_token_file();
+    for (size_bytes, mode, expected) in [(0, 0o600, "at least 32"), (64, 0o644, "644")] {
+        fs::write(&token_file, "a".repeat(size_bytes)).unwrap();
+        fs::set_permissions(&token_file, fs::Permissions::from_mode(mode)).unwrap();
+        let error = saltmarsh_node::start_node(cluster.load_config(0))
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_body_that_arrives_after_its_token_was_revoked() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let cluster =
+        TestCluster::start(1, |spec| spec.node_config.api.read_timeout_ms = 3_600_000).await;
+    let (config, batch) = (cluster.load_config(0), cluster.sign_batch(&[(0, 10, 5)]));
+    let mut stream = tokio::net::TcpStream::connect(config.api.listen_address)
+        .await
+        .unwrap();
+    let head = format!(
+        "POST /v1/batches HTTP/1.1\r\nAuthorization: {}\r\nExpect: 100-continue\r\n\
+         Connection: close\r\nContent-Type: application/octet-stream\r\nContent-Length: {}\r\n\r\n",
+        cluster.authorization,
+        batch.encoding().len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 100");
+
+    fs::remove_file(config.get_token_file()).unwrap();
+    wait_until("the token is revoked", async || {
+        let request = cluster.get_endpoint(0).build_get(paths::SUPPLY, &[]);
+        request.send().await.unwrap().status() == 401
+    })
+    .await;
+    stream.write_all(batch.encoding()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("HTTP/1.1 401"), "{response}");
 }
 
 #[tokio::test]

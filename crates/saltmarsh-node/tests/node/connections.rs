@@ -1,14 +1,12 @@
 //! Clients that do not read their responses, idle connections, and a reverse proxy.
 
-use std::net::SocketAddr;
 use std::process::{Child, Command};
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::ResponseFuture;
-use saltmarsh_api::paths;
+use saltmarsh_api::{ErrorCode, paths};
 use saltmarsh_devnet::PortReservation;
-use saltmarsh_node::{AccessScope, AccessTokens};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -19,16 +17,18 @@ use crate::support::*;
 /// Sends `request_count` requests on a connection with `window_bytes` for each response body. The
 /// task ends when the server closes the connection.
 async fn open_stalled_connection(
-    address: SocketAddr,
+    cluster: &TestCluster,
     window_bytes: u32,
     request_count: usize,
 ) -> (JoinHandle<()>, Vec<ResponseFuture>) {
+    let address = cluster.load_config(0).api.listen_address;
     let stream = TcpStream::connect(address).await.unwrap();
     let mut builder = h2::client::Builder::new();
     builder.initial_window_size(window_bytes);
     let (mut sender, driver) = builder.handshake::<_, Bytes>(stream).await.unwrap();
     let responses = (0..request_count).map(|_| {
-        let request = http::Request::get(format!("http://{address}{}", paths::LIVENESS));
+        let request = http::Request::get(format!("http://{address}{}", paths::LIVENESS))
+            .header("authorization", &cluster.authorization);
         sender
             .send_request(request.body(()).unwrap(), true)
             .unwrap()
@@ -43,10 +43,9 @@ async fn open_stalled_connection(
 #[tokio::test]
 async fn closes_a_connection_that_does_not_accept_its_response() {
     let cluster = TestCluster::start(1, |spec| spec.node_config.api.read_timeout_ms = 1500).await;
-    let address = cluster.load_config(0).api.listen_address;
     let connections = [
-        open_stalled_connection(address, 0, 1).await,
-        open_stalled_connection(address, 1, 1).await,
+        open_stalled_connection(&cluster, 0, 1).await,
+        open_stalled_connection(&cluster, 1, 1).await,
     ];
     for (driver, _responses) in connections {
         timeout(TIMEOUT, driver).await.unwrap().unwrap();
@@ -63,10 +62,9 @@ async fn stalled_responses_beyond_the_memory_bound_close_only_their_connections(
         .build_batch_get(paths::BATCH, &batch)
         .query(&[("wait_ms", 60_000)]);
     let waiter = waiter.send().await.unwrap();
-    let address = cluster.load_config(0).api.listen_address;
     let mut connections = Vec::new();
     for window_bytes in [0, 1, 0, 1] {
-        connections.push(open_stalled_connection(address, window_bytes, 16_384).await);
+        connections.push(open_stalled_connection(&cluster, window_bytes, 16_384).await);
     }
     wait_until("at most one stalled connection is open", async || {
         connections
@@ -97,10 +95,13 @@ async fn idle_connections_and_event_streams_have_keepalives() {
         }
         stream
     };
-    let stream_request = b"GET /v1/feed/stream?wait_ms=60000 HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    let stream_request = format!(
+        "GET /v1/feed/stream?wait_ms=60000 HTTP/1.1\r\nAuthorization: {}\r\n\r\n",
+        cluster.authorization
+    );
     let keepalives = futures_util::future::join(
         send_and_await(PREFACE_AND_SETTINGS, PING_HEADER),
-        send_and_await(stream_request, b"\r\n:\n\n"),
+        send_and_await(stream_request.as_bytes(), b"\r\n:\n\n"),
     );
     let (_, stream) = timeout(Duration::from_secs(29), keepalives).await.unwrap();
 
@@ -120,6 +121,50 @@ async fn idle_connections_and_event_streams_have_keepalives() {
     .await;
 }
 
+/// Returns an HTTP/1.1 connection after one request with the operator's token.
+async fn open_authenticated_connection(cluster: &TestCluster) -> TcpStream {
+    let address = cluster.load_config(0).api.listen_address;
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let request = format!(
+        "GET /v1/supply HTTP/1.1\r\nAuthorization: {}\r\n\r\n",
+        cluster.authorization
+    );
+    stream.write_all(request.as_bytes()).await.unwrap();
+    while stream.read_u8().await.unwrap() != b'}' {}
+    stream
+}
+
+#[tokio::test]
+async fn idle_http1_connection_stays_open_until_its_token_is_revoked() {
+    let cluster = TestCluster::start(1, |spec| spec.node_config.api.read_timeout_ms = 1500).await;
+    let mut stream = open_authenticated_connection(&cluster).await;
+    let result = timeout(Duration::from_millis(3 * 1500), stream.read_u8()).await;
+    assert!(result.is_err(), "{result:?}");
+
+    std::fs::remove_file(cluster.load_config(0).get_token_file()).unwrap();
+    timeout(TIMEOUT, stream.read_u8())
+        .await
+        .unwrap()
+        .unwrap_err();
+}
+
+#[tokio::test]
+async fn health_checks_without_a_token_continue_across_closed_connections() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    for builder in [
+        configure_client().http1_only(),
+        configure_client().http2_prior_knowledge(),
+    ] {
+        let endpoint = Endpoint {
+            client: builder.build().unwrap(),
+            ..cluster.get_endpoint(0)
+        };
+        for _ in 0..200 {
+            endpoint.get_health().await;
+        }
+    }
+}
+
 struct Nginx(Child);
 
 impl Drop for Nginx {
@@ -133,16 +178,7 @@ impl Drop for Nginx {
 #[ignore = "needs nginx on PATH; .ci/run installs it and runs this test"]
 async fn event_stream_passes_nginx_with_its_default_settings() {
     let directory = tempfile::tempdir().unwrap();
-    let (mut tokens, tokens_file) = (
-        AccessTokens::default(),
-        directory.path().join("tokens.toml"),
-    );
-    let token = tokens.generate_token("operator", AccessScope::Operator);
-    tokens.save(&tokens_file).unwrap();
-    let cluster = TestCluster::start(1, |spec| {
-        spec.node_config.api.access_tokens_file = Some(tokens_file)
-    })
-    .await;
+    let cluster = TestCluster::start(1, |_| {}).await;
     let reservation = PortReservation::new(2).unwrap();
     let address = reservation.list_endpoints()[0].api_listen_address;
     let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
@@ -168,14 +204,16 @@ async fn event_stream_passes_nginx_with_its_default_settings() {
         url: format!("http://{address}"),
         ..cluster.get_endpoint(0)
     };
+    let anonymous = configure_client().build().unwrap();
+    let request = anonymous.get(format!("{}/v1/accounts/0", proxy.url));
+    expect_error(request, ErrorCode::Unauthenticated).await;
     let mut stream = proxy
         .build_get(paths::FEED_STREAM, &[])
-        .bearer_auth(&*token)
         .send()
         .await
         .unwrap();
     let batch = cluster.sign_batch(&[(0, 10, 5)]);
-    fetch_bytes(proxy.build_submission(&batch, 50_000).bearer_auth(&*token)).await;
+    fetch_bytes(proxy.build_submission(&batch, 50_000)).await;
     let mut events = String::new();
     while !events.contains(&batch.key().id.to_string()) {
         events += &String::from_utf8_lossy(&stream.chunk().await.unwrap().unwrap());

@@ -22,16 +22,17 @@ fn send_raw_request(cluster: &TestCluster, request: &str) -> String {
     response
 }
 
-fn format_submission_head(content_length: usize) -> String {
+fn format_submission_head(cluster: &TestCluster, content_length: usize) -> String {
     format!(
-        "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: {content_length}\r\n\r\n"
+        "POST /v1/batches HTTP/1.1\r\nHost: localhost\r\nAuthorization: {}\r\nContent-Type: application/json\r\nContent-Length: {content_length}\r\n\r\n",
+        cluster.authorization
     )
 }
 
 #[tokio::test]
 async fn refuses_an_oversized_body_before_it_arrives() {
     let cluster = TestCluster::start(1, |_| {}).await;
-    let response = send_raw_request(&cluster, &format_submission_head((12 << 20) + 1));
+    let response = send_raw_request(&cluster, &format_submission_head(&cluster, (12 << 20) + 1));
     assert!(
         response.starts_with("HTTP/1.1 413") && response.contains("limit of 12582912"),
         "{response}"
@@ -46,7 +47,7 @@ async fn closes_connections_whose_request_does_not_arrive() {
         send_raw_request(&cluster, "GET /v1/status HTTP/1.1\r\n"),
         ""
     );
-    let response = send_raw_request(&cluster, &format_submission_head(100));
+    let response = send_raw_request(&cluster, &format_submission_head(&cluster, 100));
     assert!(response.starts_with("HTTP/1.1 408"), "{response}");
 }
 

@@ -113,6 +113,7 @@ async fn accepts_concurrent_json_batches_on_one_cleartext_http2_connection() {
         fetch_json::<BatchResponse>(
             endpoint
                 .build_post(paths::BATCHES)
+                .header("authorization", &cluster.authorization)
                 .query(&[("wait_ms", 50_000)])
                 .json(&batch),
         )
@@ -123,7 +124,10 @@ async fn accepts_concurrent_json_batches_on_one_cleartext_http2_connection() {
             "{response:?}"
         );
     }
-    assert_eq!(endpoint.get_balance(20).await, INITIAL_BALANCE + 300);
+    assert_eq!(
+        cluster.get_endpoint(2).get_balance(20).await,
+        INITIAL_BALANCE + 300
+    );
 }
 
 #[tokio::test]

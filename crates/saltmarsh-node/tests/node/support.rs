@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE};
 use reqwest::{Client, RequestBuilder};
 use saltmarsh_api::paths::{self, build_path};
 use saltmarsh_api::{
@@ -171,6 +171,8 @@ pub struct TestCluster {
     nodes: Vec<Option<RunningNode>>,
     client: Client,
     pub network: GeneratedNetwork,
+    /// The value of the `Authorization` header with the operator's token.
+    pub authorization: String,
     _directory: TempDir,
 }
 
@@ -178,14 +180,19 @@ impl TestCluster {
     /// Returns a cluster in which no validator runs yet.
     pub fn generate(validator_count: usize, configure: impl FnOnce(&mut NetworkSpec)) -> Self {
         let (network, directory) = generate_test_network(validator_count, configure);
+        let token = std::fs::read_to_string(network.layout.get_operator_token_file()).unwrap();
+        let authorization = format!("Bearer {token}");
+        let header = (AUTHORIZATION, authorization.parse().unwrap());
         Self {
             nodes: (0..validator_count).map(|_| None).collect(),
             // Without pooled connections, a request after a restart reaches the new listener.
             client: configure_client()
+                .default_headers([header].into_iter().collect())
                 .pool_max_idle_per_host(0)
                 .build()
                 .unwrap(),
             network,
+            authorization,
             _directory: directory,
         }
     }

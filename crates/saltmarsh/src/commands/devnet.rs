@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use saltmarsh_client::read_genesis;
-use saltmarsh_devnet::{LocalCluster, NetworkLayout, NetworkSpec, generate_network};
+use saltmarsh_devnet::{
+    LocalCluster, NetworkLayout, NetworkSpec, distribute_operator_token, generate_network,
+};
 use saltmarsh_types::{Genesis, ParticipantId};
 
 use crate::local_network::{listen_for_shutdown, start_cluster};
@@ -104,6 +106,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut shutdown = pin!(listen_for_shutdown()?);
     let layout = NetworkLayout::new(&arguments.output_directory);
     let (genesis, _port_reservation) = if layout.get_genesis_file().exists() {
+        distribute_operator_token(&layout)?;
         (read_genesis(&layout.get_genesis_file())?, None)
     } else {
         let network = generate_network(&arguments.build_spec())?;

@@ -14,6 +14,7 @@ const INITIAL_BALANCE: u64 = 100_000_000;
 /// The transfers from account 0 to account 700 in `single/`. Those that settled total 321.
 const TRANSFER_NAMES: [&str; 4] = ["sealed", "rejected", "open", "unflushed"];
 const DATA_DIRECTORY: &str = "validators/0/data";
+const TOKEN_FILE: &str = "validators/0/keys/operator.token";
 
 /// A copy of one network of the archive.
 struct Fixture {
@@ -43,7 +44,7 @@ impl Fixture {
         }
     }
 
-    /// Starts the validator of `single/`. Only the addresses in its configuration files change.
+    /// Starts the validator of `single/`. Only its configuration files change.
     fn start() -> Self {
         let mut fixture = Self::extract("single");
         let endpoints = &fixture.ports.list_endpoints()[0];
@@ -56,7 +57,7 @@ impl Fixture {
         for path in ["client.toml", "authority.toml"] {
             let url = endpoints.get_api_url();
             fixture.edit_file(path, |text| {
-                format!("{text}[[endpoint]]\nvalidator = 0\nurl = {url:?}\n")
+                format!("{text}[[endpoint]]\nvalidator = 0\nurl = {url:?}\ntoken_file = {TOKEN_FILE:?}\n")
             });
         }
         fixture.restart_validator();

@@ -46,6 +46,7 @@ fn a_new_wal_is_lost_for_keys_that_were_copied_back() {
     network.settle_transfer();
     network.cluster.stop_all();
     network.reinitialize_validator(0, 0)();
+    saltmarsh_devnet::distribute_operator_token(&network.generated.layout).unwrap();
     network.reinitialize_validator(1, 1)();
     // This validator opens its new WAL before it gets the old keys.
     let copy_keys = network.reinitialize_validator(2, 0);
@@ -58,6 +59,7 @@ fn a_new_wal_is_lost_for_keys_that_were_copied_back() {
     network.wait_for_log(2, "the validator started");
     network.cluster.stop_all();
     copy_keys();
+    saltmarsh_devnet::distribute_operator_token(&network.generated.layout).unwrap();
     for index in 0..3 {
         network.cluster.start_validator(index).unwrap();
         network.wait_for_log(index, "the WAL counts as lost");
@@ -78,6 +80,7 @@ fn one_validator_with_copied_keys_recovers_from_its_peers() {
     network.settle_transfer();
     network.cluster.kill_validator(0);
     network.reinitialize_validator(0, 0)();
+    saltmarsh_devnet::distribute_operator_token(&network.generated.layout).unwrap();
     network.cluster.start_validator(0).unwrap();
     network.wait_for_log(0, "the WAL counts as lost");
     wait_until(|| {

@@ -1,6 +1,7 @@
 //! Tests of the program and the SDK against real validator processes.
 
 mod administration;
+mod api_limits;
 mod compatibility;
 mod data_directory;
 mod disk_loss;

@@ -26,14 +26,11 @@ async fn get_debited_amount(client: &Client) -> u64 {
 /// Returns a client that contacts only `validator`.
 fn connect_to_validator(network: &Network, validator: u32, read_timeout: Duration) -> Client {
     let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
-    let options = ClientOptions {
-        endpoints: vec![EndpointOptions {
-            validator: ValidatorId(validator),
-            ..EndpointOptions::default()
-        }],
-        read_timeout,
-        ..ClientOptions::default()
-    };
+    let mut options = ClientOptions::from_file(&file).unwrap();
+    options.read_timeout = read_timeout;
+    options
+        .endpoints
+        .retain(|endpoint| endpoint.validator == ValidatorId(validator));
     Client::new(read_genesis(&file.genesis_file).unwrap(), options).unwrap()
 }
 

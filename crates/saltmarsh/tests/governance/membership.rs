@@ -143,14 +143,13 @@ fn transfers_the_chain_to_a_set_without_any_previous_member() {
     network.prove_new_transfer("old.bin");
     network.prepend_config(4, "validator_id = 4");
     network.cluster.start_validator(4).unwrap();
-    let mut client_config = network.workspace.read_file("client.toml");
+    let mut client_config = String::from_utf8(network.workspace.read_file("client.toml")).unwrap();
     for index in 0..5 {
         let config =
             NodeConfig::load(&network.cluster.layout().get_node_config_file(index)).unwrap();
         let address = config.api.listen_address;
-        client_config.extend(
-            format!("[[endpoint]]\nvalidator = {index}\nurl = 'http://{address}'\n").bytes(),
-        );
+        let line = format!("validator = {index}\n");
+        client_config = client_config.replace(&line, &format!("{line}url = 'http://{address}'\n"));
     }
     network.workspace.write_file("client.toml", client_config);
     network.change_membership(&format!(

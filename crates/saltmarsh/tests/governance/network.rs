@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use saltmarsh_client::Client;
 use saltmarsh_devnet::{LocalCluster, NetworkLayout, PortReservation};
+use saltmarsh_node::AccessTokens;
 use saltmarsh_node::read_json;
 use saltmarsh_types::{Parameters, ValidatorId, ValidatorSet};
 use serde_json::Value;
@@ -63,9 +64,14 @@ impl Network {
                 include_str!("network.toml")
             ),
         );
+        let endpoints = String::from_iter((0..=validator_count).map(|index| {
+            let token_file = format!("validators/{index}/keys/operator.token");
+            AccessTokens::load_operator_token(&workspace.get_path(&token_file)).unwrap();
+            format!("[[endpoint]]\nvalidator = {index}\ntoken_file = '{token_file}'\n")
+        }));
         workspace.write_file(
             "client.toml",
-            "genesis_file = 'genesis.json'\nparticipant = 0\nkey_file = 'payer.key'\n",
+            format!("genesis_file = 'genesis.json'\nparticipant = 0\nkey_file = 'payer.key'\n{endpoints}"),
         );
         let cluster = LocalCluster::new(&NetworkLayout::new(workspace.get_path("")), PROGRAM);
         let network = Self {

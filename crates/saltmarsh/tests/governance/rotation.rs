@@ -154,6 +154,10 @@ fn replaces_a_lost_machine_with_the_administration_key() {
     network
         .workspace
         .run_command(&format!("{} init", select_validator(2)));
+    let token_file = network
+        .workspace
+        .get_path("validators/2/keys/operator.token");
+    saltmarsh_node::AccessTokens::load_operator_token(&token_file).unwrap();
     network.submit_change(&network.sign_request(2, "update --id 2 --new-keys"));
     network.prepend_config(2, "validator_id = 2");
     network.cluster.start_validator(2).unwrap();

@@ -1,4 +1,4 @@
-//! What every request passes through: authentication, limits, and the finalized height.
+//! What every request passes through: authorization, limits, and the finalized height.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use saltmarsh_api::{ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER};
 
-use super::access::{ClientChannel, authorize_path, is_public_path, read_credential};
+use super::access::{ClientIdentity, authorize_request, is_public_path};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::services::context::RequestContext;
 use crate::api::state::ApiState;
@@ -55,18 +55,15 @@ async fn run_handler(
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let channel: ClientChannel = request
+    let client: ClientIdentity = request
         .extensions_mut()
         .remove()
         .expect("the server inserts it");
     let (api, path) = (&context.api, request.uri().path());
     let mut _permit = None;
     if !is_public_path(path) {
-        let config = &api.node.config.api;
-        let credential = read_credential(config, &channel, &request)?;
-        let (scope, owner) = api.authenticator.authenticate(credential)?;
-        authorize_path(config, &channel, scope, path)?;
-        channel.connection.record_authentication(owner);
+        let credential = client.credential;
+        let (scope, owner) = authorize_request(&api.node.config.api, client, &request)?;
         api.authenticator.check_rate(credential)?;
         _permit = Some(api.requests.reserve_units(owner, 1)?);
         (context.access, context.owner) = (Some((credential, scope)), owner);

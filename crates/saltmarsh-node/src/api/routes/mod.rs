@@ -29,7 +29,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(super) use self::access::ClientChannel;
+pub(super) use self::access::{ClientIdentity, read_credential};
 pub(super) use self::streaming::KEEPALIVE_INTERVAL;
 use crate::api::error::ApiError;
 use crate::api::state::ApiState;

@@ -1,31 +1,37 @@
-//! Serves one HTTP/1.1 or HTTP/2 connection, and closes it if it is slow, idle or evicted.
+//! Serves one HTTP/1.1 or HTTP/2 connection, and closes it if it is slow, idle, evicted or
+//! without a valid access token.
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{Request, StatusCode};
+use axum::body::Body;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request, StatusCode, Version};
 use axum::response::IntoResponse;
 use axum::{BoxError, Router};
+use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustls::NamedGroup;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::credentials::SharedAcceptor;
-use super::local_user::find_socket_user;
 use super::metered_stream::{MeteredStream, ReadCredit};
+use super::request_body::RequestBody;
 use super::response_body::{ResponseBody, SendQueue};
-use crate::api::routes::{ClientChannel, KEEPALIVE_INTERVAL};
+use crate::api::routes::{ClientIdentity, KEEPALIVE_INTERVAL, build_router, read_credential};
+use crate::api::state::ApiState;
+use crate::api::state::authenticator::Credential;
 use crate::api::state::connections::Connection;
-use crate::config::ApiConfig;
 
 /// The memory of a connection without its requests: TLS and HTTP buffers, and the decoded form of
 /// an incomplete request head.
@@ -46,10 +52,10 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(600);
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ConnectionHandler {
+    api: Arc<ApiState>,
     router: Router,
     builder: Builder<TokioExecutor>,
     acceptor: SharedAcceptor,
-    identifies_local_users: bool,
     read_timeout: Duration,
     send_timeout: Duration,
     /// Each open connection holds a receiver.
@@ -57,14 +63,14 @@ pub struct ConnectionHandler {
 }
 
 impl ConnectionHandler {
-    pub fn new(config: &ApiConfig, router: Router, acceptor: SharedAcceptor) -> Self {
-        let read_timeout = Duration::from_millis(config.read_timeout_ms);
+    pub fn new(api: Arc<ApiState>, acceptor: SharedAcceptor) -> Self {
+        let read_timeout = Duration::from_millis(api.node.config.api.read_timeout_ms);
         let send_timeout = 3 * read_timeout;
         let mut builder = Builder::new(TokioExecutor::new());
         builder
             .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(read_timeout)
+            // This timeout would also close an idle connection.
+            .header_read_timeout(None)
             // Otherwise the library can copy a chunk, which releases its reservation early.
             .writev(true)
             .max_buf_size(MAX_REQUEST_HEAD_BYTES);
@@ -80,10 +86,10 @@ impl ConnectionHandler {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_header_list_size(MAX_REQUEST_HEAD_BYTES as u32);
         Self {
-            router,
+            router: build_router(api.clone()),
+            api,
             builder,
             acceptor,
-            identifies_local_users: config.access_tokens_file.is_none(),
             read_timeout,
             send_timeout,
             is_closing: watch::Sender::new(false),
@@ -124,67 +130,92 @@ impl ConnectionHandler {
         if let Err(error) = socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES) {
             tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
         }
-        let mut channel = ClientChannel {
-            connection: connection.clone(),
-            local_user_id: None,
-            has_classical_key_exchange: false,
-        };
-        if self.identifies_local_users {
-            let (client, server) = (stream.peer_addr()?, stream.local_addr()?);
-            channel.local_user_id =
-                tokio::task::spawn_blocking(move || find_socket_user(client, server)).await?;
-        }
-        let stream = MeteredStream::new(stream, credit.clone());
+        let stream = BufReader::new(stream);
         let Some(acceptor) = self.acceptor.lock().clone() else {
-            return self.serve_requests(stream, channel, credit).await;
+            return self.serve_requests(stream, connection, credit, false).await;
         };
         let stream = timeout(self.read_timeout, acceptor.accept(stream)).await??;
         let group = stream.get_ref().1.negotiated_key_exchange_group();
-        channel.has_classical_key_exchange =
-            group.is_none_or(|group| group.name() != NamedGroup::X25519MLKEM768);
-        self.serve_requests(stream, channel, credit).await
+        let is_classical = group.is_none_or(|group| group.name() != NamedGroup::X25519MLKEM768);
+        self.serve_requests(stream, connection, credit, is_classical)
+            .await
     }
 
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        channel: ClientChannel,
-        credit: &ReadCredit,
+        connection: &Arc<Connection>,
+        credit: &Arc<ReadCredit>,
+        has_classical_key_exchange: bool,
     ) -> Result<(), BoxError> {
         let mut is_closing = self.is_closing.subscribe();
         let router = TowerToHyperService::new(self.router.clone());
         let send_queue = SendQueue::new(self.send_timeout);
-        let service = service_fn(|mut request: Request<_>| {
+        let authenticator = &self.api.authenticator;
+        let last_valid_token = Mutex::new(None);
+        let service = service_fn(|mut request: Request<Incoming>| {
             credit.charge_request();
             send_queue.record_use();
+            let credential = read_credential(request.headers());
+            let access = authenticator.authenticate(credential);
+            if let (Credential::Token(_), Ok((_, owner))) = (credential, &access) {
+                *last_valid_token.lock() = Some(credential);
+                credit.remove_anonymous_budget();
+                connection.record_authentication(*owner);
+            }
+            request.extensions_mut().insert(ClientIdentity {
+                credential,
+                access,
+                has_classical_key_exchange,
+            });
+            let is_http2 = request.version() == Version::HTTP_2;
+            // HTTP/1.1 cannot announce a close between requests, so a later one could be lost.
+            let is_last_request = !is_http2 && last_valid_token.lock().is_none();
             let head_bytes = measure_head(&request);
             let memory_bytes =
                 REQUEST_MEMORY_BYTES + head_bytes + HEADER_MEMORY_BYTES * request.headers().len();
-            let permit = channel.connection.admit_request(memory_bytes);
-            request.extensions_mut().insert(channel.clone());
+            let permit = connection.admit_request(memory_bytes).map(Arc::new);
+            let request = request.map(Body::new).map(|body| match permit.clone() {
+                Some(permit) if is_http2 => Body::new(RequestBody { body, permit }),
+                _ => body,
+            });
             // The library checks the size of an HTTP/1.1 head only while the head is incomplete.
             let response = (permit.is_some() && head_bytes <= MAX_REQUEST_HEAD_BYTES)
                 .then(|| Box::pin(router.call(request)));
             let send_queue = send_queue.clone();
             async move {
                 let permit = permit.ok_or(ErrorKind::ConnectionAborted)?;
-                let response = match response {
+                let mut response = match response {
                     Some(response) => response.await.into_response(),
                     None => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response(),
                 };
+                if is_last_request {
+                    let headers = response.headers_mut();
+                    headers.insert(CONNECTION, HeaderValue::from_static("close"));
+                }
                 Ok::<_, io::Error>(response.map(|body| ResponseBody::new(body, send_queue, permit)))
             }
         });
-        let wait_until_idle = async {
+        let wait_until_unauthenticated = async {
+            let is_valid = |token| authenticator.authenticate(token).is_ok();
             sleep(self.read_timeout).await;
+            while last_valid_token.lock().is_some_and(is_valid) {
+                sleep(self.read_timeout).await;
+            }
+        };
+        let wait_until_idle = async {
+            sleep(IDLE_INTERVAL).await;
             while send_queue.take_use() {
                 sleep(IDLE_INTERVAL).await;
             }
         };
-        let mut session = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(MeteredStream::new(stream, credit.clone()));
+        let mut session = pin!(self.builder.serve_connection(stream, service));
         tokio::select! {
             result = session.as_mut() => return result,
             () = send_queue.wait_for_missed_deadline() => return Err("a response missed its deadline".into()),
+            () = credit.wait_for_low_budget() => {}
+            () = wait_until_unauthenticated => {}
             () = wait_until_idle => {}
             _ = is_closing.wait_for(|&is_closing| is_closing) => {}
         }

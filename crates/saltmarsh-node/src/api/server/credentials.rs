@@ -14,7 +14,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use saltmarsh_api::files::read_secret_file;
 use tokio_rustls::TlsAcceptor;
 
-use crate::access::check_regular_file;
+use crate::access::{AccessTokens, check_regular_file};
 use crate::api::state::ApiState;
 use crate::clock::get_unix_time_ms;
 use crate::error::{NodeError, Result};
@@ -80,17 +80,15 @@ impl CredentialLoader {
             tls_watch: FileWatch::default(),
             warned_at: None,
         };
+        loader.update_tokens()?;
         loader.update_certificate()?;
         Ok(loader)
     }
 
     /// Applies changes of the files, and publishes their state for readiness and the metrics.
     pub fn reload_credentials(&mut self) {
-        if let Some(path) = &self.api.node.config.api.access_tokens_file {
-            let reload_tokens = || self.api.authenticator.reload_tokens(path);
-            if let Err(error) = self.token_watch.load_changed_files(&[path], reload_tokens) {
-                tracing::error!(%error, "cannot reload api.access_tokens_file; no token is valid");
-            }
+        if let Err(error) = self.update_tokens() {
+            tracing::error!(%error, "cannot reload the access tokens; no token is valid");
         }
         if let Err(error) = self.update_certificate() {
             tracing::error!(%error, "cannot reload the API certificate; the previous one stays in use");
@@ -98,6 +96,18 @@ impl CredentialLoader {
         let mut status = self.api.node.monitor.lock();
         status.has_invalid_tokens_file = self.token_watch.has_failed;
         status.has_invalid_tls_files = self.tls_watch.has_failed;
+    }
+
+    fn update_tokens(&mut self) -> Result<()> {
+        let config = &self.api.node.config;
+        let path = config.get_token_file();
+        self.token_watch.load_changed_files(&[&path], || {
+            let tokens = match config.api.access_tokens_file {
+                Some(_) => AccessTokens::load(&path),
+                None => AccessTokens::load_operator_token(&path),
+            };
+            self.api.authenticator.replace_tokens(tokens)
+        })
     }
 
     fn update_certificate(&mut self) -> Result<()> {

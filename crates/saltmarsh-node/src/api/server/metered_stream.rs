@@ -1,19 +1,17 @@
-//! A socket whose reads are limited by credit (deficit round robin among owners).
+//! A stream whose reads are limited by credit (deficit round robin among owners).
 //!
 //! The HTTP library parses all input that is available before any request runs. The credit bounds
 //! the memory that this allocates, and the time for which one client occupies the API thread.
+//! Until it sends a valid access token, a connection also has one small budget for its lifetime.
 
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
@@ -24,7 +22,14 @@ const CREDIT_PER_TURN_BYTES: isize = 16 << 10;
 const LOW_CREDIT_BYTES: isize = 8 << 10;
 /// What a request costs in addition to its bytes, of which header compression can leave 12.
 const REQUEST_COST_BYTES: isize = 512;
-const MAX_READ_BYTES: usize = 4 << 10;
+/// Ends a turn early, because the cost of some input grows with the number of open streams.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(1);
+/// The limits are checked between reads, so this bounds the input that can exceed one.
+const MAX_READ_BYTES: usize = 256;
+/// All input of a connection without a token. The largest request head fits.
+const ANONYMOUS_BUDGET_BYTES: isize = 80 << 10;
+/// What a request costs of that budget, which therefore admits about 40.
+const ANONYMOUS_REQUEST_COST_BYTES: isize = 2 << 10;
 /// While its responses queue, a connection gets one turn per this many bytes that it accepts.
 const WRITTEN_BYTES_PER_TURN: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +37,10 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Balance {
     credit_bytes: isize,
+    /// The remaining budget, or `None` once the connection is authenticated.
+    anonymous_bytes: Option<isize>,
+    /// Set from an anonymous read until the library has charged the requests in it.
+    has_undispatched_input: bool,
     is_write_blocked: bool,
     /// Since the latest turn.
     written_bytes: usize,
@@ -39,6 +48,25 @@ struct Balance {
 }
 
 impl Balance {
+    fn charge_bytes(&mut self, credit_bytes: isize, anonymous_bytes: isize) {
+        self.credit_bytes -= credit_bytes;
+        self.anonymous_bytes = self.anonymous_bytes.map(|bytes| bytes - anonymous_bytes);
+    }
+
+    fn can_read(&self) -> bool {
+        self.credit_bytes > 0
+            && self.anonymous_bytes.is_none_or(|bytes| bytes > 0)
+            && !self.has_undispatched_input
+    }
+
+    fn wake_reader(&mut self) {
+        if self.can_read()
+            && let Some(reader) = self.reader.take()
+        {
+            reader.wake();
+        }
+    }
+
     fn needs_turn(&self) -> bool {
         self.credit_bytes < LOW_CREDIT_BYTES
             && (!self.is_write_blocked || self.written_bytes >= WRITTEN_BYTES_PER_TURN)
@@ -48,6 +76,7 @@ impl Balance {
 pub struct ReadCredit {
     balance: Mutex<Balance>,
     turn_request: Notify,
+    low_budget: Notify,
 }
 
 impl ReadCredit {
@@ -55,68 +84,98 @@ impl ReadCredit {
         Arc::new(Self {
             balance: Mutex::new(Balance {
                 credit_bytes: CREDIT_PER_TURN_BYTES,
+                anonymous_bytes: Some(ANONYMOUS_BUDGET_BYTES),
                 ..Balance::default()
             }),
             turn_request: Notify::new(),
+            low_budget: Notify::new(),
         })
     }
 
     pub fn charge_request(&self) {
-        self.update_balance(|balance| balance.credit_bytes -= REQUEST_COST_BYTES);
+        self.update_balance(|balance| {
+            balance.charge_bytes(REQUEST_COST_BYTES, ANONYMOUS_REQUEST_COST_BYTES)
+        });
     }
 
-    /// Adds credit in each turn of `connection`. It never returns.
+    pub fn remove_anonymous_budget(&self) {
+        let mut balance = self.balance.lock();
+        balance.anonymous_bytes = None;
+        balance.has_undispatched_input = false;
+        balance.wake_reader();
+    }
+
+    /// Returns when half of the anonymous budget remains, which serves the requests in flight
+    /// during a graceful shutdown.
+    pub async fn wait_for_low_budget(&self) {
+        self.low_budget.notified().await;
+    }
+
+    /// Adds credit in each turn of `connection`. It never returns, and must run in the task of the
+    /// HTTP library.
     pub async fn refill_credit(&self, connection: &Connection) {
         loop {
             self.turn_request.notified().await;
-            if !self.balance.lock().needs_turn() {
-                continue;
+            if self.balance.lock().needs_turn() {
+                connection.wait_for_read_turn().await;
+                self.update_balance(|balance| {
+                    balance.credit_bytes += CREDIT_PER_TURN_BYTES;
+                    balance.written_bytes = 0;
+                });
             }
-            connection.wait_for_read_turn().await;
-            self.update_balance(|balance| {
-                balance.credit_bytes += CREDIT_PER_TURN_BYTES;
-                balance.written_bytes = 0;
-                if let Some(reader) = balance.reader.take() {
-                    reader.wake();
-                }
-            });
+            let mut balance = self.balance.lock();
+            balance.has_undispatched_input = false;
+            balance.wake_reader();
         }
     }
 
     fn update_balance(&self, update: impl FnOnce(&mut Balance)) {
         let mut balance = self.balance.lock();
         update(&mut balance);
-        if balance.needs_turn() {
+        if balance.needs_turn() || balance.has_undispatched_input {
             self.turn_request.notify_one();
+        }
+        if balance
+            .anonymous_bytes
+            .is_some_and(|bytes| bytes <= ANONYMOUS_BUDGET_BYTES / 2)
+        {
+            self.low_budget.notify_one();
         }
     }
 }
 
-pub struct MeteredStream {
-    stream: TcpStream,
+pub struct MeteredStream<S> {
+    stream: S,
     credit: Arc<ReadCredit>,
-    /// Set once a shutdown has found unread input.
+    /// The time of the first read since the reader last had to wait.
+    burst_started_at: Option<Instant>,
     linger_timer: Option<Pin<Box<Sleep>>>,
 }
 
-impl MeteredStream {
-    pub fn new(stream: TcpStream, credit: Arc<ReadCredit>) -> Self {
+impl<S> MeteredStream<S> {
+    pub fn new(stream: S, credit: Arc<ReadCredit>) -> Self {
         Self {
             stream,
             credit,
+            burst_started_at: None,
             linger_timer: None,
         }
     }
 }
 
-impl AsyncRead for MeteredStream {
+impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let (now, burst_started_at) = (Instant::now(), self.burst_started_at.take());
         let mut balance = self.credit.balance.lock();
-        if balance.credit_bytes <= 0 {
+        if burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION) {
+            balance.credit_bytes = balance.credit_bytes.min(0);
+            self.credit.turn_request.notify_one();
+        }
+        if !balance.can_read() {
             balance.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
@@ -126,13 +185,16 @@ impl AsyncRead for MeteredStream {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
         let byte_count = prefix.filled().len();
         buffer.advance(byte_count);
-        self.credit
-            .update_balance(|balance| balance.credit_bytes -= byte_count as isize);
+        self.burst_started_at = burst_started_at.or(Some(now));
+        self.credit.update_balance(|balance| {
+            balance.charge_bytes(byte_count as isize, byte_count as isize);
+            balance.has_undispatched_input = balance.anonymous_bytes.is_some();
+        });
         Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for MeteredStream {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -169,10 +231,6 @@ impl AsyncWrite for MeteredStream {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.linger_timer.is_none() {
             ready!(Pin::new(&mut self.stream).poll_shutdown(context))?;
-            let result = SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]);
-            if !result.is_ok_and(|byte_count| byte_count > 0) {
-                return Poll::Ready(Ok(()));
-            }
         }
         let timer = self
             .linger_timer

@@ -2,8 +2,8 @@
 
 mod connection;
 mod credentials;
-mod local_user;
 mod metered_stream;
+mod request_body;
 mod response_body;
 
 use std::net::SocketAddr;
@@ -17,7 +17,6 @@ use tokio::net::TcpListener;
 
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
-use crate::api::routes::build_router;
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
 use crate::api::state::{ApiState, MemoryBudget};
 use crate::clock_monitor::ClockMonitor;
@@ -52,7 +51,7 @@ impl Drop for ThreadGuard<'_> {
 impl ApiServer {
     pub fn bind(node: &Arc<NodeState>) -> Result<Self> {
         let address = node.config.api.listen_address;
-        let api = Arc::new(ApiState::new(node.clone())?);
+        let api = Arc::new(ApiState::new(node.clone()));
         Ok(Self {
             credentials: CredentialLoader::load(api.clone())?,
             listener: bind_listener(address)
@@ -107,16 +106,11 @@ fn run_runtime(
     };
     let runtime = builder
         .worker_threads(config.worker_threads)
-        .max_blocking_threads(1)
         .thread_name("api-io")
         .enable_all()
         .build()?;
     let table = ConnectionTable::new(get_connection_limits(node));
-    let handler = Arc::new(ConnectionHandler::new(
-        config,
-        build_router(api.clone()),
-        acceptor,
-    ));
+    let handler = Arc::new(ConnectionHandler::new(api.clone(), acceptor));
     let waiter_api = api.clone();
     runtime.spawn(async move {
         waiter_api

@@ -97,11 +97,11 @@ pub struct ResponseBody {
 }
 
 impl ResponseBody {
-    pub fn new(body: Body, queue: Arc<SendQueue>, permit: RequestPermit) -> Self {
+    pub fn new(body: Body, queue: Arc<SendQueue>, permit: Arc<RequestPermit>) -> Self {
         Self {
             body,
             queue,
-            permit: Arc::new(permit),
+            permit,
             has_chunk: false,
         }
     }

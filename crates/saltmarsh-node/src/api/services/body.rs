@@ -92,6 +92,7 @@ impl RequestContext {
             }
             buffer.bytes.extend_from_slice(&chunk);
         }
+        self.revalidate_credential()?;
         Ok(buffer)
     }
 

@@ -104,8 +104,11 @@ impl RequestContext {
             (false, true) => (JobClass::Long, &self.api.read_jobs),
         };
         let permit = self.reserve_units(capacity, 1)?;
+        let context = self.clone();
         let output = self.api.read_pool.spawn_job(self.owner, class, async move {
             let _permit = permit;
+            // The job may have been queued for longer than a revocation takes to apply.
+            context.revalidate_credential()?;
             job.await
         });
         output.await.map_err(ApiError::from_internal_error)?

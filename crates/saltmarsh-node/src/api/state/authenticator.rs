@@ -1,7 +1,6 @@
 //! Checks access tokens and request rates.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -21,57 +20,51 @@ use crate::error::Result;
 pub enum Credential {
     /// The SHA-256 digest of an access token.
     Token(Digest),
-    /// The user ID of the client's socket, on an API without tokens.
-    LocalUser(u32),
+    /// The request has no access token.
+    Anonymous,
 }
 
 pub struct Authenticator {
-    /// `None` while `api.access_tokens_file` is unset or invalid.
+    /// `None` while the token file is invalid.
     tokens: RwLock<Option<AccessTokens>>,
-    own_user_id: u32,
+    /// Set without `api.access_tokens_file`, in which case the API listens only on loopback.
+    has_anonymous_monitoring: bool,
     /// One entry per valid credential that was used.
     limiters: Mutex<BTreeMap<Credential, RateLimiter>>,
     max_requests_per_s: u32,
 }
 
 impl Authenticator {
-    pub fn load(config: &ApiConfig) -> Result<Self> {
-        let tokens = config.access_tokens_file.as_deref().map(AccessTokens::load);
-        Ok(Self {
-            tokens: RwLock::new(tokens.transpose()?),
-            own_user_id: rustix::process::geteuid().as_raw(),
+    pub fn new(config: &ApiConfig) -> Self {
+        Self {
+            tokens: RwLock::default(),
+            has_anonymous_monitoring: config.access_tokens_file.is_none(),
             limiters: Mutex::default(),
             max_requests_per_s: config.max_requests_per_s,
-        })
+        }
     }
 
-    /// Replaces the tokens with those of `path`. After an error no token is valid, because the
-    /// failed edit may have been a revocation.
-    pub fn reload_tokens(&self, path: &Path) -> Result<()> {
-        let (tokens, result) = match AccessTokens::load(path) {
-            Ok(tokens) => (Some(tokens), Ok(())),
-            Err(error) => (None, Err(error)),
-        };
-        *self.tokens.write() = tokens;
+    /// After an error no token is valid, because the failed edit may have been a revocation.
+    pub fn replace_tokens(&self, loaded_tokens: Result<AccessTokens>) -> Result<()> {
+        *self.tokens.write() = loaded_tokens.as_ref().ok().cloned();
         self.limiters.lock().clear();
-        result
+        loaded_tokens.map(drop)
     }
 
     /// Returns what `credential` may see now, and whose resources its requests use.
     pub fn authenticate(&self, credential: Credential) -> ApiResult<(AccessScope, Owner)> {
         let digest = match credential {
             Credential::Token(digest) => digest,
-            Credential::LocalUser(user_id) => {
-                let scope = match user_id == self.own_user_id {
-                    true => AccessScope::Operator,
-                    false => AccessScope::Metrics,
-                };
-                return Ok((scope, Owner::LocalUser(user_id)));
+            Credential::Anonymous if self.has_anonymous_monitoring => {
+                return Ok((AccessScope::Metrics, Owner::Anonymous));
+            }
+            Credential::Anonymous => {
+                let message = "the header `Authorization: Bearer TOKEN` is required";
+                return Err(ApiError::new(ErrorCode::Unauthenticated, message));
             }
         };
         let Some(tokens) = &*self.tokens.read() else {
-            let message =
-                "the validator accepts no access token while api.access_tokens_file is invalid";
+            let message = "the validator accepts no access token while its token file is invalid";
             return Err(ApiError::new(ErrorCode::NotReady, message));
         };
         match tokens.find_scope(&digest) {

@@ -101,6 +101,8 @@ impl Drop for BatchWaiter<'_> {
 mod tests {
     use tokio::task::JoinSet;
 
+    use saltmarsh_types::ParticipantId;
+
     use super::*;
 
     #[tokio::test]
@@ -108,17 +110,20 @@ mod tests {
         for (outcome_count, max_position) in [(0, 2 * RESPONSES_PER_TURN), (4000, 2)] {
             let waiters = Arc::new(BatchWaiters::default());
             let tasks: JoinSet<_> = (std::iter::repeat_n(0, 5000).chain([1]))
-                .map(|user_id| {
+                .map(|participant| {
                     let waiters = waiters.clone();
                     async move {
-                        let owner = Owner::LocalUser(user_id);
+                        let owner = Owner::Participant(ParticipantId(participant));
                         waiters.wait_for_turn(owner, outcome_count).await;
-                        user_id
+                        participant
                     }
                 })
                 .collect();
-            let user_ids = tasks.join_all().await;
-            let position = user_ids.iter().position(|&user_id| user_id == 1).unwrap();
+            let participants = tasks.join_all().await;
+            let position = participants
+                .iter()
+                .position(|&participant| participant == 1)
+                .unwrap();
             assert!(position <= max_position, "{position}");
         }
     }

@@ -101,14 +101,16 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
+    use saltmarsh_types::ParticipantId;
+
     use super::*;
 
     #[test]
     fn owners_with_a_backlog_leave_units_for_others() {
         let capacity = Capacity::new("units", 1024);
-        let reserve_all = |user_id| {
+        let reserve_all = |participant| {
             let mut permit = capacity
-                .reserve_units(Owner::LocalUser(user_id), 0)
+                .reserve_units(Owner::Participant(ParticipantId(participant)), 0)
                 .unwrap();
             while permit.add_units(1).is_ok() {}
             permit

@@ -4,8 +4,8 @@
 //! A connection is evictable until an authenticated request protects it, and each owner protects a
 //! bounded number. A part of each limit stays evictable, so that a new client can authenticate.
 //! Loopback has no per-address limit, because a local proxy or load generator
-//! represents many clients. When the requests of all connections exceed their memory limit, the
-//! owner that uses the most loses its largest connection.
+//! represents many clients. When the requests of all connections exceed their memory limit,
+//! anonymous ones close first, and then the largest one of the owner that uses the most.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -26,8 +26,6 @@ const EVICTABLE_SHARE_DIVISOR: usize = 4;
 const IPV6_PREFIX_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 /// The stream tables of an HTTP/2 connection keep the size of its highest concurrency.
 const RETAINED_BYTES_PER_REQUEST: usize = 1 << 10;
-/// Anonymous clients lose a connection first, unless they use this many times less than an owner.
-const ANONYMOUS_MEMORY_WEIGHT: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct ConnectionLimits {
@@ -113,15 +111,12 @@ impl Registry {
     fn evict_largest_connection(&mut self) {
         let mut owner_bytes = BTreeMap::<_, usize>::new();
         for entry in self.entries.values() {
-            let weight = match entry.owner {
-                Owner::Anonymous => ANONYMOUS_MEMORY_WEIGHT,
-                _ => 1,
-            };
-            *owner_bytes.entry(entry.owner).or_default() += weight * entry.request_bytes;
+            *owner_bytes.entry(entry.owner).or_default() += entry.request_bytes;
         }
-        let entries = self.entries.iter();
-        let largest =
-            entries.max_by_key(|(_, entry)| (owner_bytes[&entry.owner], entry.request_bytes));
+        let largest = self.entries.iter().max_by_key(|(_, entry)| {
+            let is_anonymous = entry.owner == Owner::Anonymous && entry.request_bytes > 0;
+            (is_anonymous, owner_bytes[&entry.owner], entry.request_bytes)
+        });
         if let Some((&id, _)) = largest {
             self.evict_connection(id);
         }
@@ -370,9 +365,9 @@ mod tests {
     #[test]
     fn many_owners_share_the_protection_and_leave_evictable_connections() {
         for table in [build_table(16, 64), build_table(64, 16)] {
-            let connect = |user_id| {
+            let connect = |participant| {
                 let connection = admit_address(&table, "192.0.2.1").unwrap();
-                connection.record_authentication(Owner::LocalUser(user_id));
+                connection.record_authentication(Owner::Participant(ParticipantId(participant)));
                 connection
             };
             let _connections: Vec<_> = (0..16).map(|index| connect(index / 4)).collect();
@@ -400,8 +395,8 @@ mod tests {
     fn memory_limit_evicts_anonymous_clients_and_then_the_largest_owner() {
         let table = build_table(8, 8);
         let connections = [(); 4].map(|()| admit_address(&table, "::1").unwrap());
-        for (connection, user_id) in connections[1..].iter().zip([1, 1, 2]) {
-            connection.record_authentication(Owner::LocalUser(user_id));
+        for (connection, participant) in connections[1..].iter().zip([1, 1, 2]) {
+            connection.record_authentication(Owner::Participant(ParticipantId(participant)));
         }
         let mut permits = Vec::new();
         let mut add_request = |index: usize, size_mib: usize| {

@@ -22,7 +22,6 @@ use self::certificate_sessions::CertificateSessions;
 use self::proof_cache::ProofCache;
 use self::worker_pool::WorkerPool;
 use crate::config::ApiConfig;
-use crate::error::Result;
 use crate::state::NodeState;
 
 const MAX_QUEUED_JOBS: usize = 1024;
@@ -75,12 +74,12 @@ pub struct ApiState {
 }
 
 impl ApiState {
-    pub fn new(node: Arc<NodeState>) -> Result<Self> {
+    pub fn new(node: Arc<NodeState>) -> Self {
         let config = &node.config.api;
         let budget = MemoryBudget::new(config);
         let max_requests = config.max_concurrent_requests;
-        Ok(Self {
-            authenticator: Authenticator::load(config)?,
+        Self {
+            authenticator: Authenticator::new(config),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),
             certificate_sessions: CertificateSessions::default(),
@@ -97,6 +96,6 @@ impl ApiState {
             submission_bytes: Capacity::new("bytes for submissions", budget.submission_bytes),
             read_bytes: Capacity::new("bytes for reads", budget.read_bytes),
             node,
-        })
+        }
     }
 }

@@ -10,6 +10,4 @@ pub enum Owner {
     Participant(ParticipantId),
     /// Any other token, by its digest.
     Token(Digest),
-    /// A user ID of this machine, on an API without tokens.
-    LocalUser(u32),
 }

@@ -137,12 +137,14 @@ impl WorkerPool {
 
 #[cfg(test)]
 mod tests {
+    use saltmarsh_types::ParticipantId;
+
     use super::*;
 
     #[test]
     fn endless_jobs_delay_neither_other_owners_nor_other_classes() {
         let pool = WorkerPool::default();
-        let [first_owner, second_owner] = [0, 1].map(Owner::LocalUser);
+        let [first_owner, second_owner] = [0, 1].map(ParticipantId).map(Owner::Participant);
         let spawn_endless_job = |_| {
             pool.spawn_job(first_owner, JobClass::Long, async {
                 loop {
