@@ -61,6 +61,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(Command::Scenario(scenario)) = &arguments.command {
         let report = scenario.run();
+        if scenario.prints_timeline {
+            print!("{}", report.format_timeline());
+        }
         println!("{report}");
         return ExitCode::from(u8::from(!report.list_violations().is_empty()));
     }

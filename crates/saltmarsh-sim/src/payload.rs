@@ -7,6 +7,7 @@ use bytes::Bytes;
 use saltmarsh_consensus::{Body, Message};
 use saltmarsh_engine::Lane;
 use saltmarsh_engine::sync::{Response, SyncMessage};
+use saltmarsh_ledger::RelayMessageKind;
 use saltmarsh_types::{Decode, Encode, SignedVote, Vote};
 
 /// One message. Its recipient gets only `bytes`.
@@ -51,7 +52,10 @@ impl Payload {
     pub fn get_type_name(&self) -> &'static str {
         match self.lane {
             Lane::Consensus => self.get_body().map_or("malformed", Body::name),
-            Lane::Batch => "batches",
+            Lane::Batch => {
+                RelayMessageKind::from_bytes(self.bytes.slice(..self.bytes.len().min(1)))
+                    .map_or("malformed", RelayMessageKind::name)
+            }
             Lane::Sync => "sync",
         }
     }

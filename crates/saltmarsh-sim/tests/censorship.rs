@@ -17,8 +17,8 @@ fn censoring_leaders_are_replaced() {
         let report = run_scenario(&format!("{attack} --transfers-per-s 5000 --duration-s 20"));
         assert!(
             report.abandonment_counts.contains_key("censorship")
-                && report.demoted_count > 0
-                && report.demoted_honest_count == 0
+                && report.count_failed_faulty_terms() > 0
+                && report.count_failed_honest_terms() == 0
                 && report.load.max < Duration::from_millis(2500),
             "{attack}: {report}"
         );
@@ -28,15 +28,15 @@ fn censoring_leaders_are_replaced() {
 #[test]
 fn leader_that_includes_only_demanded_batches_is_replaced() {
     let report = run_scenario("censor-undemanded --transfers-per-s 3000 --duration-s 20");
-    assert!(report.demoted_count > 0, "{report}");
-    assert_eq!(report.demoted_honest_count, 0, "{report}");
+    assert!(report.count_failed_faulty_terms() > 0, "{report}");
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
     assert!(report.list_violations().is_empty(), "{report}");
 }
 
 #[test]
 fn false_complaints_with_nullify_votes_replace_no_honest_leader() {
     let report = run_scenario("false-complaints --transfers-per-s 3000 --duration-s 20");
-    assert_eq!(report.demoted_honest_count, 0, "{report}");
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
     assert!(report.list_violations().is_empty(), "{report}");
 }
 

@@ -1,4 +1,4 @@
-//! The time that a validator's work takes. Each task has a core of its own.
+//! The time that a validator's work takes. By default, each task has a core of its own.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -36,11 +36,34 @@ impl CpuCosts {
     };
 }
 
+/// How other work on its machine slows a validator. The default is an idle machine.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct HostLoad {
+    /// Replaces [`CpuCosts::disk_sync`].
+    pub disk_sync: Option<Duration>,
+    /// All tasks of the validator take turns on this share of one core.
+    pub core_share: Option<f64>,
+}
+
 impl Cluster {
+    pub fn set_host_load(&mut self, node: NodeIndex, load: HostLoad) {
+        self.nodes[node].host_load = load;
+    }
+
+    /// Adds `cpu_time` to the running task of `node`.
+    pub(super) fn charge_cpu_time(&mut self, node: NodeIndex, cpu_time: Duration) {
+        let state = &mut self.nodes[node];
+        state.cpu_time += cpu_time;
+        self.task_duration += match state.host_load.core_share {
+            Some(share) => cpu_time.div_f64(share),
+            None => cpu_time,
+        };
+    }
+
     /// Returns the CPU time of the task of `output`, without sending. `counters` are from before and
     /// after it, and it clears its lane's entry of `received_counts`.
     pub(super) fn compute_cpu_time(
-        &self,
+        &mut self,
         node: NodeIndex,
         output: &TaskOutput,
         counters: [Counters; 2],
@@ -55,14 +78,24 @@ impl Cluster {
                 let verification_count = later
                     .vote_verifications
                     .saturating_sub(earlier.vote_verifications);
-                take_reading_time(Lane::Consensus)
-                    + costs.signature * signature_count as u32
-                    + costs.verification * verification_count as u32
-                    + costs.payload_byte * self.count_executed_bytes(node, output)
+                let work = [
+                    ("signing", costs.signature * signature_count as u32),
+                    (
+                        "vote_verification",
+                        costs.verification * verification_count as u32,
+                    ),
+                    (
+                        "execution",
+                        costs.payload_byte * self.count_executed_bytes(node, output),
+                    ),
+                ];
+                let times = work.map(|(name, time)| self.record_cpu_time(node, name, time));
+                take_reading_time(Lane::Consensus) + times.iter().sum()
             }
             TaskOutput::Relay(output) => {
+                let time = costs.verification * output.verification_count as u32;
                 take_reading_time(Lane::Batch)
-                    + costs.verification * output.verification_count as u32
+                    + self.record_cpu_time(node, "batch_verification", time)
             }
             TaskOutput::Sync(_) => take_reading_time(Lane::Sync),
             _ => Duration::ZERO,

@@ -131,6 +131,24 @@ impl Cluster {
         Some(self.find_nodes(members[index.as_usize()].id)[0])
     }
 
+    /// Returns the f members that the public state of `node` makes most likely to lead.
+    pub fn list_likely_leaders(&self, node: NodeIndex) -> Option<Vec<NodeIndex>> {
+        let validators = self.get_validator(node)?.validators();
+        let selector = LeaderSelector::new(validators.clone());
+        let header = &self.chain().get_block(self.chain().get_height()).header;
+        let (mut term, mut leaders) = (self.get_consensus(node)?.get_leadership().term, Vec::new());
+        while leaders.len() < validators.max_faulty() {
+            let leader = selector
+                .get_leader(&selector.derive_state(header, term))
+                .as_usize();
+            if !leaders.contains(&leader) {
+                leaders.push(leader);
+            }
+            term = term.next();
+        }
+        Some(leaders)
+    }
+
     /// Returns the leader of `term` of the first epoch, if nobody is demoted or declines.
     pub fn get_initial_leader(&self, term: Term) -> NodeIndex {
         let selector = LeaderSelector::new(self.test_network.validators().clone());

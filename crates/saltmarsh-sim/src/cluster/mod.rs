@@ -10,6 +10,7 @@ mod inspect;
 mod lifecycle;
 mod network;
 mod process;
+mod usage;
 mod wan;
 
 use std::ops::RangeInclusive;
@@ -25,12 +26,13 @@ use saltmarsh_types::testing::TestNetwork;
 use saltmarsh_types::{Genesis, Height, ValidatorId};
 
 pub use self::config::ClusterConfig;
-pub use self::cpu::CpuCosts;
+pub use self::cpu::{CpuCosts, HostLoad};
 use self::event::{Event, EventQueue, Input};
 pub use self::lifecycle::DiskFault;
 use self::network::Network;
 pub use self::network::{Envelope, FilterAction, FilterId, LinkState, SentMessage};
 use self::process::Process;
+pub use self::usage::{Usage, UsageByType};
 pub use self::wan::WanConfig;
 use crate::checker::Checker;
 
@@ -47,6 +49,7 @@ struct Node {
     failed_sync_count: Option<u64>,
     exit_error: Option<EngineError>,
     cpu_time: Duration,
+    host_load: HostLoad,
 }
 
 pub struct Cluster {
@@ -63,6 +66,7 @@ pub struct Cluster {
     /// The latest ID of a process, connection, filter or batch.
     last_id: u64,
     trace_hasher: Hasher,
+    usage: UsageByType,
     pub(crate) checker: Checker,
 }
 
@@ -81,6 +85,7 @@ impl Cluster {
             network: Network::default(),
             last_id: 0,
             trace_hasher: Hasher::new(),
+            usage: UsageByType::new(),
             config,
             test_network,
             genesis,
@@ -116,6 +121,7 @@ impl Cluster {
             failed_sync_count: None,
             exit_error: None,
             cpu_time: Duration::ZERO,
+            host_load: HostLoad::default(),
         });
         if let [first_node, _, ..] = *self.find_nodes(id) {
             self.mark_byzantine(first_node);

@@ -13,8 +13,8 @@ use saltmarsh_engine::Destination;
 use saltmarsh_types::ValidatorId;
 
 use super::event::{Event, Input};
-use super::wan::{FlowState, Interface};
-use super::{Cluster, NodeIndex};
+use super::wan::{FlowState, Interface, count_packets};
+use super::{Cluster, NodeIndex, Usage};
 use crate::Payload;
 use crate::trace::trace;
 
@@ -320,7 +320,7 @@ impl Cluster {
             for recipient in self.list_recipients(destination) {
                 if self.is_connected(sender, recipient) {
                     recipient_count += 1;
-                    self.task_duration += self.config.cpu_costs.sent_message;
+                    self.charge_cpu_time(sender, self.config.cpu_costs.sent_message);
                     self.checker
                         .check_egress(self.time, sender, payload.bytes.len());
                     self.filter_envelope(Envelope {
@@ -331,6 +331,14 @@ impl Cluster {
                 }
             }
         }
+        let message_count = recipient_count as u64;
+        let usage = Usage {
+            message_count,
+            packet_count: message_count * count_packets(&payload),
+            sent_bytes: message_count * payload.bytes.len() as u64,
+            cpu_time: self.config.cpu_costs.sent_message * recipient_count as u32,
+        };
+        self.record_usage(sender, payload.get_type_name(), usage);
         self.network.sent_messages.push(SentMessage {
             time: self.time,
             sender,

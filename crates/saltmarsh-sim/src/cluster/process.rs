@@ -38,6 +38,8 @@ pub(super) struct Process {
     driver: Driver,
     pub started_at: Duration,
     timers: [Timer; Task::ALL.len()],
+    /// Until this time a task occupies the share of a core that all tasks have under contention.
+    core_idle_at: Duration,
     /// The messages of each lane that its task has yet to be charged for.
     received_counts: [u32; LANES.len()],
     connected_peers: BTreeSet<NodeIndex>,
@@ -58,6 +60,7 @@ impl Cluster {
             driver,
             started_at: self.time,
             timers: Default::default(),
+            core_idle_at: Duration::ZERO,
             received_counts: Default::default(),
             connected_peers: BTreeSet::new(),
         });
@@ -141,6 +144,7 @@ impl Cluster {
                     .config
                     .wan
                     .as_ref()
+                    .filter(|wan| !wan.has_tcp_proxies)
                     .map(|wan| wan.get_round_trip(node, peer));
                 let round_trip =
                     propagation_time.unwrap_or_default() + *self.config.message_delay.start() * 2;
@@ -169,6 +173,10 @@ impl Cluster {
                 timer.queued_times.pop();
                 match timer.due_at.take() {
                     Some(due_at) if due_at > self.time => self.set_timer(process, task, due_at),
+                    Some(_) if timer.idle_at.max(process.core_idle_at) > self.time => {
+                        timer.idle_at = timer.idle_at.max(process.core_idle_at);
+                        self.set_timer(process, task, self.time)
+                    }
                     Some(_) => self.run_task(process, task)?,
                     None => {}
                 }
@@ -210,6 +218,8 @@ impl Cluster {
         self.checker
             .record_recovery_answer(process.node, sender, payload, validator);
         process.received_counts[payload.lane as usize] += 1;
+        let cpu_time = self.config.cpu_costs.received_message;
+        self.record_cpu_time(process.node, payload.get_type_name(), cpu_time);
         let event = PeerEvent::Message(self.get_id(sender), payload.bytes.clone());
         process
             .driver
@@ -270,14 +280,26 @@ impl Cluster {
 
         let counters = [earlier_counters, process.components().validator.counters()];
         let sync_count = self.nodes[node].disk.get_sync_count() - earlier_sync_count;
-        let disk_time = self.config.cpu_costs.disk_sync * sync_count as u32;
+        let load = self.nodes[node].host_load;
+        let disk_time =
+            load.disk_sync.unwrap_or(self.config.cpu_costs.disk_sync) * sync_count as u32;
         let received_counts = &mut process.received_counts;
-        self.task_duration =
-            disk_time + self.compute_cpu_time(node, &output, counters, received_counts);
+        let cpu_time = self.compute_cpu_time(node, &output, counters, received_counts);
+        self.task_duration = disk_time;
+        self.charge_cpu_time(node, cpu_time);
         self.dispatch_output(process, output);
         let duration = mem::take(&mut self.task_duration);
-        process.timers[task as usize].idle_at = self.time + duration;
-        self.nodes[node].cpu_time += duration - disk_time;
+        // These two tasks share a thread.
+        let thread_tasks: &[Task] = match task {
+            Task::Consensus | Task::Import => &[Task::Consensus, Task::Import],
+            _ => &[task],
+        };
+        for &task in thread_tasks {
+            process.timers[task as usize].idle_at = self.time + duration;
+        }
+        if load.core_share.is_some() {
+            process.core_idle_at = self.time + duration - disk_time;
+        }
         Ok(())
     }
 

@@ -39,6 +39,8 @@ pub struct WanConfig {
     pub link_mbit_s: u64,
     /// The probability that a packet is lost.
     pub loss_probability: f64,
+    /// Whether each connection ends at a local proxy, so that TCP measures no propagation delay.
+    pub has_tcp_proxies: bool,
 }
 
 impl Default for WanConfig {
@@ -48,6 +50,7 @@ impl Default for WanConfig {
             round_trips: ROUND_TRIPS_MS.map(convert_row).into(),
             link_mbit_s: 100,
             loss_probability: 0.0,
+            has_tcp_proxies: false,
         }
     }
 }
@@ -62,6 +65,10 @@ impl WanConfig {
         let overhead_bytes = size_bytes.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_OVERHEAD_BYTES;
         Duration::from_nanos((size_bytes + overhead_bytes) as u64 * 8000 / self.link_mbit_s)
     }
+}
+
+pub(super) fn count_packets(payload: &Payload) -> u64 {
+    (payload.bytes.len() + MESSAGE_OVERHEAD_BYTES).div_ceil(PACKET_PAYLOAD_BYTES) as u64
 }
 
 /// One direction of one lane of the connection with `connection_id`.

@@ -1,0 +1,147 @@
+//! What hosts and networks do to honest validators: pauses, slow disks, CPU contention and partitions.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+
+use super::STARTUP_DURATION;
+use crate::{Cluster, HostLoad, LinkState, NodeIndex};
+
+const RANDOM_PAUSE_DURATION_MS: RangeInclusive<u64> = 50..=400;
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+#[command(next_help_heading = "Disturbances")]
+pub struct Disturbances {
+    /// The disturbances start this long after the load does
+    #[arg(long = "disturbance-start-s", default_value_t = 0)]
+    pub start_s: u64,
+    /// They end this long after the load starts [default: never]
+    #[arg(long = "disturbance-end-s")]
+    pub end_s: Option<u64>,
+    /// The mean time between pauses, each of one random honest validator
+    #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
+    pub pause_interval_ms: Option<u64>,
+    /// The duration of each pause [default: 50 to 400]
+    #[arg(long, requires = "pause_interval_ms")]
+    pub pause_duration_ms: Option<u64>,
+    /// Pause at most one validator at a time, and not the leader
+    #[arg(long = "pause-one-voter", requires = "pause_interval_ms")]
+    pub pauses_one_voter: bool,
+    /// The duration of each disk sync [default: 2]
+    #[arg(long)]
+    pub disk_sync_ms: Option<u64>,
+    /// All tasks of a validator share this percentage of one core [default: a core per task]
+    #[arg(long, value_parser = parse_cpu_percent)]
+    pub cpu_percent: Option<f64>,
+    /// Apply --disk-sync-ms and --cpu-percent only to the validator that leads when they start
+    #[arg(long = "disturb-leader")]
+    pub disturbs_only_leader: bool,
+    /// Stall the links between the two halves of the validators
+    #[arg(long = "partition")]
+    pub has_partition: bool,
+}
+
+fn parse_cpu_percent(text: &str) -> Result<f64, String> {
+    let percent = text.parse().ok();
+    percent
+        .filter(|percent| (0.01..=100.0).contains(percent))
+        .ok_or_else(|| "expected a number from 0.01 to 100".to_owned())
+}
+
+pub(super) struct DisturbanceSchedule {
+    options: Disturbances,
+    /// A separate stream, so that pauses change no other random choice of a seed.
+    random: ChaCha8Rng,
+    is_active: bool,
+    next_pause_at: Duration,
+    resume_times: BTreeMap<NodeIndex, Duration>,
+    pub pause_count: usize,
+}
+
+impl DisturbanceSchedule {
+    pub fn new(options: Disturbances, seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(1);
+        Self {
+            options,
+            random,
+            is_active: false,
+            next_pause_at: Duration::ZERO,
+            resume_times: BTreeMap::new(),
+            pause_count: 0,
+        }
+    }
+
+    /// Starts and ends the disturbances that are due.
+    pub fn poll(
+        &mut self,
+        cluster: &mut Cluster,
+        honest_nodes: &[NodeIndex],
+        leader: Option<NodeIndex>,
+    ) {
+        let now = cluster.get_time();
+        for (node, _) in self.resume_times.extract_if(.., |_, time| *time <= now) {
+            cluster.resume_node(node);
+        }
+        let has_passed = |time_s| now >= STARTUP_DURATION + Duration::from_secs(time_s);
+        let is_due =
+            has_passed(self.options.start_s) && !self.options.end_s.is_some_and(has_passed);
+        let lacks_leader = is_due && self.options.disturbs_only_leader && leader.is_none();
+        if is_due != self.is_active && !lacks_leader {
+            self.is_active = is_due;
+            self.apply_conditions(cluster, leader);
+        }
+        if let Some(interval_ms) = self.options.pause_interval_ms
+            && self.is_active
+            && now >= self.next_pause_at
+        {
+            let interval = Duration::from_millis(interval_ms).mul_f64(self.random.sample(Exp1));
+            self.next_pause_at = now + interval;
+            self.start_pause(cluster, honest_nodes);
+        }
+    }
+
+    fn apply_conditions(&self, cluster: &mut Cluster, leader: Option<NodeIndex>) {
+        let options = self.options;
+        let load = HostLoad {
+            disk_sync: options.disk_sync_ms.map(Duration::from_millis),
+            core_share: options.cpu_percent.map(|percent| percent / 100.0),
+        };
+        for node in cluster.list_nodes() {
+            let is_loaded =
+                self.is_active && (!options.disturbs_only_leader || leader == Some(node));
+            cluster.set_host_load(node, if is_loaded { load } else { HostLoad::default() });
+        }
+        if options.has_partition {
+            let nodes = Vec::from_iter(0..cluster.list_nodes().len() / 2);
+            let state = if self.is_active {
+                LinkState::Stalled
+            } else {
+                LinkState::Open
+            };
+            cluster.partition_nodes(&nodes, state);
+        }
+    }
+
+    fn start_pause(&mut self, cluster: &mut Cluster, honest_nodes: &[NodeIndex]) {
+        let node = *honest_nodes
+            .choose(&mut self.random)
+            .expect("honest_nodes is not empty");
+        let random_ms = self.random.random_range(RANDOM_PAUSE_DURATION_MS);
+        let duration = Duration::from_millis(self.options.pause_duration_ms.unwrap_or(random_ms));
+        let is_excluded = self.options.pauses_one_voter
+            && (cluster.get_leader(node).is_none_or(|leader| leader == node)
+                || !self.resume_times.is_empty());
+        if !is_excluded && !cluster.is_paused(node) {
+            cluster.pause_node(node);
+            self.resume_times
+                .insert(node, cluster.get_time() + duration);
+            self.pause_count += 1;
+        }
+    }
+}

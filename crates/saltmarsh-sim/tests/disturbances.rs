@@ -1,0 +1,108 @@
+//! Honest validators on slow disks, busy hosts and poor networks.
+
+use std::time::Duration;
+
+use clap::Parser;
+use saltmarsh_sim::{Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport};
+use saltmarsh_types::Height;
+
+fn run_scenario(arguments: &str) -> ScenarioReport {
+    let defaults = "scenario --validators 13 --duration-s 30 --transfers-per-s 2000";
+    Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
+}
+
+/// A leader whose syncs take longer than the block interval has a proposal due in every step, and
+/// must still evaluate its timers and its peers' nullify votes.
+#[test]
+fn busy_leader_does_not_stall_finality_after_a_voter_pauses() {
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    for (interval_ms, sync_ms) in [(400, 500), (50, 60)] {
+        for pause_index in 0..8 {
+            let mut config = ClusterConfig::new(4);
+            config.genesis.parameters.block_interval_ms = interval_ms;
+            config.genesis.parameters.term_duration_ms = 60_000;
+            config.genesis.parameters.checkpoint_interval_blocks = 1024;
+            config.genesis.parameters.checkpoint_delay_blocks = 256;
+            let mut cluster = Cluster::new(config);
+            cluster.start_all_nodes();
+            cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(3));
+            let leader = cluster.get_leader(0).unwrap();
+            let [stopped, paused, other] = [1, 2, 3].map(|offset| (leader + offset) % 4);
+            cluster.kill_node(stopped);
+            let load = HostLoad {
+                disk_sync: Some(Duration::from_millis(sync_ms)),
+                core_share: None,
+            };
+            cluster.set_host_load(leader, load);
+            cluster.run_for(Duration::from_millis(1000 + 65 * pause_index));
+            cluster.pause_node(paused);
+            cluster.run_for(Duration::from_millis(400));
+            cluster.resume_node(paused);
+            for _ in 0..20 {
+                let height = cluster.chain().get_height().next();
+                cluster.wait_for_height(TIMEOUT / 2, &[leader, paused, other], height);
+            }
+        }
+    }
+}
+
+#[test]
+fn timeout_far_below_the_round_trip_grows_until_blocks_are_final() {
+    for attack in ["none", "crash"] {
+        let report = run_scenario(&format!(
+            "{attack} --view-timeout-ms 10 --duration-s 60 --transfers-per-s 500"
+        ));
+        assert_eq!(report.load.unacknowledged_count, 0, "{attack}: {report}");
+        assert!(
+            report.network_gap < Duration::from_secs(10),
+            "{attack}: {report}"
+        );
+    }
+}
+
+#[track_caller]
+fn assert_stable_terms(arguments: &str) {
+    let report = run_scenario(arguments);
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+    assert!(
+        !report.abandonment_counts.contains_key("censorship"),
+        "{report}"
+    );
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
+}
+
+#[test]
+fn terms_are_stable_behind_tcp_proxies() {
+    assert_stable_terms("none --tcp-proxies");
+}
+
+#[test]
+fn terms_are_stable_on_slow_disks_with_a_long_timeout() {
+    assert_stable_terms("none --disk-sync-ms 300 --view-timeout-ms 5000");
+}
+
+#[test]
+fn terms_are_stable_on_narrow_links() {
+    assert_stable_terms("none --link-mbit-s 20 --transfers-per-s 10000 --duration-s 60");
+}
+
+#[test]
+fn terms_are_stable_after_a_partition_heals() {
+    let report = run_scenario("none --partition --disturbance-start-s 5 --disturbance-end-s 15");
+    // The startup takes 2 s. The term that the partition interrupts may fail.
+    let healed_at = Duration::from_secs(17);
+    let mut later_terms = report
+        .terms
+        .iter()
+        .filter(|term| term.period.start >= healed_at);
+    assert!(
+        !later_terms.any(|term| term.has_failed),
+        "{}",
+        report.format_timeline()
+    );
+    assert!(
+        !report.abandonment_counts.contains_key("censorship"),
+        "{report}"
+    );
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
+}
