@@ -7,9 +7,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use saltmarsh_consensus::{
-    Application, Backlog, Body, BuildRequest, Coder, Config, Consensus, Counters, Decline,
-    InitialState, LeaderSelector, LeaderState, Message, Now, Proposal, Status, Term, TermLayout,
-    Verdict, VoteHistory, VoteMessage,
+    Application, Backlog, Body, BuildRequest, Coder, Commitments, Config, Consensus, Counters,
+    Echo, InitialState, LeaderSelector, LotteryEntry, Message, Now, Period, Proposal, Status, Term,
+    TermLayout, Ticket, Verdict, VoteHistory, VoteMessage,
 };
 use saltmarsh_ledger::{Ledger, Validity};
 use saltmarsh_types::testing::{certify_vote, sign_vote};
@@ -44,18 +44,8 @@ impl Application for LedgerApplication {
     }
 }
 
-fn derive_state(term: u64) -> LeaderState {
-    LeaderSelector::new(GENESIS.validator_set().clone())
-        .derive_state(&SAMPLE.chain.blocks[0].header, Term(term))
-}
-
 fn get_leader(term: u64) -> ValidatorIndex {
-    LeaderSelector::new(GENESIS.validator_set().clone()).get_leader(&derive_state(term))
-}
-
-fn sign_decline(position: u64) -> Decline {
-    let keys = &SAMPLE.network.validator_keys[get_leader(position).as_usize()];
-    Decline::sign(GENESIS.validator_set(), position, &keys.voting_key)
+    LeaderSelector::new(GENESIS.validator_set().clone()).get_rotation_leader(Term(term))
 }
 
 fn start_consensus(now: Now) -> Consensus {
@@ -129,10 +119,9 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         .expect("genesis has no pending state root");
     let dispersal = Coder::new(validators).encode_payload(&payload);
     header.shard_root = dispersal.root();
-    let state = LeaderState {
-        declined_turns: 1,
-        ..derive_state(1)
-    };
+    let parent = &SAMPLE.chain.blocks[0].header;
+    let state =
+        LeaderSelector::new(validators.clone()).derive_state(parent, Term(1), get_leader(1));
     header.leader_state = state.to_bytes().into();
     let digest = header.compute_digest();
     let [notarize, finalize] =
@@ -173,7 +162,6 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         header: header.clone(),
         parent_view: View(0),
         recipient_shard: dispersal.get_shard(get_leader(0)),
-        declines: vec![sign_decline(state.position)],
     }))]);
     let requests = list_delayed(&[
         Body::CertificateRequest {
@@ -187,7 +175,19 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         Body::RecoveryRequest { nonce: 1 },
         Body::ShardSubscription(false),
         Body::ShardSubscription(true),
-        Body::Decline(sign_decline(state.position + 1)),
+        Body::Commitments(Commitments {
+            period: Period(0),
+            echoes: vec![Echo {
+                owner: peers[0],
+                commitment: Ticket([1; 16]),
+            }],
+        }),
+        Body::LotteryEntry(LotteryEntry {
+            term: Term(2),
+            ticket: Some(Ticket([2; 16])),
+        }),
+        Body::Probe(Term(2)),
+        Body::ProbeResponse(Term(2)),
     ]);
     let responses = list_delayed(&[
         Body::Signatures(certify_vote(validators, finalize, peers)),

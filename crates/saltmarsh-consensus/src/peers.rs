@@ -1,10 +1,11 @@
 //! What each peer has advertised (C2), whether it is live (L4) and whether it is suspended (C7).
 
+use std::mem;
 use std::time::Duration;
 
 use saltmarsh_types::{ValidatorIndex, ValidatorSet};
 
-use crate::Status;
+use crate::{Status, Term};
 
 /// Each return costs handshakes and a catch-up, and only a faulty peer is ever suspended.
 const FIRST_SUSPENSION: Duration = Duration::from_secs(30);
@@ -12,16 +13,18 @@ const SUSPENSION_GROWTH_FACTOR: u32 = 4;
 const MAX_SUSPENSION: Duration = Duration::from_secs(480);
 /// After this long without an offense, the next suspension is the shortest again.
 const OFFENSE_RETENTION: Duration = Duration::from_secs(600);
-/// A round trip is clearly longer than another if it exceeds it by an eighth and by this much.
-const DISTANCE_MARGIN_MS: u32 = 10;
+/// A round trip is clearly longer than another if it exceeds it by this much.
+const DISTANCE_MARGIN_MS: u16 = 10;
 
 #[derive(Default, Clone)]
 struct Peer {
     /// The latest advertisement for this epoch on the current connection.
     status: Option<Status>,
     status_received_at: Duration,
-    /// When its latest vote arrived, or when it became able to vote.
-    voted_at: Duration,
+    /// Whether it has been sent the lottery state on the current connection.
+    has_lottery_state: bool,
+    /// The term of its latest answered probe.
+    probed_term: Term,
     round_trip: Option<Duration>,
     suspended_until: Duration,
     last_suspension: Duration,
@@ -60,18 +63,21 @@ impl PeerTable {
     ) -> Option<Status> {
         let peer = &mut self.peers[peer.as_usize()];
         peer.status_received_at = now;
-        if !peer.status.is_some_and(|previous| previous.can_lead) {
-            peer.voted_at = now;
-        }
         peer.status.replace(status)
     }
 
-    pub fn record_vote(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.peers[peer.as_usize()].voted_at = now;
+    /// Returns whether this is the first probe of `peer` for `term` or a later one.
+    pub fn record_probe(&mut self, peer: ValidatorIndex, term: Term) -> bool {
+        let probed_term = &mut self.peers[peer.as_usize()].probed_term;
+        mem::replace(probed_term, term.max(*probed_term)) < term
     }
 
-    pub fn has_voted_since(&self, peer: ValidatorIndex, time: Duration) -> bool {
-        self.peers[peer.as_usize()].voted_at >= time
+    /// Returns the previous value.
+    pub fn set_has_lottery_state(&mut self, peer: ValidatorIndex, has_state: bool) -> bool {
+        mem::replace(
+            &mut self.peers[peer.as_usize()].has_lottery_state,
+            has_state,
+        )
     }
 
     pub fn clear_status(&mut self, peer: ValidatorIndex) {
@@ -114,21 +120,22 @@ impl PeerTable {
         })
     }
 
-    /// Whether two fifths of the connected validators advertise a clearly shorter quorum round
-    /// trip than `own_round_trip_ms` (L8). Faulty peers alone are too few. If `is_alert`, as many
-    /// claims as can be false do not count.
-    pub fn is_distant(&self, own_round_trip_ms: u16, is_alert: bool) -> bool {
-        let (mut connected_count, mut closer_count) = (1, 0);
-        for (_, status) in self.list_statuses() {
-            let claim_ms = u32::from(status.quorum_round_trip_ms);
-            let is_closer = claim_ms + claim_ms / 8 + DISTANCE_MARGIN_MS < own_round_trip_ms.into();
-            connected_count += 1;
-            closer_count += usize::from(claim_ms > 0 && is_closer);
+    /// Whether the validator `own_index` is in the most distant quarter, and clearly more distant than
+    /// a majority (L1). Whatever faulty peers advertise, that holds for at most a quarter of all.
+    /// A disconnected peer counts as closer, like a faulty one that lies.
+    pub fn is_distant(&self, own_index: ValidatorIndex, own_round_trip_ms: u16) -> bool {
+        let (mut not_closer_count, mut rank) = (1, 1);
+        for (peer, status) in self.list_statuses() {
+            let claim_ms = Some(status.quorum_round_trip_ms)
+                .filter(|&claim_ms| claim_ms > 0)
+                .unwrap_or(u16::MAX);
+            let is_similar = claim_ms.abs_diff(own_round_trip_ms) <= DISTANCE_MARGIN_MS;
+            not_closer_count += usize::from(is_similar || claim_ms > own_round_trip_ms);
+            rank += usize::from((claim_ms, peer) > (own_round_trip_ms, own_index));
         }
-        // Disconnected validators count among the f faulty ones.
-        let max_false_count = usize::saturating_sub(connected_count, self.quorum);
-        let trusted_count = closer_count.saturating_sub(if is_alert { max_false_count } else { 0 });
-        trusted_count * 5 >= connected_count * 2 && closer_count > self.peers.len() - self.quorum
+        own_round_trip_ms > 0
+            && 4 * rank <= self.peers.len()
+            && 2 * not_closer_count < self.peers.len()
     }
 
     /// Returns a Unix time that the clocks of q - 1 peers have reached (L5).

@@ -36,6 +36,10 @@ impl RateLimiter {
         self.charge_cost(now, self.get_cost(byte_count));
     }
 
+    pub fn clear_charges(&mut self) {
+        self.charged_until = Duration::ZERO;
+    }
+
     pub fn charge_cost(&mut self, now: Duration, cost: Duration) {
         self.charged_until = self.charged_until.max(now) + cost;
     }

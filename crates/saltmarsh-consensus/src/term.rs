@@ -1,6 +1,6 @@
 //! The division of view numbers into terms (E3).
 
-use saltmarsh_types::{ProtocolVersion, ValidatorSet, View};
+use saltmarsh_types::{ProtocolVersion, ValidatorSet, View, impl_struct_codec};
 
 const VIEWS_PER_TERM: u64 = 10_000;
 /// Notarize votes may run ahead by the blocks of this duration.
@@ -11,6 +11,8 @@ const MAX_LOOKAHEAD_VIEWS: u64 = 16;
 /// A run of views with one leader.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term(pub u64);
+
+impl_struct_codec!(Term { 0 });
 
 impl Term {
     pub fn next(self) -> Self {

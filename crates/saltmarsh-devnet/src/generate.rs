@@ -60,7 +60,7 @@ impl NetworkSpec {
             currency_scale: 2,
             scheme: Scheme::falcon512(),
             protocol_version: ProtocolVersion::LATEST,
-            parameters: Parameters::default(),
+            parameters: Parameters::for_new_network(),
             participant_count: 4,
             account_count: 1000,
             initial_balance: 100_000_000,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use saltmarsh_api::{AbandonedTerm, Demotion, MemberParticipation, VersionRange};
+use saltmarsh_api::{AbandonedTerm, MemberParticipation, VersionRange};
 use saltmarsh_engine::Activity;
 use saltmarsh_net::{PeerDetails, PeerId};
 use saltmarsh_types::{ProtocolVersion, ValidatorSet, View};
@@ -56,7 +56,6 @@ pub(crate) fn list_participation(
         let is_own = member.id == node.own_id;
         let is_connected = is_own || positions.contains_key(&member.id);
         let has_recent_vote = status.recent_voters.get(&member.id) == Some(&true);
-        let demotion = (status.demotions.iter()).find(|demotion| demotion.validator == member.id);
         let abandoned_term = status.abandoned_terms.get(&member.id);
         MemberParticipation {
             id: member.id,
@@ -74,10 +73,7 @@ pub(crate) fn list_participation(
                 max: *details.consensus_versions.end(),
             }),
             clock_offset_ms: details.and_then(|details| details.clock_offset_ms),
-            demotion: demotion.map(|demotion| Demotion {
-                offense_count: demotion.offense_count,
-                remaining_turns: demotion.remaining_turns,
-            }),
+            demotion: None,
             abandoned_term: abandoned_term.map(|abandoned| AbandonedTerm {
                 term: abandoned.term.0,
                 cause: abandoned.cause.name().to_owned(),

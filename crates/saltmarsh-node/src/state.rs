@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltmarsh_api::{CatchUpProgress, Leadership, RecentBlock};
-use saltmarsh_consensus::{AbandonedTerm, Counters, Demotion};
+use saltmarsh_consensus::{AbandonedTerm, Counters};
 use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
 use saltmarsh_types::{ValidatorId, View};
@@ -32,7 +32,6 @@ pub(crate) struct ConsensusStatus {
     pub counters: Counters,
     pub wal_size_bytes: u64,
     pub leadership: Option<Leadership>,
-    pub demotions: Vec<Demotion>,
     /// For each leader, its latest term that this process voted to end.
     pub abandoned_terms: BTreeMap<ValidatorId, AbandonedTerm>,
     /// The current leader and the next live one, each with the first view of its term.
@@ -51,7 +50,6 @@ impl Default for ConsensusStatus {
             counters: Counters::default(),
             wal_size_bytes: 0,
             leadership: None,
-            demotions: Vec::new(),
             abandoned_terms: BTreeMap::new(),
             upcoming_leaders: Vec::new(),
             recent_voters: BTreeMap::new(),

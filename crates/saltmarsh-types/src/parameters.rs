@@ -59,6 +59,7 @@ impl_struct_codec!(Parameters {
     max_accounts
 });
 
+/// The values of omitted parameters in a genesis file, which are part of its format.
 impl Default for Parameters {
     fn default() -> Self {
         Self {
@@ -103,6 +104,14 @@ impl OutOfRange {
 }
 
 impl Parameters {
+    /// Returns the parameters that a new network starts with.
+    pub fn for_new_network() -> Self {
+        Self {
+            term_duration_ms: 60_000,
+            ..Self::default()
+        }
+    }
+
     /// Returns the name and the value of each parameter, in the order of the encoding.
     pub fn list_values(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         self.list_constraints(1)

@@ -1,22 +1,28 @@
-//! The selection of each term's leader from the chain (L1, L8).
+//! The selection of each term's leader (L1).
 
-mod decline;
+mod commitments;
+mod lottery;
 mod rotation;
 mod state;
+mod ticket;
 
-use saltmarsh_types::{Header, ValidatorId, ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{Header, ValidatorIndex, ValidatorSet, View};
 
-pub use self::decline::Decline;
-pub(crate) use self::decline::{DeclineStore, MAX_DECLINES_PER_PROPOSAL};
+pub(crate) use self::commitments::CommitmentStore;
+pub use self::commitments::{Commitments, Echo};
+pub(crate) use self::lottery::Lottery;
+pub use self::lottery::LotteryEntry;
 use self::rotation::Rotation;
-use self::state::{DECLINABLE_TURN_COUNT, QUEUE_LENGTH};
-pub use self::state::{Demotion, LeaderState};
+pub use self::state::LeaderState;
+pub use self::ticket::{Period, TERMS_PER_PERIOD, Ticket, TicketGenerator};
 use crate::{Term, TermLayout};
 
-/// After more failed terms in a row, nobody is blamed and the plain rotation takes over.
-const MAX_BLAMED_TERMS: u64 = 8;
+/// A leader that grinds its blocks can choose only this many bits of a seed.
+const ENTROPY_BITS_PER_TERM: u32 = 2;
+/// A period's seed comes from this many terms before it.
+const SEED_TERM_COUNT: u64 = (u32::BITS / ENTROPY_BITS_PER_TERM) as u64;
 
-/// Derives leader states from headers. Its results depend on nothing but its arguments.
+/// Reads and derives leader states. Its results depend on nothing but its arguments.
 pub struct LeaderSelector {
     validators: ValidatorSet,
     layout: TermLayout,
@@ -50,87 +56,43 @@ impl LeaderSelector {
         }
     }
 
-    /// Returns the state of `term` for a child of `parent`, which is of that or an earlier term.
-    pub fn derive_state(&self, parent: &Header, term: Term) -> LeaderState {
-        let stored = LeaderState::from_header(parent);
-        let Some(mut state) = stored.filter(|_| self.layout.has_stable_leaders()) else {
-            return self.restart_rotation(LeaderState::default(), term);
-        };
-        state.is_last = false;
-        let ended_count = term.0.saturating_sub(self.layout.get_term(parent.view).0);
-        let is_new_epoch = parent.epoch != self.validators.epoch();
-        if is_new_epoch {
-            state.retain_members(&self.validators);
+    /// Returns the lottery seed of `term`, which is that of `parent` or a later one. Within a
+    /// period it does not depend on the choice of `parent`.
+    pub fn derive_seed(&self, parent: &Header, term: Term) -> u32 {
+        let state = LeaderState::from_header(parent).unwrap_or_default();
+        if Period::from_term(self.layout.get_term(parent.view)) == Period::from_term(term) {
+            state.seed
+        } else {
+            state.entropy
         }
-        let has_succeeded = self.is_last_of_term(parent);
-        if ended_count > MAX_BLAMED_TERMS + u64::from(has_succeeded) {
-            return self.restart_rotation(state, term);
-        }
-        for ended_index in 0..ended_count {
-            let has_failed = ended_index > 0 || !has_succeeded;
-            if !has_failed {
-                state.record_success();
-            } else if !is_new_epoch {
-                state.record_failure(self.validators.max_faulty());
-            }
-            if state.shift_leaders(has_failed) {
-                state.leaders[QUEUE_LENGTH - 1] = self.take_turn(&mut state);
-            }
-            for queue_index in 0..QUEUE_LENGTH {
-                if self
-                    .validators
-                    .find_index(state.leaders[queue_index])
-                    .is_none()
-                {
-                    state.leaders[queue_index] = self.take_turn(&mut state);
-                }
-            }
-        }
-        state
     }
 
-    /// Returns `state` with the leaders of the plain rotation, whose position is the term.
-    fn restart_rotation(&self, state: LeaderState, term: Term) -> LeaderState {
+    /// Returns the state of a child of `parent` that `leader` proposes in `term`.
+    pub fn derive_state(&self, parent: &Header, term: Term, leader: ValidatorIndex) -> LeaderState {
+        let mut entropy = LeaderState::from_header(parent).unwrap_or_default().entropy;
+        if term != self.layout.get_term(parent.view) {
+            let new_bits = parent.parent.0[0] >> (u8::BITS - ENTROPY_BITS_PER_TERM);
+            entropy = entropy << ENTROPY_BITS_PER_TERM | u32::from(new_bits);
+        }
         LeaderState {
-            leaders: std::array::from_fn(|offset| {
-                self.rotation.get_id(term.0.saturating_add(offset as u64))
-            }),
-            position: term.0.saturating_add(QUEUE_LENGTH as u64),
-            declined_turns: 0,
-            ..state
+            is_last: false,
+            leader: self.validators.members()[leader.as_usize()].id,
+            entropy,
+            seed: self.derive_seed(parent, term),
         }
     }
 
-    /// Advances the rotation to the next validator that is not demoted and has not declined.
-    fn take_turn(&self, state: &mut LeaderState) -> ValidatorId {
-        loop {
-            let id = self.rotation.get_id(state.position);
-            if state.advance_position(id) {
-                return id;
-            }
+    /// Returns the member that first proposed the block of `header`, if any did.
+    pub fn find_proposer(&self, header: &Header) -> Option<ValidatorIndex> {
+        if !self.layout.has_stable_leaders() {
+            return Some(self.get_rotation_leader(self.layout.get_term(header.view)));
         }
-    }
-
-    /// Returns the leader of a state that [`Self::derive_state`] returned.
-    pub fn get_leader(&self, state: &LeaderState) -> ValidatorIndex {
-        // Only more than f faulty voters can certify a state whose leader is no member.
         self.validators
-            .find_index(state.leaders[0])
-            .unwrap_or_default()
+            .find_index(LeaderState::from_header(header)?.leader)
     }
 
-    /// Returns the leaders of the term of `state` and of the next terms.
-    pub fn list_leaders(&self, state: &LeaderState) -> impl Iterator<Item = ValidatorIndex> {
-        (state.leaders.iter()).filter_map(|&id| self.validators.find_index(id))
-    }
-
-    /// Returns the upcoming positions that can still be declined, each with its validator.
-    pub(crate) fn list_open_turns(
-        &self,
-        state: &LeaderState,
-    ) -> impl Iterator<Item = (u64, ValidatorIndex)> {
-        (state.position..state.position + DECLINABLE_TURN_COUNT)
-            .filter(|&position| !state.is_declined(position))
-            .map(|position| (position, self.rotation.get_index(position)))
+    /// Returns the leader of `term` if it has no lottery winner.
+    pub fn get_rotation_leader(&self, term: Term) -> ValidatorIndex {
+        self.rotation.get_index(term.0)
     }
 }

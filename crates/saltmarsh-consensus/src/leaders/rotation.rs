@@ -1,30 +1,24 @@
-//! The order in which validators get their turns (L1).
+//! The public order of leaders, for terms without a lottery winner (L1).
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 
 use saltmarsh_crypto::hash_parts;
-use saltmarsh_types::{ValidatorId, ValidatorIndex, ValidatorSet};
+use saltmarsh_types::{ValidatorIndex, ValidatorSet};
 
 const ROTATION_TAG: &[u8; 8] = b"SM1:LEAD";
-const CACHED_CYCLE_COUNT: usize = 24;
 
 /// Gives every validator one position in each cycle of n positions, in a new shuffle per cycle.
 pub(super) struct Rotation {
     validators: ValidatorSet,
-    cached_cycles: RefCell<VecDeque<(u64, Vec<ValidatorIndex>)>>,
+    cached_cycle: RefCell<Option<(u64, Vec<ValidatorIndex>)>>,
 }
 
 impl Rotation {
     pub fn new(validators: ValidatorSet) -> Self {
         Self {
             validators,
-            cached_cycles: RefCell::default(),
+            cached_cycle: RefCell::default(),
         }
-    }
-
-    pub fn get_id(&self, position: u64) -> ValidatorId {
-        self.validators.members()[self.get_index(position).as_usize()].id
     }
 
     pub fn get_index(&self, position: u64) -> ValidatorIndex {
@@ -33,13 +27,11 @@ impl Rotation {
             position / validator_count,
             (position % validator_count) as usize,
         );
-        let mut cached_cycles = self.cached_cycles.borrow_mut();
-        if let Some((_, leaders)) = cached_cycles.iter().find(|entry| entry.0 == cycle) {
-            return leaders[offset];
-        }
-        cached_cycles.push_front((cycle, self.shuffle_validators(cycle)));
-        cached_cycles.truncate(CACHED_CYCLE_COUNT);
-        cached_cycles[0].1[offset]
+        let mut cached_cycle = self.cached_cycle.borrow_mut();
+        cached_cycle.take_if(|(cached, _)| *cached != cycle);
+        let (_, leaders) =
+            cached_cycle.get_or_insert_with(|| (cycle, self.shuffle_validators(cycle)));
+        leaders[offset]
     }
 
     /// The seed contains nothing that a validator can choose, such as a key or the epoch.

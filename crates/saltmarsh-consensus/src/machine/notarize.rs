@@ -1,7 +1,5 @@
 //! Voting for proposals (V2).
 
-use std::time::Duration;
-
 use saltmarsh_types::{Digest, Encode, Header, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, MAX_UNFINALIZED_DEPTH};
@@ -20,12 +18,8 @@ impl Consensus {
             .into_iter()
             .chain(open_views)
         {
-            if let Some(proposal) = self.inbox.get_proposal(view, self.leader()) {
-                (self.pacemaker).record_arrival(
-                    view,
-                    proposal.received_at,
-                    proposal.header.payload_size,
-                );
+            if let Some(proposal) = self.get_leader_proposal(view) {
+                self.pacemaker.record_arrival(view, proposal.received_at);
             }
             if self.may_vote(VoteKind::Notarize, view)
                 && !self.may_have_forgotten_notarize_vote(view)
@@ -49,14 +43,32 @@ impl Consensus {
                 .is_some()
     }
 
+    /// Returns the validator whose proposal this one accepts for `view`.
+    fn find_expected_proposer(&self, view: View) -> Option<ValidatorIndex> {
+        let parent = self.get_optimistic_block(view.previous());
+        match parent.filter(|_| self.layout.get_index(view) > 0) {
+            Some((_, parent)) => self.selector.find_proposer(parent),
+            None if self.layout.get_term(view) == self.pacemaker.term() => self.leader(),
+            None => self
+                .selector
+                .find_proposer(self.get_complete_block(view)?.1),
+        }
+    }
+
+    pub(super) fn get_leader_proposal(&self, view: View) -> Option<&ReceivedProposal> {
+        self.inbox
+            .get_proposal(view, self.find_expected_proposer(view)?)
+    }
+
     /// Returns whether it voted.
     fn try_notarize_proposal(&mut self, view: View) -> bool {
-        // The leader of a first view depends on the parent that the proposal names.
-        let is_first =
-            self.layout.get_index(view) == 0 || view < self.layout.get_term_start(self.view());
-        let senders: Vec<_> = (self.inbox.list_proposals(view))
-            .filter(|(sender, _)| is_first || *sender == self.leader())
-            .filter(|(_, proposal)| {
+        let Some(sender) = self.find_expected_proposer(view) else {
+            return false;
+        };
+        let header = self
+            .inbox
+            .get_proposal(view, sender)
+            .filter(|proposal| {
                 self.extends_parent(
                     view,
                     proposal.parent_view,
@@ -64,44 +76,24 @@ impl Consensus {
                     &proposal.header,
                 )
             })
-            .map(|(sender, _)| sender)
-            .collect();
-        for sender in senders {
-            let header = self
-                .inbox
-                .get_proposal(view, sender)
-                .map(|proposal| proposal.header.clone());
-            if !header.is_some_and(|header| self.poll_payload_limits(view, &header)) {
-                continue;
-            }
-            let proposal = self
-                .inbox
-                .take_proposal(view, sender)
-                .expect("the proposal was listed");
-            match self.verify_proposal(view, sender, &proposal) {
-                Ok(()) => {
-                    self.pacemaker.record_arrival(
-                        view,
-                        proposal.received_at,
-                        proposal.header.payload_size,
-                    );
-                    self.notarize_block(
-                        view,
-                        proposal.digest,
-                        &proposal.header,
-                        proposal.own_shard,
-                    );
-                    return true;
-                }
-                Err(offense) => {
-                    self.suspend_peer(sender, offense);
-                    if sender == self.leader() {
-                        self.plan.reported_failure = Some(FailureCause::InvalidBlock);
-                    }
-                }
-            }
+            .map(|proposal| proposal.header.clone());
+        if !header.is_some_and(|header| self.poll_payload_limits(view, &header)) {
+            return false;
         }
-        false
+        let proposal = self
+            .inbox
+            .take_proposal(view, sender)
+            .expect("the proposal was found");
+        if let Err(offense) = self.verify_proposal(view, sender, &proposal) {
+            self.suspend_peer(sender, offense);
+            if Some(sender) == self.leader() {
+                self.suspect_leader(FailureCause::InvalidBlock);
+            }
+            return false;
+        }
+        self.pacemaker.record_arrival(view, proposal.received_at);
+        self.notarize_block(view, proposal.digest, &proposal.header, proposal.own_shard);
+        true
     }
 
     /// Votes for a valid block with f + 1 votes. One of them is honest, and has checked its leader.
@@ -141,13 +133,11 @@ impl Consensus {
             .pacemaker
             .get_arrival_time(view)
             .unwrap_or(self.clock.now());
-        let leader_delay = self
-            .peers
-            .get_round_trip(self.leader())
-            .unwrap_or(Duration::ZERO)
-            / 2;
+        let round_trip = self
+            .leader()
+            .and_then(|leader| self.peers.get_round_trip(leader));
         self.window
-            .record_block(view, header.payload_size as usize, arrived_at, leader_delay);
+            .record_block(view, header, arrived_at, round_trip.unwrap_or_default() / 2);
         self.broadcast_vote(Vote::notarize(self.epoch(), view, digest), own_shard);
         self.payloads.offer_header(&self.inbox, digest, header);
     }
@@ -188,10 +178,10 @@ impl Consensus {
 
     /// Whether the payload limits of L6 allow a vote now.
     fn poll_payload_limits(&mut self, view: View, header: &Header) -> bool {
-        let is_exempt_from_window = header.is_epoch_boundary() || self.pacemaker.has_backoff();
-        header.payload_size == 0
-            || header.view != view
-            || (self.clock.poll_timer(self.window.get_vote_time())
+        let is_exempt_from_window =
+            header.is_epoch_boundary() || self.pacemaker.backoff.is_raised();
+        header.view != view
+            || (self.clock.poll_timer(self.window.get_vote_time(header))
                 && (is_exempt_from_window
                     || self.window.admits_payload(header.payload_size as usize)))
     }
@@ -207,24 +197,12 @@ impl Consensus {
         let (_, parent) = self
             .get_parent(view, proposal.parent_view)
             .expect("the parent was checked");
-        let mut state = self
-            .selector
-            .derive_state(parent, self.layout.get_term(view));
-        if self.selector.get_leader(&state) != sender {
-            return Err(Offense::MalformedMessage);
-        }
-        for decline in &proposal.declines {
-            let turn = self
+        let state = LeaderState {
+            is_last: LeaderState::is_marked_last(&header.leader_state),
+            ..self
                 .selector
-                .list_open_turns(&state)
-                .find(|turn| turn.0 == decline.position);
-            let (position, signer) = turn.ok_or(Offense::MalformedMessage)?;
-            if !decline.is_signed_by(&self.config.validators, signer) {
-                return Err(Offense::InvalidSignature);
-            }
-            state.decline_turn(position);
-        }
-        state.copy_leader_choices(&header.leader_state);
+                .derive_state(parent, self.layout.get_term(view), sender)
+        };
         if header.view == view && header.leader_state != self.encode_leader_state(&state) {
             return Err(Offense::MalformedMessage);
         }

@@ -11,6 +11,7 @@ impl Consensus {
     /// Reports a new connection to `peer`.
     pub fn handle_connected(&mut self, peer: ValidatorIndex) {
         self.handle_disconnected(peer);
+        self.peers.set_has_lottery_state(peer, false);
         self.send_to_peer(peer, Body::Status);
     }
 
@@ -33,8 +34,15 @@ impl Consensus {
             Body::Status => Ok(()),
             Body::Proposal(proposal) => self.handle_proposal(sender, *proposal),
             Body::Vote(message) => self.handle_vote(sender, message),
-            Body::Decline(decline) => {
-                return self.proposer.declines.insert_decline(sender, decline);
+            Body::LotteryEntry(entry) => return self.lottery.insert_entry(sender, entry),
+            Body::Commitments(commitments) => {
+                let term = self.pacemaker.term();
+                self.commitments
+                    .handle_commitments(now.monotonic, term, sender, &commitments)
+            }
+            Body::Probe(term) => return self.answer_probe(sender, term),
+            Body::ProbeResponse(term) => {
+                return self.pacemaker.backoff.record_probe_response(sender, term);
             }
             Body::ShardSubscription(is_subscribed) => {
                 if self.subscriptions.record_request(sender, is_subscribed) {
@@ -166,9 +174,9 @@ impl Consensus {
         message.signed.signature = Bytes::copy_from_slice(&message.signed.signature);
         self.votes.record_latest_vote(&message.signed);
         if vote.kind == VoteKind::Notarize {
-            self.window.record_peer_vote(self.clock.now(), vote.view);
+            self.window
+                .record_peer_vote(self.clock.now(), sender, vote.view);
         }
-        self.peers.record_vote(self.clock.now(), sender);
         if self.accepts_vote(&vote) {
             let is_verified = self.votes.detect_equivocation(&message.signed)?;
             // Honest peers rarely repeat a vote, so a flood is noticed before a quorum forms.
@@ -187,7 +195,7 @@ impl Consensus {
             kind, view, digest, ..
         } = message.signed.vote;
         if self.votes.insert_vote(message.signed, is_verified) && kind == VoteKind::Notarize {
-            self.pacemaker.record_arrival(view, self.clock.now(), 0);
+            self.pacemaker.record_arrival(view, self.clock.now());
             self.payloads
                 .add_candidate(&self.inbox, digest, view, false);
         }
@@ -209,7 +217,6 @@ impl Consensus {
             header,
             parent_view,
             mut recipient_shard,
-            mut declines,
         } = proposal;
         let (vote, digest) = (leader_vote.signed.vote, header.compute_digest());
         let needs_shard = header.view == vote.view && header.payload_size > 0;
@@ -233,9 +240,6 @@ impl Consensus {
                 shard.data = Bytes::copy_from_slice(&shard.data);
                 shard.path = Bytes::copy_from_slice(&shard.path);
             }
-            for decline in &mut declines {
-                decline.signature = Bytes::copy_from_slice(&decline.signature);
-            }
         }
         self.handle_vote(sender, leader_vote)?;
         // Only the sender's first notarize vote of a view is stored.
@@ -248,7 +252,6 @@ impl Consensus {
                 digest,
                 parent_view,
                 own_shard: recipient_shard,
-                declines,
                 received_at: self.clock.now(),
             };
             self.inbox.insert_proposal(vote.view, sender, proposal);

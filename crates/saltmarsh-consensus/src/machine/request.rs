@@ -44,7 +44,7 @@ impl Consensus {
     /// Returns the parent's view of the current term's first proposal or, without one, of the block
     /// that this validator would extend. Returns `None` once the term has a complete view.
     fn get_needed_parent_view(&self) -> Option<View> {
-        // The leader depends on the parent, so f + 1 voters may follow another one.
+        // The lottery may have given f + 1 voters another leader.
         let supported_proposal =
             self.inbox
                 .list_proposals(self.view())
@@ -56,8 +56,7 @@ impl Consensus {
                         .any(|entry| entry.0 == vote))
                     .then_some(proposal)
                 });
-        let proposal =
-            supported_proposal.or_else(|| self.inbox.get_proposal(self.view(), self.leader()));
+        let proposal = supported_proposal.or_else(|| self.get_leader_proposal(self.view()));
         let own_choice = self
             .plan
             .parent_view
@@ -142,7 +141,7 @@ impl Consensus {
                 }
                 // Without a proposal, this validator needs the block in order to vote (V2).
                 let lacks_proposal = self.may_vote(VoteKind::Notarize, view)
-                    && self.inbox.get_proposal(view, self.leader()).is_none();
+                    && self.get_leader_proposal(view).is_none();
                 match block.has_header {
                     _ if view < self.get_lowest_open_view() => None,
                     false => Some(Item::Header(view, digest)),

@@ -3,7 +3,7 @@
 use saltmarsh_types::{View, Vote, VoteKind};
 
 use super::Consensus;
-use crate::{Body, Recipient, Record, Shard, VoteMessage};
+use crate::{Body, Record, Shard, VoteMessage};
 
 impl Consensus {
     pub(super) fn may_vote(&self, kind: VoteKind, view: View) -> bool {
@@ -52,10 +52,7 @@ impl Consensus {
             || self.window.is_congested(self.clock.now())
             || peers.all(|peer| self.subscriptions.is_subscriber(peer))
         {
-            return self
-                .output
-                .messages
-                .push((Recipient::All, Body::Vote(message)));
+            return self.send_to_all(Body::Vote(message));
         }
         self.send_vote_to_each_peer(&message);
     }

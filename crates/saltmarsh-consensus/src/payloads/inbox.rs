@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltmarsh_types::{Digest, Header, ValidatorIndex, View};
 
-use crate::{Decline, Shard};
+use crate::Shard;
 
 const MIN_QUOTA_BYTES: usize = 1 << 20;
 /// The quota holds at least this many of the largest shards.
@@ -19,7 +19,6 @@ pub(crate) struct ReceivedProposal {
     pub parent_view: View,
     /// This validator's shard, unverified.
     pub own_shard: Option<Shard>,
-    pub declines: Vec<Decline>,
     pub received_at: Duration,
 }
 

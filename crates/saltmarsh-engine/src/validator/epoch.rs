@@ -97,6 +97,9 @@ impl Validator {
             vote_history: self.vote_history,
         };
         let mut consensus = Consensus::new(config, initial, self.counters, now);
+        if let Ok(previous) = &self.consensus {
+            consensus.inherit_from(previous);
+        }
         for (peer, round_trip) in self.services.round_trips.lock().iter() {
             if let Some(index) = self.validators.find_index(*peer) {
                 consensus.set_round_trip(index, *round_trip);

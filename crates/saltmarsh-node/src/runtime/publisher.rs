@@ -159,16 +159,18 @@ impl<'a> Publisher<'a> {
             .map(|(id, peer)| (id, peer.latest_vote_view.is_some_and(is_recent)))
             .collect();
         let current = (validator.get_consensus()).map(|consensus| consensus.get_leadership());
-        status.leadership = current.map(|current| Leadership {
-            term: current.term.0,
-            leader: current.state.leaders[0],
-            next_leader: current.state.leaders[1],
-            alert_level: current.state.alert_level,
+        status.leadership = current.and_then(|current| {
+            let leader = validator.validators().get_member(current.leader?)?.id;
+            Some(Leadership {
+                term: current.term.0,
+                leader,
+                next_leader: leader,
+                alert_level: 0,
+            })
         });
         // Terms are numbered anew when protocol version 2 starts.
         (status.abandoned_terms)
             .retain(|_, abandoned| current.is_none_or(|current| abandoned.term <= current.term));
-        status.demotions = current.map_or(Vec::new(), |current| current.state.demotions.clone());
     }
 
     /// Returns the term of `header`, and the number of terms that failed directly before it.

@@ -1,0 +1,132 @@
+//! Entering and closing each term's lottery (L1).
+
+use saltmarsh_types::{ValidatorIndex, VoteKind};
+
+use super::Consensus;
+use crate::{Body, LotteryEntry, Period, Term};
+
+/// After this many short terms in a row, every second term goes to the rotation, so that progress
+/// does not depend on the lottery.
+const SHORT_TERMS_BEFORE_ROTATION: u64 = 6;
+
+impl Consensus {
+    /// Keeps the commitments that `previous`, the state machine of the previous epoch, received.
+    pub fn inherit_from(&mut self, previous: &Self) {
+        self.commitments.inherit_commitments(&previous.commitments);
+        self.proposer.has_resigned = previous.proposer.has_resigned;
+    }
+
+    /// Determines the leader of the current term, which is in its first view, once the entries of
+    /// all honest validators should have arrived.
+    pub(super) fn run_lottery(&mut self) {
+        let (term, now) = (self.pacemaker.term(), self.clock.now());
+        self.enter_lottery(term, true);
+        if !self.layout.has_stable_leaders()
+            || self.lottery.count_entries(term) >= self.config.validators.quorum()
+        {
+            self.pacemaker.record_lottery_quorum(now);
+        }
+        if self.leader().is_some() {
+            return;
+        }
+        let mut winner = None;
+        if self.has_lottery(term) {
+            let validators = self.config.validators.list_indexes();
+            let live: Vec<_> = validators.filter(|&index| self.is_live(index)).collect();
+            let have_all_entered = live.len() >= self.config.validators.quorum()
+                && live
+                    .iter()
+                    .all(|&index| self.lottery.has_entered(index, term));
+            let is_closed = self.is_voting()
+                && (have_all_entered
+                    || self.clock.poll_timer(self.pacemaker.get_lottery_deadline()));
+            if !is_closed {
+                return;
+            }
+            winner = self.lottery.find_winner(
+                term,
+                self.get_lottery_seed(term),
+                &self.commitments,
+                live.into_iter(),
+            );
+        }
+        self.plan.leadership.leader =
+            Some(winner.unwrap_or_else(|| self.selector.get_rotation_leader(term)));
+    }
+
+    /// Returns the seed with which the tickets of `term`, the current or the next one, are ranked.
+    pub fn get_lottery_seed(&self, term: Term) -> u32 {
+        let tip = self.payloads.get_header(&self.plan.tip);
+        self.selector
+            .derive_seed(tip.unwrap_or(self.finalized()), term)
+    }
+
+    /// Validators enter an epoch at different times, and exchange their commitments only then.
+    fn has_lottery(&self, term: Term) -> bool {
+        self.layout.has_stable_leaders()
+            && !self.is_first_term_of_epoch(term)
+            && (self.pacemaker.short_term_count() < SHORT_TERMS_BEFORE_ROTATION || term.0 % 2 == 1)
+    }
+
+    /// Reveals the ticket for the next term once the current one seems to end, and no earlier.
+    pub(super) fn enter_next_lottery(&mut self) {
+        let next_term = self.pacemaker.term().next();
+        let has_failed = self.get_suspicion().is_some() || self.has_abandoned_term();
+        let voted_views = self
+            .own_votes
+            .list_views_in_term(VoteKind::Notarize, self.view());
+        let has_voted_for_last_block = voted_views
+            .last()
+            .and_then(|view| self.get_optimistic_block(view))
+            .is_some_and(|(_, header)| self.selector.is_last_of_term(header));
+        // Otherwise a faulty leader could choose whose tickets arrive in time.
+        let have_peers_entered =
+            self.lottery.count_entries(next_term) > self.config.validators.max_faulty();
+        if has_failed || has_voted_for_last_block || have_peers_entered {
+            // After a failure, every honest ticket lowers the chance of another one.
+            let is_candidate = !self.is_leader() && (has_failed || !self.advertiser.is_distant());
+            self.enter_lottery(next_term, is_candidate);
+        }
+    }
+
+    fn enter_lottery(&mut self, term: Term, is_candidate: bool) {
+        let own_index = self.config.own_index;
+        if self.layout.has_stable_leaders()
+            && self.is_voting()
+            && !self.lottery.has_entered(own_index, term)
+        {
+            let ticket = (is_candidate && self.can_lead() && !self.proposer.has_resigned)
+                .then(|| self.tickets.derive_ticket(term));
+            let entry = LotteryEntry { term, ticket };
+            self.lottery.insert_entry(own_index, entry);
+            self.send_to_all(Body::LotteryEntry(entry));
+        }
+    }
+
+    /// Commits to the tickets of this period and the next, and broadcasts the new echoes.
+    pub(super) fn broadcast_commitments(&mut self) {
+        let (period, now) = (Period::from_term(self.pacemaker.term()), self.clock.now());
+        if self.is_voting() {
+            self.commitments.record_voting(now);
+        }
+        for period in [period, period.next()] {
+            let derive_commitment = || self.tickets.derive_commitment(period);
+            self.commitments
+                .insert_commitment(self.config.own_index, period, derive_commitment);
+        }
+        for message in self.commitments.take_new_echoes(now, period) {
+            self.send_to_all(Body::Commitments(message));
+        }
+    }
+
+    /// Sends a newly connected `peer` the echoes and entries that it has missed.
+    pub(super) fn send_lottery_state(&mut self, peer: ValidatorIndex) {
+        let term = self.pacemaker.term();
+        for message in self.commitments.list_echoes(Period::from_term(term)) {
+            self.send_to_peer(peer, Body::Commitments(message));
+        }
+        for entry in self.lottery.list_entries(self.config.own_index, term) {
+            self.send_to_peer(peer, Body::LotteryEntry(entry));
+        }
+    }
+}
