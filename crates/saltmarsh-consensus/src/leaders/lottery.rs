@@ -23,21 +23,30 @@ pub(crate) struct Lottery {
     validators: ValidatorSet,
     /// Each validator's first entries for its highest terms, unverified.
     entries: Vec<BTreeMap<Term, Option<Ticket>>>,
+    entry_counts: BTreeMap<Term, usize>,
 }
 
 impl Lottery {
     pub fn new(validators: ValidatorSet) -> Self {
         Self {
             entries: vec![BTreeMap::new(); validators.validator_count()],
+            entry_counts: BTreeMap::new(),
             validators,
         }
     }
 
     pub fn insert_entry(&mut self, owner: ValidatorIndex, entry: LotteryEntry) {
         let entries = &mut self.entries[owner.as_usize()];
-        entries.entry(entry.term).or_insert(entry.ticket);
-        if entries.len() > RETAINED_TERM_COUNT {
-            entries.pop_first();
+        if entries.contains_key(&entry.term) {
+            return;
+        }
+        entries.insert(entry.term, entry.ticket);
+        *self.entry_counts.entry(entry.term).or_default() += 1;
+        if entries.len() > RETAINED_TERM_COUNT
+            && let Some((term, _)) = entries.pop_first()
+            && let Some(count @ 2..) = self.entry_counts.remove(&term)
+        {
+            self.entry_counts.insert(term, count - 1);
         }
     }
 
@@ -46,10 +55,7 @@ impl Lottery {
     }
 
     pub fn count_entries(&self, term: Term) -> usize {
-        self.entries
-            .iter()
-            .filter(|entries| entries.contains_key(&term))
-            .count()
+        self.entry_counts.get(&term).copied().unwrap_or(0)
     }
 
     /// Returns the entries of `owner` for `lowest_term` and later terms.

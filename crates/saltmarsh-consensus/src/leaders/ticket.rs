@@ -43,16 +43,25 @@ impl Ticket {
         )
     }
 
-    /// `owner` separates the chains, so that a copy of another validator's commitment is useless.
-    fn hash_repeatedly(self, owner: ValidatorId, count: u64) -> Self {
+    /// `owner` and `period` separate the chains, so that a copy of another commitment is useless.
+    fn hash_repeatedly(self, owner: ValidatorId, period: Period, count: u64) -> Self {
         (0..count).fold(self, |link, _| {
-            Self::from_parts(&[CHAIN_TAG, &owner.0.to_be_bytes(), &link.0])
+            Self::from_parts(&[
+                CHAIN_TAG,
+                &owner.0.to_be_bytes(),
+                &period.0.to_be_bytes(),
+                &link.0,
+            ])
         })
     }
 
     /// Returns the commitment under which this is the ticket of `owner` for `term`.
     pub fn compute_commitment(self, owner: ValidatorId, term: Term) -> Self {
-        self.hash_repeatedly(owner, term.0 % TERMS_PER_PERIOD + 1)
+        self.hash_repeatedly(
+            owner,
+            Period::from_term(term),
+            term.0 % TERMS_PER_PERIOD + 1,
+        )
     }
 
     /// The lowest rank wins.
@@ -77,7 +86,7 @@ impl TicketGenerator {
 
     fn derive_link(&self, period: Period, hash_count: u64) -> Ticket {
         Ticket::from_parts(&[SECRET_TAG, &self.secret.0, &period.0.to_be_bytes()])
-            .hash_repeatedly(self.owner, hash_count)
+            .hash_repeatedly(self.owner, period, hash_count)
     }
 
     pub fn derive_ticket(&self, term: Term) -> Ticket {

@@ -9,7 +9,64 @@ use crate::{Body, LotteryEntry, Period, Term};
 /// does not depend on the lottery.
 const SHORT_TERMS_BEFORE_ROTATION: u64 = 6;
 
+/// The best ticket so far of the next lottery to close.
+#[derive(Default)]
+pub(super) struct Forecast {
+    term: Term,
+    entry_count: usize,
+    leader: Option<ValidatorIndex>,
+}
+
 impl Consensus {
+    /// Returns the current leader, if it is known, and the likely winner of a lottery that more than
+    /// f validators have entered, each with its term.
+    pub fn list_upcoming_leaders(&self) -> Vec<(Term, ValidatorIndex)> {
+        let (leadership, forecast) = (self.plan.leadership, &self.plan.forecast);
+        [
+            (leadership.term, leadership.leader),
+            (forecast.term, forecast.leader),
+        ]
+        .into_iter()
+        .filter_map(|(term, leader)| Some((term, leader?)))
+        .collect()
+    }
+
+    pub(super) fn update_forecast(&mut self) {
+        let current = self.plan.leadership.term;
+        let term = self.leader().map_or(current, |_| current.next());
+        let entry_count = self.lottery.count_entries(term);
+        if (term, entry_count) != (self.plan.forecast.term, self.plan.forecast.entry_count) {
+            let has_started = entry_count > self.config.validators.max_faulty()
+                || !self.layout.has_stable_leaders();
+            self.plan.forecast = Forecast {
+                term,
+                entry_count,
+                leader: has_started.then(|| self.select_leader(term)),
+            };
+        }
+    }
+
+    fn list_live_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.config
+            .validators
+            .list_indexes()
+            .filter(|&index| self.is_live(index))
+    }
+
+    /// Returns the leader of `term` by the entries so far.
+    fn select_leader(&self, term: Term) -> ValidatorIndex {
+        let find_winner = || {
+            self.lottery.find_winner(
+                term,
+                self.get_lottery_seed(term),
+                &self.commitments,
+                self.list_live_validators(),
+            )
+        };
+        let winner = self.has_lottery(term).then(find_winner).flatten();
+        winner.unwrap_or_else(|| self.selector.get_rotation_leader(term))
+    }
+
     /// Keeps the commitments that `previous`, the state machine of the previous epoch, received.
     pub fn inherit_from(&mut self, previous: &Self) {
         self.commitments.inherit_commitments(&previous.commitments);
@@ -26,32 +83,20 @@ impl Consensus {
         {
             self.pacemaker.record_lottery_quorum(now);
         }
-        if self.leader().is_some() {
-            return;
+        if self.leader().is_none() && (!self.has_lottery(term) || self.poll_lottery(term)) {
+            self.plan.leadership.leader = Some(self.select_leader(term));
         }
-        let mut winner = None;
-        if self.has_lottery(term) {
-            let validators = self.config.validators.list_indexes();
-            let live: Vec<_> = validators.filter(|&index| self.is_live(index)).collect();
-            let have_all_entered = live.len() >= self.config.validators.quorum()
-                && live
-                    .iter()
-                    .all(|&index| self.lottery.has_entered(index, term));
-            let is_closed = self.is_voting()
-                && (have_all_entered
-                    || self.clock.poll_timer(self.pacemaker.get_lottery_deadline()));
-            if !is_closed {
-                return;
-            }
-            winner = self.lottery.find_winner(
-                term,
-                self.get_lottery_seed(term),
-                &self.commitments,
-                live.into_iter(),
-            );
-        }
-        self.plan.leadership.leader =
-            Some(winner.unwrap_or_else(|| self.selector.get_rotation_leader(term)));
+    }
+
+    /// Whether the lottery of the current `term` is closed.
+    fn poll_lottery(&mut self, term: Term) -> bool {
+        let have_all_entered = self.list_live_validators().count()
+            >= self.config.validators.quorum()
+            && self
+                .list_live_validators()
+                .all(|index| self.lottery.has_entered(index, term));
+        self.is_voting()
+            && (have_all_entered || self.clock.poll_timer(self.pacemaker.get_lottery_deadline()))
     }
 
     /// Returns the seed with which the tickets of `term`, the current or the next one, are ranked.

@@ -14,29 +14,6 @@ fn build_pacemaker(validator_count: u32) -> Pacemaker {
     )
 }
 
-fn get_timeout_ms(pacemaker: &Pacemaker) -> u128 {
-    pacemaker.get_timeouts().view_timeout.as_millis()
-}
-
-#[test]
-fn timeout_grows_by_half_after_f_plus_one_or_eight_failed_terms_and_success_takes_a_step_back() {
-    for (validator_count, failed_count) in [(1, 2), (4, 2), (13, 5), (31, 8)] {
-        let mut pacemaker = build_pacemaker(validator_count);
-        let timeouts_ms: Vec<_> = (2..=failed_count + 7)
-            .map(|term| {
-                pacemaker.enter_view(Duration::ZERO, get_view(term, 0), View(0));
-                get_timeout_ms(&pacemaker)
-            })
-            .collect();
-        assert_eq!(
-            timeouts_ms[failed_count as usize - 2..],
-            [600, 900, 1350, 2025, 3037, 4556, 6834, 6834]
-        );
-        pacemaker.record_successful_term();
-        assert_eq!(get_timeout_ms(&pacemaker), 4556);
-    }
-}
-
 #[test]
 fn window_surrounds_the_highest_entered_view_or_the_start_of_each_near_term() {
     let mut pacemaker = build_pacemaker(4);
@@ -61,10 +38,10 @@ fn window_surrounds_the_highest_entered_view_or_the_start_of_each_near_term() {
 #[test]
 fn later_arrival_of_a_lower_view_does_not_restart_the_finalization_timer() {
     let mut pacemaker = build_pacemaker(4);
-    pacemaker.record_arrival(get_view(1, 5), Duration::from_millis(100), 0);
-    pacemaker.record_arrival(get_view(1, 1), Duration::from_millis(500), 0);
+    pacemaker.record_arrival(get_view(1, 5), Duration::from_millis(100));
+    pacemaker.record_arrival(get_view(1, 1), Duration::from_millis(500));
     assert_eq!(
         pacemaker.get_finalization_deadline(View(0)),
-        Some(Duration::from_millis(700))
+        Some(Duration::from_millis(850))
     );
 }

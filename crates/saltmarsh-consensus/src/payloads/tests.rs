@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use saltmarsh_types::testing::{TestConfig, TestNetwork};
 use saltmarsh_types::{Block, Digest, Header, Parameters, ValidatorIndex, View};
 
 use super::{PayloadInbox, PayloadStore, PayloadWindow};
@@ -166,16 +167,38 @@ fn complete_blocks(
     let get_budget = |window: &PayloadWindow, now| window.get_full_budget(now, 1 << 30).unwrap();
     for _ in 0..20 {
         let payload_bytes = payload_bytes.unwrap_or(2 * get_budget(window, *now));
-        window.record_block(View(1), payload_bytes, *now, Duration::ZERO);
+        window.record_block(
+            View(1),
+            &build_sized_header(payload_bytes),
+            *now,
+            Duration::ZERO,
+        );
         window.record_completion(*now + delay, View(1));
         *now += Duration::from_secs(2);
     }
     get_budget(window, *now)
 }
 
+fn build_window(parameters: Parameters) -> PayloadWindow {
+    PayloadWindow::new(
+        TestNetwork::new(&TestConfig {
+            parameters,
+            ..TestConfig::default()
+        })
+        .validators(),
+    )
+}
+
+fn build_sized_header(payload_bytes: usize) -> Header {
+    Header {
+        payload_size: payload_bytes as u32,
+        ..Header::default()
+    }
+}
+
 #[test]
 fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_slow() {
-    let (mut window, mut now) = (PayloadWindow::new(&Parameters::default()), Duration::ZERO);
+    let (mut window, mut now) = (build_window(Parameters::default()), Duration::ZERO);
     for (payload_bytes, delay_ms, expected_kib) in [
         (Some(KIB), 10, 256),
         (None, 300, 256),
@@ -194,7 +217,7 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_s
 
 #[test]
 fn leader_fills_one_window_and_voter_admits_two() {
-    let mut window = PayloadWindow::new(&Parameters::default());
+    let mut window = build_window(Parameters::default());
     for view in 0..=4 {
         assert_eq!(
             window.get_full_budget(Duration::ZERO, 0),
@@ -202,7 +225,12 @@ fn leader_fills_one_window_and_voter_admits_two() {
         );
         assert_eq!(window.admits_payload(256 * KIB), view < 4);
         assert!(window.admits_payload(window.get_min_budget()));
-        window.record_block(View(view), 256 * KIB, Duration::ZERO, Duration::ZERO);
+        window.record_block(
+            View(view),
+            &build_sized_header(256 * KIB),
+            Duration::ZERO,
+            Duration::ZERO,
+        );
     }
     assert_eq!(window.get_min_budget(), 32 * KIB);
 }
@@ -214,13 +242,19 @@ fn voter_limits_the_sustained_payload_rate() {
         max_block_bytes: 500_000,
         ..Parameters::default()
     };
-    let mut window = PayloadWindow::new(&parameters);
+    let mut window = build_window(parameters);
+    let header = build_sized_header(500_000);
     for view in 0..200 {
-        window.record_block(View(view), 500_000, window.get_vote_time(), Duration::ZERO);
+        window.record_block(
+            View(view),
+            &header,
+            window.get_vote_time(&header),
+            Duration::ZERO,
+        );
     }
     // 100 MB, less a burst of one interval, one block and T.
     assert_eq!(
-        window.get_vote_time(),
+        window.get_vote_time(&header),
         (100_000 - 400 - 500 - 600) * MILLISECOND
     );
 }

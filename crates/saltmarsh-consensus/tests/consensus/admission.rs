@@ -331,5 +331,6 @@ fn proposal_with_an_invalid_signature_gets_no_vote() {
         fixture.take_offenses(),
         [(block.leader, Offense::InvalidSignature)]
     );
+    fixture.support_suspicion();
     assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
 }

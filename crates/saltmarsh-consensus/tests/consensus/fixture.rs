@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltmarsh_consensus::{
     Application, Backlog, Body, BuildRequest, Coder, Config, Consensus, Counters, Dispersal,
-    Effects, FailureCause, InitialState, LeaderSelector, LeaderState, Message, Now, Offense,
-    Proposal, Recipient, Record, Status, Term, Verdict, VoteHistory, VoteMessage,
+    Effects, FailureCause, InitialState, LeaderSelector, LeaderState, LotteryEntry, Message, Now,
+    Offense, Proposal, Recipient, Record, Status, Term, Verdict, VoteHistory, VoteMessage,
 };
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_vote, sign_vote};
 use saltmarsh_types::{
@@ -131,6 +131,10 @@ pub struct Fixture {
     pub peers: Vec<ValidatorIndex>,
     /// The status that peers attach to their messages.
     pub peer_status: Status,
+    /// Whether connected peers repeat their latest status, answer probes and abstain from each
+    /// lottery. The rotation then selects every leader.
+    pub are_peers_responsive: bool,
+    latest_statuses: BTreeMap<ValidatorIndex, Status>,
     pub now: Now,
     pub wal: Vec<Record>,
     /// The effects of all steps so far.
@@ -204,6 +208,8 @@ impl Fixture {
             genesis,
             peers,
             peer_status,
+            are_peers_responsive: true,
+            latest_statuses: BTreeMap::new(),
             now,
             wal: Vec::new(),
             effects: Effects::default(),
@@ -243,7 +249,34 @@ impl Fixture {
             .collect()
     }
 
+    /// Runs a step, and another one for each round of the peers' automatic responses.
     pub fn run_step(&mut self) {
+        let mut responses = vec![Body::Status];
+        while !responses.is_empty() {
+            let peers: Vec<_> = self.consensus.list_peers().collect();
+            for (&peer, &status) in &self.latest_statuses {
+                if self.are_peers_responsive && peers[peer.as_usize()].is_connected {
+                    for body in responses.iter().cloned() {
+                        self.consensus
+                            .handle_message(self.now, peer, Message { status, body });
+                    }
+                }
+            }
+            let earlier_count = self.effects.messages.len();
+            self.run_checked_step();
+            responses = self.effects.messages[earlier_count..]
+                .iter()
+                .filter(|_| self.are_peers_responsive)
+                .filter_map(|(_, message)| match message.body {
+                    Body::LotteryEntry(entry) => Some(build_abstention(entry.term)),
+                    Body::Probe(term) => Some(Body::ProbeResponse(term)),
+                    _ => None,
+                })
+                .collect();
+        }
+    }
+
+    fn run_checked_step(&mut self) {
         let mut records = Vec::new();
         let Ok(effects) = self
             .consensus
@@ -334,18 +367,43 @@ impl Fixture {
         }
     }
 
-    /// Checks that the validator votes to nullify `view` after exactly `timeout`.
+    /// Checks that the validator suspects its leader after exactly `timeout`, and votes to nullify
+    /// `view` once a majority does.
     #[track_caller]
     pub fn assert_nullified_after(&mut self, timeout: Duration, view: View) {
         let (vote, resolution) = (Vote::nullify(Epoch(0), view), Duration::from_millis(1));
+        self.run_step();
         self.advance_time(timeout - resolution);
-        assert!(
-            !self.own_votes.contains(&vote),
-            "{:?}",
-            self.effects.abandoned_terms
-        );
+        assert_eq!(self.consensus.get_suspicion(), None);
         self.advance_time(resolution);
+        assert!(self.consensus.get_suspicion().is_some() && !self.own_votes.contains(&vote));
+        self.support_suspicion();
         assert_eq!(self.own_votes.last(), Some(&vote));
+    }
+
+    /// Makes so many peers suspect the leader that the validator's own suspicion is a majority.
+    pub fn support_suspicion(&mut self) {
+        let view = self.consensus.view();
+        let status = Status {
+            view,
+            nullified_from: view,
+            suspects_leader: true,
+            ..self.peer_status
+        };
+        let supporters = self.peers[..self.validators().validator_count() / 2].to_vec();
+        for peer in supporters {
+            self.deliver_message(peer, status, Body::Status);
+        }
+    }
+
+    /// Lets every timer expire, and the peers support a suspicion.
+    pub fn provoke_nullify_vote(&mut self) {
+        self.advance_time(LONG_DELAY);
+        self.support_suspicion();
+    }
+
+    pub fn deliver_abstentions(&mut self, term: Term) {
+        self.deliver_from_all(build_abstention(term));
     }
 
     /// Starts a new process from `wal`. Its recovery query is unanswered.
@@ -383,6 +441,7 @@ impl Fixture {
     /// Delivers `body` through the codec, and runs a step.
     pub fn deliver_message(&mut self, sender: ValidatorIndex, status: Status, body: Body) {
         let message = Message::from_bytes(Message { status, body }.to_bytes()).unwrap();
+        self.latest_statuses.insert(sender, status);
         self.consensus.handle_message(self.now, sender, message);
         self.run_step();
     }
@@ -449,8 +508,8 @@ impl Fixture {
             LeaderSelector::new(self.validators().clone()),
         );
         let view = layout.get_first_view(Term(term)).max(parent.view.next());
-        let mut state = selector.derive_state(parent, Term(term));
-        let leader = selector.get_leader(&state);
+        let leader = self.get_leader(term);
+        let mut state = selector.derive_state(parent, Term(term), leader);
         edit_state(&mut state);
         let dispersal =
             Coder::new(self.validators()).encode_payload(&Bytes::copy_from_slice(payload));
@@ -486,7 +545,6 @@ impl Fixture {
             header: block.header.clone(),
             parent_view: block.parent_view,
             recipient_shard: block.dispersal.get_shard(self.config.own_index),
-            declines: Vec::new(),
         })
     }
 
@@ -640,8 +698,11 @@ impl Drop for Fixture {
 }
 
 fn get_plain_leader(validators: &ValidatorSet, term: u64) -> ValidatorIndex {
-    let selector = LeaderSelector::new(validators.clone());
-    selector.get_leader(&selector.derive_state(&Header::default(), Term(term)))
+    LeaderSelector::new(validators.clone()).get_rotation_leader(Term(term))
+}
+
+fn build_abstention(term: Term) -> Body {
+    Body::LotteryEntry(LotteryEntry { term, ticket: None })
 }
 
 fn build_consensus(

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use saltmarsh_consensus::{Body, LeaderSelector, Recipient, Status, Term};
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_header};
-use saltmarsh_types::{Header, ValidatorIndex, View, VoteKind};
+use saltmarsh_types::{ValidatorIndex, View, VoteKind};
 
 use crate::fixture::{
     Fixture, LONG_DELAY, PAYLOAD, TestBlock, build_nullify_vote, build_status, get_view,
 };
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
-/// 3T / 4.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(450);
+/// 2T / 3.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// The time for the first proposal after genesis.
 const FIRST_TIMEOUT: Duration = BLOCK_INTERVAL.saturating_add(HANDOVER_TIMEOUT);
 
@@ -24,10 +24,7 @@ fn list_cycle_leaders(
 ) -> Vec<ValidatorIndex> {
     let first_term = cycle * u64::from(validator_count);
     (0..validator_count.into())
-        .map(|offset: u64| {
-            selector
-                .get_leader(&selector.derive_state(&Header::default(), Term(first_term + offset)))
-        })
+        .map(|offset: u64| selector.get_rotation_leader(Term(first_term + offset)))
         .collect()
 }
 
@@ -53,8 +50,8 @@ fn every_validator_leads_once_per_cycle() {
                     .eq((0..validator_count as u16).map(ValidatorIndex))
             );
         }
-        let state = selector.derive_state(&Header::default(), Term(u64::MAX));
-        assert!(u32::from(selector.get_leader(&state).0) < validator_count);
+        let leader = selector.get_rotation_leader(Term(u64::MAX));
+        assert!(u32::from(leader.0) < validator_count);
     }
 }
 
@@ -229,7 +226,7 @@ fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
         }
         let elapsed_ms = (0..LONG_DELAY.as_millis()).find(|_| {
             fixture.advance_time(Duration::from_millis(1));
-            fixture.own_votes.contains(&build_nullify_vote(2))
+            fixture.consensus.get_suspicion().is_some()
         });
         let requests = fixture.application.build_requests.iter();
         assert_eq!(
@@ -244,9 +241,9 @@ fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
 }
 
 #[test]
-fn leader_uses_the_parent_timestamp_only_after_f_plus_one_failed_terms() {
-    for (term, expected) in [(2, false), (3, true)] {
-        let mut fixture = Fixture::start_leader(4, term);
+fn leader_uses_the_parent_timestamp_only_after_four_failed_terms() {
+    for (term, expected) in [(4, false), (5, true)] {
+        let mut fixture = Fixture::start_leader(7, term);
         fixture.advance_time(FIRST_TIMEOUT);
         (1..term).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
         let timestamp_ms = fixture.take_proposal().unwrap().header.timestamp_ms;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, Decline, MAX_UNFINALIZED_DEPTH, Shard};
+use saltmarsh_consensus::{Body, MAX_UNFINALIZED_DEPTH, Shard};
 use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{Bitmap, Digest, ValidatorIndex, Vote, VoteKind};
 
@@ -88,9 +88,9 @@ fn voter_defers_a_block_above_its_window_unless_it_ends_the_epoch_or_t_is_raised
         (WINDOW_BYTES, false, 1, true),
         (WINDOW_BYTES + 1, false, 1, false),
         (WINDOW_BYTES + 1, true, 1, true),
-        (WINDOW_BYTES + 1, false, 3, true),
+        (WINDOW_BYTES + 1, false, 13, true),
     ] {
-        let mut fixture = Fixture::start_voter();
+        let mut fixture = Fixture::start_leader(16, 0);
         (1..term).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
         let mut block = fixture.build_block(&fixture.genesis, term, &vec![1; payload_size]);
         if is_boundary {
@@ -171,10 +171,6 @@ fn parts_of_a_proposal_do_not_retain_the_senders_shard() {
     proposal.leader_vote.shard = Some(Shard {
         data: vec![0; 6 << 20].into(),
         ..block.dispersal.get_shard(block.leader).unwrap()
-    });
-    proposal.declines.push(Decline {
-        position: 0,
-        signature: proposal.leader_vote.signed.signature.clone(),
     });
     assert!(!fixture.retains_buffer_of(block.leader, Body::Proposal(proposal)));
 }

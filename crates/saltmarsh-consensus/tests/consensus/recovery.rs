@@ -4,9 +4,7 @@ use saltmarsh_consensus::{Body, Offense, Record, Status, VoteHistory};
 use saltmarsh_types::testing::certify_vote;
 use saltmarsh_types::{Epoch, SignedVote, Vote, VoteKind};
 
-use crate::fixture::{
-    Fixture, LONG_DELAY, PAYLOAD, REPAIR_DELAY, build_nullify_vote, build_status, get_view,
-};
+use crate::fixture::{Fixture, PAYLOAD, REPAIR_DELAY, build_nullify_vote, build_status, get_view};
 
 fn deliver_latest_vote(fixture: &mut Fixture, signed: SignedVote) {
     let body = Body::RecoveryResponse {
@@ -37,7 +35,7 @@ fn intact_wal_needs_two_fresh_answers_whose_views_it_has_reached() {
     for _ in 0..2 {
         fixture.deliver_body(fixture.peers[1], fixture.build_answer());
     }
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert_eq!(fixture.own_votes, []);
     fixture.deliver_body(fixture.peers[2], fixture.build_answer());
     assert!(fixture.consensus.is_voting());
@@ -49,7 +47,7 @@ fn lost_validator_neither_votes_nor_answers_for_two_terms() {
     fixture.restart_process(VoteHistory::Lost);
     fixture.answer_query();
     for term in 1..=2 {
-        fixture.advance_time(LONG_DELAY);
+        fixture.provoke_nullify_vote();
         assert_eq!(request_answer(&mut fixture), None);
         fixture.deliver_quorum(build_nullify_vote(term));
     }
@@ -66,7 +64,7 @@ fn lost_validator_neither_votes_nor_answers_for_two_terms() {
 #[test]
 fn only_a_valid_vote_that_is_absent_from_the_wal_shows_a_rollback() {
     let mut fixture = Fixture::start_voter();
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     let [journaled, absent] = [1, 2].map(|term| {
         fixture
             .build_vote(fixture.config.own_index, build_nullify_vote(term))
@@ -119,7 +117,7 @@ fn lost_validator_ignores_the_answer_of_a_peer_that_may_be_rolled_back() {
         fixture.answer_query();
         let nullify_four_terms = |fixture: &mut Fixture| {
             for term in 1..=4 {
-                fixture.advance_time(LONG_DELAY);
+                fixture.provoke_nullify_vote();
                 fixture.deliver_quorum(build_nullify_vote(term));
             }
         };
@@ -155,12 +153,12 @@ fn restarted_validator_catches_up_before_it_votes() {
         fixture.deliver_quorum(block.get_finalize_vote());
         fixture.answer_query();
         fixture.deliver_quorum(build_nullify_vote(5));
-        fixture.advance_time(LONG_DELAY);
+        fixture.provoke_nullify_vote();
         assert_eq!(fixture.own_votes, []);
         fixture
             .consensus
             .handle_imported_block(fixture.now, block.header, None);
-        fixture.advance_time(LONG_DELAY);
+        fixture.provoke_nullify_vote();
         assert_eq!(fixture.own_votes, [build_nullify_vote(6)]);
     }
 }
@@ -264,7 +262,7 @@ fn own_signature_that_is_absent_from_the_wal_is_reported_in_a_wholly_clear_term(
         let mut fixture = Fixture::start_voter();
         (1..term).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
         if is_journaled {
-            fixture.advance_time(LONG_DELAY);
+            fixture.provoke_nullify_vote();
         }
         fixture.peer_status = Status {
             nullified_from: get_view(1, 0),

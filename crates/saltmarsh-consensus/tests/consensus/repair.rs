@@ -31,7 +31,7 @@ fn validator_that_nullified_obtains_only_the_missing_signature_and_advances() {
         unreachable!()
     };
     fixture.deliver_proposal(&block);
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     fixture.deliver_message(holder, build_status(2), Body::Status);
     fixture.advance_time(REPAIR_DELAY);
     let vote = block.get_notarize_vote();

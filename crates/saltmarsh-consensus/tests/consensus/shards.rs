@@ -54,6 +54,7 @@ fn non_codeword_is_nullified_without_suspending_its_voters() {
     block.dispersal = Dispersal::new([0, 0, 0, 1].map(|byte| Bytes::from(vec![byte; 2])).into());
     block.header.shard_root = block.dispersal.root();
     fixture.deliver_notarized_block(&block);
+    fixture.support_suspicion();
     assert_eq!(
         fixture.own_votes,
         [block.get_notarize_vote(), build_nullify_vote(1)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, FailureCause, LeaderState, Offense, Record, Status, Term};
+use saltmarsh_consensus::{Body, FailureCause, LeaderState, Offense, Record, Status};
 use saltmarsh_types::{Epoch, View, Vote, VoteKind};
 
 use crate::fixture::{
@@ -165,12 +165,10 @@ fn first_view_gets_no_vote_if_it_omits_a_view_below_the_nullified_one() {
 
 #[test]
 fn proposal_whose_leader_state_does_not_follow_from_its_parent_is_an_offense() {
-    let edits: [fn(&mut LeaderState); 5] = [
-        |state| state.leaders[1] = state.leaders[0],
-        |state| state.position += 1,
-        |state| state.alert_level += 1,
-        |state| state.declined_turns = 1,
-        |state| state.fallback = Some(state.leaders[0]),
+    let edits: [fn(&mut LeaderState); 3] = [
+        |state| state.leader.0 ^= 1,
+        |state| state.entropy += 1,
+        |state| state.seed += 1,
     ];
     for edit_state in edits {
         let mut fixture = Fixture::start_voter();
@@ -180,7 +178,11 @@ fn proposal_whose_leader_state_does_not_follow_from_its_parent_is_an_offense() {
             fixture.take_offenses(),
             [(block.leader, Offense::MalformedMessage)]
         );
-        assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
+        assert_eq!(fixture.own_votes, []);
+        assert_eq!(
+            fixture.consensus.get_suspicion(),
+            Some(FailureCause::InvalidBlock)
+        );
     }
 }
 
@@ -192,10 +194,7 @@ fn proposal_of_another_validator_neither_gets_a_vote_nor_ends_the_term() {
         leader,
         ..fixture.build_first_block(PAYLOAD)
     });
-    assert_eq!(
-        fixture.take_offenses(),
-        [(leader, Offense::MalformedMessage)]
-    );
+    assert_eq!(fixture.consensus.get_suspicion(), None);
     assert_eq!(fixture.own_votes, []);
 }
 
@@ -284,55 +283,9 @@ fn each_evident_failure_abandons_the_term_above_the_own_finalize_votes() {
             .for_each(|block| fixture.deliver_notarized_block(block));
         cause_failure(&mut fixture, &chain[1]);
         fixture.run_step();
+        fixture.support_suspicion();
         assert_eq!(fixture.list_failure_causes(), [expected]);
         assert_eq!(list_indexes(&fixture, VoteKind::Nullify), [2]);
-    }
-}
-
-#[test]
-fn f_nullify_votes_end_the_term_only_together_with_a_validator_that_is_not_live() {
-    let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
-    let voters = fixture.list_voters(2);
-    voters[..2]
-        .iter()
-        .for_each(|&voter| fixture.deliver_vote(voter, build_nullify_vote(2)));
-    assert_eq!(fixture.list_failure_causes(), []);
-    fixture.consensus.handle_disconnected(voters[2]);
-    fixture.run_step();
-    assert_eq!(
-        fixture.list_failure_causes(),
-        [FailureCause::PeersNullified]
-    );
-}
-
-#[test]
-fn one_nullify_vote_ends_the_term_if_a_live_peer_has_stopped_voting() {
-    for is_withholding in [false, true] {
-        let (mut fixture, chain) = Fixture::start_in_second_term(4, 4);
-        let [nullifier, other] = fixture.list_voters(2)[..] else {
-            unreachable!()
-        };
-        for (index, block) in chain.iter().enumerate() {
-            fixture.advance_time(Duration::from_millis(400));
-            fixture.deliver_body(other, Body::Status);
-            fixture.deliver_proposal(block);
-            fixture.deliver_body(
-                nullifier,
-                Body::Vote(fixture.build_vote_with_shard(nullifier, block)),
-            );
-            for voter in [block.leader, nullifier]
-                .into_iter()
-                .chain((!is_withholding).then_some(other))
-            {
-                fixture.deliver_vote(voter, block.get_finalize_vote());
-            }
-            assert_eq!(fixture.effects.finalized.len(), index + 2);
-        }
-        fixture.deliver_vote(nullifier, build_nullify_vote_at(4));
-        assert_eq!(
-            fixture.list_failure_causes(),
-            Vec::from_iter(is_withholding.then_some(FailureCause::PeersNullified))
-        );
     }
 }
 
@@ -349,6 +302,7 @@ fn nullify_votes_of_a_later_term_do_not_end_the_current_one() {
 fn complete_views_after_timeout(block_count: usize) -> (Fixture, Vec<TestBlock>) {
     let (mut fixture, chain) = Fixture::start_in_second_term(4, block_count);
     fixture.advance_time(LONG_DELAY);
+    fixture.support_suspicion();
     chain
         .iter()
         .for_each(|block| fixture.deliver_notarized_block(block));
@@ -411,41 +365,6 @@ fn last_index_ends_a_term_although_its_block_is_not_marked() {
             .consensus
             .handle_imported_block(fixture.now, header.clone(), None);
         assert_eq!(fixture.consensus.view(), expected);
-    }
-}
-
-#[test]
-fn only_the_last_block_of_a_term_may_raise_the_alert_level_and_only_to_the_maximum() {
-    for (is_last, alert_level, expected) in [(true, 5, true), (false, 5, false), (true, 4, false)] {
-        let mut fixture = Fixture::start_voter();
-        let parent = fixture.finalize_first_term();
-        let block = fixture.build_block_with_state(&parent, 2, PAYLOAD, |state| {
-            (state.is_last, state.alert_level) = (is_last, alert_level);
-        });
-        fixture.deliver_proposal(&block);
-        assert_eq!(
-            fixture.own_votes.contains(&block.get_notarize_vote()),
-            expected
-        );
-        assert_eq!(fixture.take_offenses().is_empty(), expected);
-    }
-}
-
-#[test]
-fn leader_that_reported_censorship_raises_the_alert_level_in_its_last_block() {
-    for (has_reported, expected_level) in [(false, 0), (true, 5)] {
-        let mut fixture = Fixture::start_leader(4, 2);
-        fixture.finalize_first_term();
-        if has_reported {
-            fixture.consensus.report_censorship(Term(1));
-        }
-        let last_state = (0..200).find_map(|_| {
-            fixture.advance_time(Duration::from_millis(50));
-            let state = LeaderState::from_header(&fixture.finalize_own_proposal()?)?;
-            assert!(state.is_last || state.alert_level == 0);
-            state.is_last.then_some(state)
-        });
-        assert_eq!(last_state.unwrap().alert_level, expected_level);
     }
 }
 

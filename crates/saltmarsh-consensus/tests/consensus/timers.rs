@@ -52,30 +52,6 @@ fn leader_proposes_at_once_then_at_the_interval_and_marks_the_last_block() {
 }
 
 #[test]
-fn term_after_a_failed_one_lasts_sixteen_times_as_long() {
-    let mut fixture = Fixture::start_leader(4, 3);
-    fixture.finalize_first_term();
-    fixture.deliver_quorum(build_nullify_vote(2));
-    fixture.effects.abandoned_terms.clear();
-    assert_eq!(list_proposal_times(&mut fixture).last(), Some(&64_000));
-}
-
-#[test]
-fn raised_timeout_is_lowered_by_a_successful_term_and_not_by_each_final_block() {
-    let mut fixture = Fixture::start_voter();
-    (1..3).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
-    let first = fixture.build_chain(&fixture.genesis, 3, 1).remove(0);
-    let last = fixture.build_block(&first.header, 3, PAYLOAD);
-    for (block, expected_ms) in [(first, 900), (last, 600)] {
-        fixture.deliver_final_block(&block);
-        assert_eq!(
-            fixture.consensus.get_timeouts().view_timeout,
-            expected_ms * MILLISECOND
-        );
-    }
-}
-
-#[test]
 fn idle_leader_proposes_a_new_batch_at_once_and_does_not_poll_continuously() {
     for block_interval_ms in [100, 0] {
         let mut fixture = start_leader(block_interval_ms, b"");
@@ -90,7 +66,7 @@ fn idle_leader_proposes_a_new_batch_at_once_and_does_not_poll_continuously() {
 
 #[test]
 fn proposal_times_out_a_quarter_of_t_after_it_was_due() {
-    for (receipt_count, interval_ms) in [(1, 400), (MAX_TRANSFERS as u32, 350)] {
+    for (receipt_count, interval_ms) in [(1, 400), (MAX_TRANSFERS as u32, 400)] {
         let (mut fixture, mut chain) = Fixture::start_in_second_term(4, 1);
         chain[0].header.receipt_count = receipt_count;
         fixture.advance_time(70 * MILLISECOND);
@@ -104,40 +80,12 @@ fn proposal_times_out_a_quarter_of_t_after_it_was_due() {
 }
 
 #[test]
-fn lateness_below_the_proposal_timeout_accumulates() {
-    let (mut fixture, chain) = Fixture::start_in_second_term(4, 2);
-    for block in &chain {
-        assert_eq!(fixture.list_failure_causes(), []);
-        fixture.deliver_final_block(block);
-        fixture.advance_time(500 * MILLISECOND);
-    }
-    assert_eq!(
-        fixture.list_failure_causes(),
-        [FailureCause::ProposalTimeout]
-    );
-}
-
-#[test]
-fn first_proposal_times_out_sooner_once_its_leader_advertises_that_it_can_propose() {
-    for (delay_ms, expected_ms) in [(100, 150), (400, 50)] {
-        let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
-        fixture.advance_time(delay_ms * MILLISECOND);
-        let status = Status {
-            can_propose: true,
-            ..build_status(2)
-        };
-        fixture.deliver_message(fixture.get_leader(2), status, Body::Status);
-        fixture.assert_nullified_after(expected_ms * MILLISECOND, get_view(2, 0));
-    }
-}
-
-#[test]
-fn view_must_be_final_within_t_plus_a_bounded_allowance_for_its_payload() {
-    for (payload_size, expected_ms) in [(0, 600), (400 << 10, 700), (2 << 20, 750)] {
+fn view_must_be_final_within_five_quarters_of_t_whatever_its_payload() {
+    for payload_size in [0, 400 << 10, 2 << 20] {
         let mut fixture = Fixture::start_voter();
         fixture.advance_time(100 * MILLISECOND);
         fixture.deliver_proposal(&fixture.build_first_block(&vec![1; payload_size]));
-        fixture.assert_nullified_after(expected_ms * MILLISECOND, get_view(1, 0));
+        fixture.assert_nullified_after(750 * MILLISECOND, get_view(1, 0));
         assert_eq!(
             fixture.list_failure_causes(),
             [FailureCause::FinalizationTimeout]
@@ -151,7 +99,7 @@ fn further_notarized_views_do_not_extend_the_finalization_timeout() {
     fixture.deliver_notarized_block(&chain[0]);
     fixture.advance_time(400 * MILLISECOND);
     fixture.deliver_notarized_block(&chain[1]);
-    fixture.assert_nullified_after(200 * MILLISECOND, get_view(2, 2));
+    fixture.assert_nullified_after(350 * MILLISECOND, get_view(2, 2));
 }
 
 #[test]
@@ -182,30 +130,12 @@ fn partition_costs_one_term_and_no_backoff() {
 }
 
 #[test]
-fn disconnected_leader_is_skipped_at_once_for_sixteen_terms_after_a_finalization() {
-    let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
-    for term in 2..22 {
-        fixture.effects.abandoned_terms.clear();
-        let leader = fixture.consensus.get_leadership().leader;
-        fixture.consensus.handle_disconnected(leader);
-        fixture.run_step();
-        let expected = term < 18 && leader != fixture.config.own_index;
-        assert_eq!(
-            !fixture.list_failure_causes().is_empty(),
-            expected,
-            "term {term}"
-        );
-        fixture.deliver_from_all(Body::Status);
-        fixture.deliver_quorum(build_nullify_vote(term));
-    }
-}
-
-#[test]
 fn leader_lowers_its_timestamp_to_what_a_quorum_of_clocks_accepts() {
     for (peer_offsets_s, expected_offset_s) in
         [([0, 0, 0], 5), ([0, 20, 900], 25), ([0, 60, 60], 60)]
     {
         let mut fixture = Fixture::start_leader(4, 1);
+        fixture.are_peers_responsive = false;
         let genesis_s = (fixture.genesis.timestamp_ms / 1000) as u32;
         fixture.now.monotonic += 400 * MILLISECOND;
         fixture.now.unix_ms += 60_000;
@@ -229,5 +159,34 @@ fn leader_lowers_its_timestamp_to_what_a_quorum_of_clocks_accepts() {
             timestamp_ms - fixture.genesis.timestamp_ms,
             expected_offset_s * 1000
         );
+    }
+}
+
+#[test]
+fn voter_paces_small_blocks_to_the_interval_but_not_half_full_ones() {
+    // A burst of W + 1 blocks, T, the overdraft, and one per 300 ms.
+    for (receipt_count, expected_count) in [(1, 6 + 2 + 1 + 10), (2000, 60)] {
+        let mut fixture = Fixture::start_voter();
+        let mut parent = fixture.finalize_first_term();
+        let mut block_count = 0;
+        let mut pending = None;
+        for _ in 0..=300 {
+            while block_count < 60 {
+                let block = pending.take().unwrap_or_else(|| {
+                    let mut block = fixture.build_chain(&parent, 2, 1).remove(0);
+                    block.header.receipt_count = receipt_count;
+                    fixture.deliver_proposal(&block);
+                    block
+                });
+                if !fixture.own_votes.contains(&block.get_notarize_vote()) {
+                    pending = Some(block);
+                    break;
+                }
+                fixture.deliver_final_block(&block);
+                (parent, block_count) = (block.header, block_count + 1);
+            }
+            fixture.advance_time(10 * MILLISECOND);
+        }
+        assert_eq!(block_count, expected_count);
     }
 }

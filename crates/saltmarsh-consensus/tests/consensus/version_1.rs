@@ -78,7 +78,7 @@ fn failed_view_changes_neither_the_rotation_nor_the_votes_of_the_next_view() {
         assert_eq!(fixture.consensus.view(), View(view));
         assert_eq!(
             fixture.consensus.get_leadership().leader,
-            fixture.get_leader(view)
+            Some(fixture.get_leader(view))
         );
         fixture.deliver_quorum(Vote::nullify(Epoch(0), View(view)));
     }
@@ -110,6 +110,7 @@ fn votes_that_release_0_1_0_journaled_keep_their_meaning() {
         fixture.deliver_proposal(&other);
         if conflicting_vote == nullify_vote {
             fixture.advance_time(LONG_DELAY);
+            fixture.support_suspicion();
         }
         fixture.deliver_notarize_votes(&other);
         assert_eq!(fixture.consensus.view(), View(3));

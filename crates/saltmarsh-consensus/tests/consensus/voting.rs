@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, MAX_UNFINALIZED_DEPTH, Record};
+use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{Digest, Vote, VoteKind};
 
 use crate::fixture::{
-    Fixture, INVALID_PAYLOAD, LONG_DELAY, PAYLOAD, build_nullify_vote, build_status, get_view,
+    Fixture, INVALID_PAYLOAD, PAYLOAD, build_nullify_vote, build_status, get_view,
 };
 
 #[test]
@@ -34,16 +35,16 @@ fn block_is_finalized_after_two_quorums_of_verifications() {
 fn nullify_vote_prevents_finalize_through_retries_pruning_and_restart() {
     let mut fixture = Fixture::start_voter();
     let block = fixture.build_first_block(PAYLOAD);
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     fixture.deliver_notarized_block(&block);
     assert_eq!(fixture.consensus.view(), get_view(2, 0));
     for term in 2..30 {
-        fixture.advance_time(LONG_DELAY);
+        fixture.provoke_nullify_vote();
         fixture.consensus.handle_connected(fixture.peers[0]);
         fixture.deliver_quorum(build_nullify_vote(term));
     }
     fixture.restart_and_recover();
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert!(fixture.own_votes.contains(&build_nullify_vote(1)));
     assert!(!fixture.own_votes.contains(&block.get_finalize_vote()));
 }
@@ -54,7 +55,7 @@ fn proposal_gets_no_vote_until_its_skipped_view_is_nullified() {
     fixture.deliver_notarized_block(&fixture.build_first_block(PAYLOAD));
     let sibling = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
     fixture.deliver_proposal(&sibling);
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert!(!fixture.own_votes.contains(&sibling.get_notarize_vote()));
     fixture.deliver_quorum(build_nullify_vote(1));
     assert!(fixture.own_votes.contains(&sibling.get_notarize_vote()));
@@ -83,7 +84,7 @@ fn replayed_finalize_vote_prevents_nullify_on_timeout() {
         .wal
         .retain(|record| !matches!(record, Record::Block(_)));
     fixture.restart_and_recover();
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert!(fixture.consensus.is_voting());
     assert!(!fixture.own_votes.contains(&build_nullify_vote(1)));
 }
@@ -95,7 +96,7 @@ fn replayed_own_vote_and_each_peer_count_exactly_once() {
         let block = fixture.build_first_block(b"");
         match kind {
             VoteKind::Notarize => fixture.deliver_proposal(&block),
-            VoteKind::Nullify => fixture.advance_time(LONG_DELAY),
+            VoteKind::Nullify => fixture.provoke_nullify_vote(),
             VoteKind::Finalize => fixture.deliver_notarized_block(&block),
         }
         let vote = *fixture.own_votes.last().unwrap();
@@ -131,7 +132,7 @@ fn restarted_leader_nullifies_instead_of_building_a_second_block() {
     fixture.advance_time(Duration::from_millis(400));
     let vote = fixture.take_proposal().unwrap().leader_vote.signed.vote;
     fixture.restart_and_recover();
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert_eq!(fixture.own_votes, [vote, build_nullify_vote(1)]);
     assert_eq!(fixture.application.build_requests.len(), 1);
 }
@@ -141,6 +142,7 @@ fn invalid_notarized_block_is_nullified_at_once() {
     let mut fixture = Fixture::start_voter();
     let block = fixture.build_first_block(INVALID_PAYLOAD);
     fixture.deliver_notarized_block(&block);
+    fixture.support_suspicion();
     assert_eq!(
         fixture.own_votes,
         [block.get_notarize_vote(), build_nullify_vote(1)]
@@ -150,7 +152,9 @@ fn invalid_notarized_block_is_nullified_at_once() {
 #[test]
 fn only_empty_blocks_get_votes_beyond_the_unfinalized_depth() {
     for (payload, expected) in [(PAYLOAD, false), (b"", true)] {
-        let mut fixture = Fixture::start_voter();
+        let mut config = TestConfig::default();
+        config.parameters.block_interval_ms = 0;
+        let mut fixture = Fixture::start_with_config(&config, 0);
         let chain = fixture.build_chain(&fixture.genesis, 1, MAX_UNFINALIZED_DEPTH as usize);
         for block in &chain {
             fixture.deliver_notarized_block(block);
@@ -229,7 +233,7 @@ fn leader_proposes_the_last_block_of_an_epoch_again_until_its_finalization_ends_
     );
     assert!(fixture.consensus.has_epoch_ended());
     let vote_count = fixture.own_votes.len();
-    fixture.advance_time(LONG_DELAY);
+    fixture.provoke_nullify_vote();
     assert_eq!(
         (
             fixture.own_votes.len(),

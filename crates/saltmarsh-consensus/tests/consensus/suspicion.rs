@@ -1,0 +1,186 @@
+//! From a suspicion to a nullify vote (V5, L3, L4), and the backoff (L7).
+
+use std::time::Duration;
+
+use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
+
+use crate::fixture::{Fixture, LONG_DELAY, build_nullify_vote, build_status};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn get_timeout_ms(fixture: &Fixture) -> u128 {
+    fixture.consensus.get_timeouts().view_timeout.as_millis()
+}
+
+#[test]
+fn suspicion_is_broadcast_at_once_and_restricts_no_vote() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(4, 1);
+    fixture.advance_time(400 * MILLISECOND);
+    let mut messages = fixture.effects.messages.iter();
+    assert!(
+        messages
+            .any(|(recipient, message)| *recipient == Recipient::All
+                && message.status.suspects_leader)
+    );
+    fixture.deliver_notarized_block(&chain[0]);
+    assert_eq!(
+        fixture.own_votes.last(),
+        Some(&chain[0].get_finalize_vote())
+    );
+}
+
+#[test]
+fn term_is_abandoned_by_a_majority_of_accusers_or_by_more_than_f_nullifiers() {
+    for (has_own_suspicion, suspecter_count, nullifier_count, expected) in [
+        (true, 4, 0, false),
+        (true, 0, 4, false),
+        (true, 5, 0, false),
+        (true, 6, 0, true),
+        (false, 6, 0, false),
+        (false, 7, 0, true),
+        (false, 2, 4, false),
+        (false, 3, 4, true),
+        (false, 0, 5, true),
+    ] {
+        let (mut fixture, _) = Fixture::start_in_second_term(13, 0);
+        if has_own_suspicion {
+            fixture.consensus.report_censorship(Term(2));
+        }
+        // A nullifier that also suspects counts once.
+        fixture.peer_status.suspects_leader = true;
+        let mut voters = fixture.list_voters(2).into_iter();
+        for voter in voters.by_ref().take(nullifier_count) {
+            fixture.deliver_vote(voter, build_nullify_vote(2));
+        }
+        for voter in voters.take(suspecter_count) {
+            fixture.deliver_body(voter, Body::Status);
+        }
+        assert_eq!(
+            fixture.own_votes.contains(&build_nullify_vote(2)),
+            expected,
+            "suspecter_count {suspecter_count}, nullifier_count {nullifier_count}"
+        );
+    }
+}
+
+#[test]
+fn suspicions_of_another_term_or_of_a_disconnected_peer_do_not_count() {
+    let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
+    fixture.consensus.report_censorship(Term(1));
+    assert_eq!(fixture.consensus.get_suspicion(), None);
+    for term in [1, 3, 2] {
+        let status = Status {
+            suspects_leader: true,
+            ..build_status(term)
+        };
+        for voter in fixture.list_voters(2) {
+            fixture.deliver_message(voter, status, Body::Status);
+            if term == 2 {
+                fixture.consensus.handle_disconnected(voter);
+            }
+        }
+    }
+    assert_eq!(fixture.list_failure_causes(), []);
+}
+
+#[test]
+fn suspicion_outlasts_a_late_proposal_by_t_and_censorship_by_4t() {
+    for (cause, expected_block_count) in [
+        (FailureCause::ProposalTimeout, 2),
+        (FailureCause::Censorship, 6),
+    ] {
+        let (mut fixture, chain) = Fixture::start_in_second_term(4, 8);
+        match cause {
+            FailureCause::Censorship => fixture.consensus.report_censorship(Term(2)),
+            _ => fixture.advance_time(400 * MILLISECOND),
+        }
+        for (index, block) in chain.iter().enumerate() {
+            fixture.deliver_final_block(block);
+            assert_eq!(
+                fixture.consensus.get_suspicion(),
+                (index < expected_block_count).then_some(cause)
+            );
+            fixture.advance_time(400 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn leader_is_not_live_after_the_status_interval_and_a_quarter_of_t() {
+    let mut fixture = Fixture::start_voter();
+    fixture.are_peers_responsive = false;
+    fixture.deliver_quorum(build_nullify_vote(1));
+    fixture.deliver_abstentions(Term(2));
+    fixture.deliver_from_all(Body::ProbeResponse(Term(2)));
+    for (delay_ms, expected) in [(700, None), (1, Some(FailureCause::LeaderNotLive))] {
+        fixture.advance_time(delay_ms * MILLISECOND);
+        fixture.run_step();
+        assert_eq!(fixture.consensus.get_suspicion(), expected);
+    }
+}
+
+#[test]
+fn leader_whose_every_step_proposes_still_times_out() {
+    let mut fixture = Fixture::start_leader(4, 2);
+    fixture.finalize_first_term();
+    for _ in 0..2 {
+        fixture.now.monotonic += 500 * MILLISECOND;
+        fixture.are_peers_responsive = false;
+        fixture.effects.messages.clear();
+        fixture.run_step();
+        assert!(fixture.take_proposal().is_some());
+    }
+    assert_eq!(
+        fixture.consensus.get_suspicion(),
+        Some(FailureCause::FinalizationTimeout)
+    );
+}
+
+#[test]
+fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() {
+    for (responder_count, expected_ms) in [(3, 900), (4, 600)] {
+        let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
+        fixture.are_peers_responsive = false;
+        fixture.deliver_quorum(build_nullify_vote(2));
+        for (index, peer) in fixture.peers.clone().into_iter().enumerate() {
+            let term = Term(if index < responder_count { 3 } else { 2 });
+            fixture.deliver_body(peer, Body::ProbeResponse(term));
+        }
+        fixture.advance_time(10 * LONG_DELAY);
+        assert_eq!(get_timeout_ms(&fixture), expected_ms);
+    }
+}
+
+#[test]
+fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_and_timely_blocks_lower_it() {
+    let mut fixture = Fixture::start_leader(31, 0);
+    let timeouts_ms: Vec<_> = (1..=17)
+        .map(|term| {
+            fixture.deliver_quorum(build_nullify_vote(term));
+            get_timeout_ms(&fixture)
+        })
+        .collect();
+    assert_eq!(timeouts_ms[10..], [600, 900, 1350, 2025, 3037, 4000, 4000]);
+    let mut timeouts_ms = Vec::new();
+    for block in fixture.build_chain(&fixture.genesis, 18, 20) {
+        fixture.deliver_final_block(&block);
+        timeouts_ms.push(get_timeout_ms(&fixture));
+        fixture.advance_time(400 * MILLISECOND);
+    }
+    timeouts_ms.dedup();
+    assert_eq!(timeouts_ms, [4000, 2666, 1777, 1185, 790, 600]);
+}
+
+#[test]
+fn each_peer_gets_one_probe_response_per_near_term() {
+    let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
+    let peer = fixture.peers[0];
+    fixture.take_unicasts();
+    for term in [2, 2, 1, 1000, 3] {
+        fixture.deliver_body(peer, Body::Probe(Term(term)));
+    }
+    assert_eq!(
+        fixture.take_unicasts(),
+        [2, 3].map(|term| (peer, Body::ProbeResponse(Term(term))))
+    );
+}
