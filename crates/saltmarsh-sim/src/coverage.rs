@@ -16,7 +16,7 @@ pub(crate) enum CodePath {
     Timeout,
     ImmediateSkip,
     RecoveredProposal,
-    DeclinedTurn,
+    Suspicion,
     InvalidBlock,
     OptimisticVote,
     FinalizeAfterNullify,

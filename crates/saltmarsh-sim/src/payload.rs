@@ -98,7 +98,15 @@ fn describe_body(body: &Body) -> String {
             proposal.header.is_epoch_boundary(),
             crate::checker::is_last_of_term(&proposal.header),
         ),
-        Body::Decline(decline) => format!("position={}", decline.position),
+        Body::LotteryEntry(entry) => format!(
+            "term={} has_ticket={}",
+            entry.term.0,
+            entry.ticket.is_some()
+        ),
+        Body::Commitments(message) => {
+            format!("period={} count={}", message.period.0, message.echoes.len())
+        }
+        Body::Probe(term) | Body::ProbeResponse(term) => format!("term={}", term.0),
         Body::CertificateRequest { vote, held_signers } => {
             format!("{} held={}", describe_vote(vote), held_signers.len())
         }
@@ -136,7 +144,7 @@ impl fmt::Display for Payload {
         match (&self.message, self.decode_sync_message()) {
             (Some(Message { status, body }), _) => write!(
                 formatter,
-                "{} [view={}/{} height={} final={} complete={} nullified_from={} can_lead={}]",
+                "{} [view={}/{} height={} final={} complete={} nullified_from={} can_lead={} suspects_leader={}]",
                 describe_body(body),
                 status.epoch,
                 status.view,
@@ -145,6 +153,7 @@ impl fmt::Display for Payload {
                 status.complete_view,
                 status.nullified_from,
                 status.can_lead,
+                status.suspects_leader,
             ),
             (_, Some(SyncMessage::Request { request, .. })) => {
                 write!(formatter, "sync request {request:?}")

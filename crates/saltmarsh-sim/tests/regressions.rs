@@ -374,7 +374,7 @@ fn validator_that_starts_after_its_skipped_term_serves_from_the_next_block() {
     config.genesis.parameters.block_interval_ms = 60_000;
     config.genesis.parameters.batch_ttl_ms = 600_000;
     let mut cluster = Cluster::new(config);
-    let leader = cluster.get_initial_leader(Term(1));
+    let leader = cluster.get_rotation_leader(Term(1));
     let second_view = TermLayout::new(cluster.test_network().validators()).get_first_view(Term(2));
     for node in (0..4).filter(|&node| node != leader) {
         cluster.start_node(node);

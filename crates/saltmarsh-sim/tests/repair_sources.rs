@@ -41,7 +41,7 @@ fn parent_is_requested_from_peers_that_lack_the_notarization_of_its_child() {
     config.genesis.parameters.term_duration_ms = 100;
     let mut cluster = Cluster::new(config);
     let layout = TermLayout::new(cluster.test_network().validators());
-    let leaders = [Term(1), Term(3)].map(|term| cluster.get_initial_leader(term));
+    let leaders = [Term(1), Term(3)].map(|term| cluster.get_rotation_leader(term));
     let lagging_node = (0..4).find(|node| !leaders.contains(node)).unwrap();
     // Only `lagging_node` lacks the block of term 1, and only it sees the child notarized in term 3.
     cluster.add_filter(move |envelope| {

@@ -308,7 +308,6 @@ pub struct TermStart {
     /// Equals `proposed_us` if the host did not see the parent.
     pub parent_proposed_us: Microseconds,
     pub failed_term_count: u64,
-    pub demoted_validators: Vec<usize>,
 }
 
 /// A validator voted to end the term of `leader`.

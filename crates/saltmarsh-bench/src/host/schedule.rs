@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltmarsh_consensus::{LeaderSelector, TermLayout};
-use saltmarsh_types::{Genesis, Header, ValidatorSet};
+use saltmarsh_consensus::{
+    LeaderSelector, LeaderState, SHORT_TERMS_BEFORE_ROTATION, Term, TermLayout,
+};
+use saltmarsh_types::{Genesis, Header, ValidatorIndex, ValidatorSet};
 
 use crate::clock::{Microseconds, SECOND};
 use crate::validator::InjectedFaults;
@@ -37,8 +39,6 @@ pub struct FaultSchedule<'a> {
     actions: BTreeSet<(Microseconds, Action)>,
     /// The validators, on all hosts, of each active fault.
     active_faults: BTreeMap<usize, BTreeSet<usize>>,
-    /// The validators of the `byzantine` faults, as far as they are known in advance.
-    byzantine_validators: BTreeSet<usize>,
     finalized_header: Header,
 }
 
@@ -48,7 +48,7 @@ impl<'a> FaultSchedule<'a> {
             (0, Action::StartMeasurement),
             (workload.get_duration_us(), Action::EndMeasurement),
         ]);
-        let (mut active_faults, mut byzantine_validators) = (BTreeMap::new(), BTreeSet::new());
+        let mut active_faults = BTreeMap::new();
         for (index, fault) in workload.faults.iter().enumerate() {
             let start_us = fault.get_start_us();
             let max_delay_us = match fault.validators {
@@ -60,10 +60,6 @@ impl<'a> FaultSchedule<'a> {
                 actions.insert(((start_us - ROLLBACK_AGE).max(0), Action::CopyDisks(index)));
             } else if fault.kind == FaultKind::OldDisk {
                 active_faults.insert(index, workload.list_fault_candidates(index));
-            } else if fault.behavior.is_some()
-                && !matches!(fault.validators, Selector::NextLeaders(_))
-            {
-                byzantine_validators.extend(workload.list_fault_candidates(index));
             }
         }
         Self {
@@ -71,7 +67,6 @@ impl<'a> FaultSchedule<'a> {
             validators: genesis.validator_set(),
             actions,
             active_faults,
-            byzantine_validators,
             finalized_header: genesis.build_block().header,
         }
     }
@@ -80,8 +75,8 @@ impl<'a> FaultSchedule<'a> {
         self.actions.first().map(|entry| entry.0)
     }
 
-    /// Makes `next_leaders` faults due at the first block proposed at or after their start. All
-    /// hosts see the same block, so they select the same leaders.
+    /// Makes `next_leaders` faults due at the first block proposed at or after their start that does
+    /// not end its term. All hosts see the same block, so they select the same leaders.
     pub fn handle_finalization(
         &mut self,
         header: &Header,
@@ -90,6 +85,9 @@ impl<'a> FaultSchedule<'a> {
     ) {
         if header.height > self.finalized_header.height {
             self.finalized_header = header.clone();
+        }
+        if LeaderState::from_header(header).is_some_and(|state| state.is_last) {
+            return;
         }
         for (index, fault) in self.workload.faults.iter().enumerate() {
             let (start_us, action) = (fault.get_start_us(), Action::ApplyFault(index));
@@ -133,22 +131,30 @@ impl<'a> FaultSchedule<'a> {
         Some((action, validators))
     }
 
-    /// Returns the leader of the next view, and its successors if each of their terms fails (L1).
+    /// Returns the current leader, and the only later leaders that are public: those of the rotation,
+    /// which has every term in protocol version 1, and otherwise the even terms after consecutive
+    /// failures (L1).
     fn list_next_leaders(&self, count: usize) -> BTreeSet<usize> {
-        let (selector, header) = (
+        let (selector, layout) = (
             LeaderSelector::new(self.validators.clone()),
-            &self.finalized_header,
+            TermLayout::new(self.validators),
         );
-        let next_view = selector.get_next_view(header.view, header);
-        let mut term = TermLayout::new(self.validators).get_term(next_view);
+        let term = layout.get_term(self.finalized_header.view).0;
+        let (mut leader, mut terms) = if layout.has_stable_leaders() {
+            let first_term = (term + SHORT_TERMS_BEFORE_ROTATION).next_multiple_of(2);
+            (
+                selector.find_proposer(&self.finalized_header),
+                (first_term..).step_by(2),
+            )
+        } else {
+            (None, (term + 1..).step_by(1))
+        };
         let mut leaders = BTreeSet::new();
         while leaders.len() < count {
-            leaders.insert(
-                selector
-                    .get_leader(&selector.derive_state(header, term))
-                    .as_usize(),
-            );
-            term = term.next();
+            let next_leader = leader
+                .take()
+                .or_else(|| Some(selector.get_rotation_leader(Term(terms.next()?))));
+            leaders.extend(next_leader.map(ValidatorIndex::as_usize));
         }
         leaders
     }
@@ -185,7 +191,6 @@ impl<'a> FaultSchedule<'a> {
                 }
             }
         }
-        state.injected.keeps_turns = self.byzantine_validators.contains(&validator);
         if !state.injected.behaviors.is_empty() {
             let faults = self.active_faults.iter();
             let byzantine_faults =
@@ -201,7 +206,6 @@ impl<'a> FaultSchedule<'a> {
 
 #[cfg(test)]
 mod tests {
-    use saltmarsh_consensus::LeaderState;
     use saltmarsh_types::testing::{TestConfig, TestNetwork};
     use saltmarsh_types::{Encode, Height, ValidatorId, View};
 
@@ -259,11 +263,11 @@ mod tests {
         }
     }
 
-    /// Returns a block of term 9, whose leader is validator 3. Validators 1 and 2 follow it.
+    /// Returns a block of term 9, whose leader is validator 3.
     fn build_header(is_last: bool) -> Header {
         let state = LeaderState {
             is_last,
-            leaders: [3, 1, 2].map(ValidatorId),
+            leader: ValidatorId(3),
             ..LeaderState::default()
         };
         Header {
@@ -286,12 +290,17 @@ mod tests {
     }
 
     #[test]
-    fn next_leaders_include_the_current_one_until_its_last_block() {
+    fn next_leaders_are_the_current_one_and_those_of_the_rotation() {
         let (workload, network) = create_inputs("{at_s=5,kind='kill',validators='next_leaders:2'}");
-        for (is_last, expected) in [(false, [1, 3]), (true, [1, 2])] {
-            let mut schedule = FaultSchedule::new(&workload, &network.genesis);
-            schedule.handle_finalization(&build_header(is_last), 5 * SECOND, 6 * SECOND);
-            assert_eq!(list_stopped_validators(&mut schedule, 6), expected);
-        }
+        let mut schedule = FaultSchedule::new(&workload, &network.genesis);
+        schedule.handle_finalization(&build_header(true), 5 * SECOND, 6 * SECOND);
+        assert!(list_stopped_validators(&mut schedule, 6).is_empty());
+        schedule.handle_finalization(&build_header(false), 6 * SECOND, 7 * SECOND);
+        let selector = LeaderSelector::new(network.validators().clone());
+        let mut rotation = (16..)
+            .step_by(2)
+            .map(|term| selector.get_rotation_leader(Term(term)).as_usize());
+        let expected = [rotation.find(|&leader| leader != 3).unwrap(), 3];
+        assert_eq!(list_stopped_validators(&mut schedule, 7), expected);
     }
 }

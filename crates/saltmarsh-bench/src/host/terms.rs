@@ -1,6 +1,6 @@
 //! Derives from consecutive final headers how each term ended (L1).
 
-use saltmarsh_consensus::{Demotion, LeaderSelector, LeaderState, TermLayout};
+use saltmarsh_consensus::{LeaderSelector, TermLayout};
 use saltmarsh_types::{Header, ValidatorSet};
 
 use crate::clock::RunClock;
@@ -37,9 +37,7 @@ impl TermTracker {
             return None;
         }
         let term = self.layout.get_term(header.view);
-        let leader = self
-            .selector
-            .get_leader(&self.selector.derive_state(header, term));
+        let leader = self.selector.find_proposer(header)?;
         let proposed_us = clock.convert_unix_ms(header.timestamp_ms);
         let mut start = TermStart {
             term: term.0,
@@ -47,43 +45,21 @@ impl TermTracker {
             proposed_us,
             parent_proposed_us: proposed_us,
             failed_term_count: 0,
-            demoted_validators: Vec::new(),
         };
         if let Some(parent) = parent {
             let next_view = self.selector.get_next_view(parent.view, &parent);
             start.parent_proposed_us = clock.convert_unix_ms(parent.timestamp_ms);
             start.failed_term_count = term.0 - self.layout.get_term(next_view).0;
-            start.demoted_validators = list_new_demotions(&parent, header);
         }
         Some(start)
     }
-}
-
-/// Only a failure raises a validator's remaining turns.
-fn list_new_demotions(parent: &Header, header: &Header) -> Vec<usize> {
-    let [earlier, later] = [parent, header].map(|header| {
-        LeaderState::from_header(header)
-            .unwrap_or_default()
-            .demotions
-    });
-    let is_new = |demotion: &&Demotion| {
-        !earlier.iter().any(|other| {
-            other.validator == demotion.validator
-                && other.remaining_turns >= demotion.remaining_turns
-        })
-    };
-    later
-        .iter()
-        .filter(is_new)
-        .map(|demotion| demotion.validator.0 as usize)
-        .collect()
 }
 
 #[cfg(test)]
 mod tests {
     use saltmarsh_consensus::Term;
     use saltmarsh_types::testing::{TestConfig, TestNetwork};
-    use saltmarsh_types::{Encode, View};
+    use saltmarsh_types::{Encode, ValidatorIndex, View};
 
     use super::*;
 
@@ -102,7 +78,10 @@ mod tests {
             (4, 0, true),
             (5, 0, false),
         ] {
-            let mut state = tracker.selector.derive_state(&header, Term(term));
+            let mut state =
+                tracker
+                    .selector
+                    .derive_state(&header, Term(term), ValidatorIndex(term as u16 + 1));
             state.is_last = is_last;
             header.height = header.height.next();
             header.view = View(tracker.layout.get_first_view(Term(term)).0 + index);
@@ -110,17 +89,12 @@ mod tests {
             starts.extend(tracker.handle_header(&header, &clock));
             assert_eq!(tracker.handle_header(&header, &clock), None);
         }
-        let counts = starts.iter().map(|start| {
-            (
-                start.term,
-                start.failed_term_count,
-                start.demoted_validators.len(),
-            )
-        });
+        let counts = starts
+            .iter()
+            .map(|start| (start.term, start.failed_term_count, start.leader));
         assert_eq!(
             Vec::from_iter(counts),
-            [(1, 0, 0), (2, 0, 0), (4, 2, 2), (5, 0, 0)]
+            [(1, 0, 2), (2, 0, 3), (4, 2, 5), (5, 0, 6)]
         );
-        assert_eq!(starts[2].demoted_validators[0], starts[1].leader);
     }
 }

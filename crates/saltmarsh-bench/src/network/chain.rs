@@ -203,8 +203,8 @@ impl<'a> ChainWriter<'a> {
 
     /// Returns the view and the leader state of the next block, in a chain whose terms all succeed.
     ///
-    /// The last generated block has no state, like that of a coordinated restart, so that no leader
-    /// is demoted for starting later than its peers.
+    /// The last generated block has no state, like that of a coordinated restart, so that the run
+    /// starts with a new term.
     fn derive_leadership(&self, height: u64) -> (View, Bytes) {
         let (parent, validators) = (
             self.ledger.get_finalized_header(),
@@ -220,7 +220,9 @@ impl<'a> ChainWriter<'a> {
         {
             return (view, Bytes::new());
         }
-        let mut state = self.selector.derive_state(parent, layout.get_term(view));
+        let term = layout.get_term(view);
+        let leader = self.selector.get_rotation_leader(term);
+        let mut state = self.selector.derive_state(parent, term, leader);
         state.is_last =
             timeouts.block_interval * layout.get_index(view) as u32 >= timeouts.term_duration;
         (view, state.to_bytes().into())

@@ -12,9 +12,10 @@ use crate::history::TermStart;
 #[derive(Debug, Serialize)]
 pub struct LeadershipReport {
     pub failed_term_count: u64,
+    /// The leaders of the failed terms.
     pub demoted_validators: BTreeSet<usize>,
     pub honest_demoted_count: usize,
-    /// The demoted validators that no fault of any kind selected.
+    /// Those of `demoted_validators` that no fault of any kind selected.
     pub unaffected_demoted_count: usize,
     /// The honest validators' votes to end a term, by cause.
     pub term_end_causes: BTreeMap<String, usize>,
@@ -33,8 +34,10 @@ impl LeadershipReport {
         starts.dedup_by_key(|start| start.term);
         let measured_starts = (starts.iter())
             .filter(|start| start.proposed_us >= 0 && start.parent_proposed_us < duration_us);
-        let demoted_validators: BTreeSet<_> = (measured_starts.clone())
-            .flat_map(|start| start.demoted_validators.clone())
+        let demoted_validators: BTreeSet<_> = measured_starts
+            .clone()
+            .flat_map(|start| start.term - start.failed_term_count..start.term)
+            .filter_map(|term| find_leader(analysis, term))
             .collect();
         let is_unaffected = |validator: &&usize| {
             (history.fault_changes.iter()).all(|change| !change.validators.contains(validator))
@@ -73,6 +76,22 @@ impl LeadershipReport {
             ),
         }
     }
+}
+
+/// Returns the proposer of the final blocks of `term`, or else the leader against whom most honest
+/// validators voted. They can disagree on the winner of a lottery.
+fn find_leader(analysis: &Analysis, term: u64) -> Option<usize> {
+    let history = analysis.history;
+    if let Some(start) = history.term_starts.iter().find(|start| start.term == term) {
+        return Some(start.leader);
+    }
+    let mut vote_counts = BTreeMap::<usize, usize>::new();
+    for vote in &history.term_end_votes {
+        if vote.term == term && analysis.is_honest(vote.validator) {
+            *vote_counts.entry(vote.leader).or_default() += 1;
+        }
+    }
+    Some(vote_counts.into_iter().max_by_key(|entry| entry.1)?.0)
 }
 
 /// A validator leads from its term's first block until the next term's, or until its own last

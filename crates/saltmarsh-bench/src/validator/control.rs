@@ -13,8 +13,6 @@ pub struct InjectedFaults {
     pub behaviors: BTreeSet<Behavior>,
     /// While it has a behavior, the validators that have one, this one included.
     pub accomplices: BTreeSet<usize>,
-    /// Whether it declines no turn (L8). This precedes the behavior, as a decline precedes its turn.
-    pub keeps_turns: bool,
     /// The participants whose batches are dropped.
     pub censored_participants: BTreeSet<usize>,
     /// The peer addresses of the validators beyond a partition.

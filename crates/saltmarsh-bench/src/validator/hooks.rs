@@ -68,12 +68,11 @@ impl NodeHooks for BenchmarkHooks {
         }
     }
 
-    fn should_handle_consensus_event(&self, context: &mut HookContext<'_>, event: &Event) -> bool {
-        let Event::Message(peer, bytes) = event else {
+    fn should_handle_consensus_event(&self, _context: &mut HookContext<'_>, event: &Event) -> bool {
+        let Event::Message(_, bytes) = event else {
             return true;
         };
-        self.call_adversary(|adversary| adversary.filter_message(context.now, *peer, bytes))
-            != Some(false)
+        self.call_adversary(|adversary| adversary.filter_message(bytes)) != Some(false)
     }
 
     fn step_consensus(

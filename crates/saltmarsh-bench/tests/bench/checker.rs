@@ -228,13 +228,13 @@ fn leadership_counts_each_term_of_the_load_period_once() {
     let mut run = SyntheticRun::new();
     add_fault(&mut run, FaultKind::Kill, &[1], 5);
     // The last two columns describe the failures before the term.
-    for (term, leader, proposed_s, parent_s, failed_term_count, demoted_validators) in [
-        (3, 0, -2, -3, 1, vec![3]),
-        (4, 1, 3, 2, 0, vec![]),
-        (6, 0, 6, 4, 2, vec![1, 2]),
-        (6, 0, 6, 4, 2, vec![1, 2]),
-        (6, 0, 6, 6, 0, vec![]),
-        (8, 3, 15, 14, 2, vec![0]),
+    for (term, leader, proposed_s, parent_s, failed_term_count) in [
+        (3, 0, -2, -3, 1),
+        (4, 1, 3, 2, 0),
+        (6, 0, 6, 4, 2),
+        (6, 0, 6, 4, 2),
+        (6, 0, 6, 6, 0),
+        (8, 3, 15, 14, 2),
     ] {
         run.history.term_starts.push(TermStart {
             term,
@@ -242,14 +242,22 @@ fn leadership_counts_each_term_of_the_load_period_once() {
             proposed_us: proposed_s * SECOND,
             parent_proposed_us: parent_s * SECOND,
             failed_term_count,
-            demoted_validators,
         });
     }
-    let votes = [-1, 4, 5, 14].map(|time_s| TermEndVote {
+    // Term 5 has no block, and one vote names another winner of its lottery.
+    let votes = [
+        (-1, 2, 3),
+        (4, 4, 1),
+        (5, 5, 2),
+        (5, 5, 3),
+        (5, 5, 2),
+        (14, 7, 0),
+    ]
+    .map(|(time_s, term, leader)| TermEndVote {
         validator: 0,
         time_us: time_s * SECOND,
-        term: 4,
-        leader: 1,
+        term,
+        leader,
         cause: "proposal_timeout".into(),
     });
     run.history.term_end_votes.extend(votes);
@@ -260,7 +268,7 @@ fn leadership_counts_each_term_of_the_load_period_once() {
     assert_eq!(leadership.unaffected_demoted_count, 1);
     assert_eq!(
         leadership.term_end_causes,
-        [("proposal_timeout".into(), 2)].into()
+        [("proposal_timeout".into(), 4)].into()
     );
     assert_eq!(leadership.max_leader_time_share, 0.75);
 }

@@ -7,7 +7,7 @@ use crate::{Body, LotteryEntry, Period, Term};
 
 /// After this many short terms in a row, every second term goes to the rotation, so that progress
 /// does not depend on the lottery.
-const SHORT_TERMS_BEFORE_ROTATION: u64 = 6;
+pub const SHORT_TERMS_BEFORE_ROTATION: u64 = 6;
 
 /// The best ticket so far of the next lottery to close.
 #[derive(Default)]

@@ -17,6 +17,15 @@ use crate::{Cluster, NodeIndex};
 
 const FORK_RETENTION_BLOCKS: u64 = 32;
 
+#[derive(Clone, Copy)]
+pub(crate) struct BlockPosition {
+    pub proposer: NodeIndex,
+    pub parent_digest: Digest,
+    pub view: View,
+    /// Whether the block is marked as the last of its term.
+    pub is_last: bool,
+}
+
 pub(crate) struct BlockTree {
     /// It retains the forks above the block that was final [`FORK_RETENTION_BLOCKS`] earlier.
     ledger: Ledger,
@@ -130,16 +139,20 @@ impl BlockTree {
         Some(block.map_or(self.ledger.get_finalized_header(), |block| &block.header))
     }
 
-    /// Builds a valid child of `parent_digest` without a shard root.
+    /// Builds a valid block without a shard root.
     pub fn build_block(
         &mut self,
         cluster: &Cluster,
-        parent_digest: Digest,
-        view: View,
+        position: BlockPosition,
         timestamp_ms: u64,
         batches: &[Batch],
-        is_last: bool,
     ) -> Option<Block> {
+        let BlockPosition {
+            proposer,
+            parent_digest,
+            view,
+            is_last,
+        } = position;
         let parent = self.execute_chain(cluster, parent_digest)?.clone();
         let mut block =
             self.ledger
@@ -152,8 +165,11 @@ impl BlockTree {
         let validators = cluster.chain().get_validator_set(epoch);
         let layout = TermLayout::new(validators);
         if layout.has_stable_leaders() {
-            let mut state = LeaderSelector::new(validators.clone())
-                .derive_state(&parent, layout.get_term(view));
+            let mut state = LeaderSelector::new(validators.clone()).derive_state(
+                &parent,
+                layout.get_term(view),
+                validators.find_index(cluster.get_id(proposer))?,
+            );
             state.is_last = is_last;
             block.header.leader_state = state.to_bytes().into();
         }
@@ -225,7 +241,6 @@ impl BlockTree {
             recipient_shard: self
                 .get_shard(&digest, index)
                 .filter(|_| header.view == view),
-            declines: Vec::new(),
         })))
     }
 }

@@ -15,7 +15,7 @@ use saltmarsh_types::{
 };
 
 use super::junk::flip_bit;
-use super::{Adversary, Behavior};
+use super::{Adversary, Behavior, BlockPosition};
 use crate::checker::is_last_of_term;
 use crate::{Cluster, NodeIndex};
 
@@ -49,9 +49,9 @@ impl Adversary {
             cluster.get_view(recipient)?,
         );
         if let Entry::Vacant(entry) = self.forged_views.entry((epoch, view)) {
+            let leader = cluster.get_leader(recipient)?;
             entry.insert(ForgedView::default());
             let validators = cluster.chain().get_validator_set(epoch).clone();
-            let leader = cluster.get_leader(recipient)?;
             let proposer = self.select_proposer(cluster, &validators, leader)?;
             self.forge_views(cluster, &validators, view, proposer);
         }
@@ -129,7 +129,16 @@ impl Adversary {
                 Vec::from_iter(parents.iter().filter_map(|&(parent_view, parent_digest)| {
                     let is_last = self.random.random_ratio(1, last_ratio);
                     Some((
-                        self.forge_block(cluster, validators, view, parent_digest, is_last)?,
+                        self.forge_block(
+                            cluster,
+                            validators,
+                            BlockPosition {
+                                proposer,
+                                parent_digest,
+                                view,
+                                is_last,
+                            },
+                        )?,
                         parent_view,
                     ))
                 }));
@@ -186,11 +195,12 @@ impl Adversary {
         &mut self,
         cluster: &mut Cluster,
         validators: &ValidatorSet,
-        view: View,
-        parent_digest: Digest,
-        is_last: bool,
+        position: BlockPosition,
     ) -> Option<Header> {
-        let parent = self.blocks.execute_chain(cluster, parent_digest)?.clone();
+        let parent = self
+            .blocks
+            .execute_chain(cluster, position.parent_digest)?
+            .clone();
         if parent.epoch == validators.epoch()
             && parent.is_epoch_boundary()
             && !self.draw_behavior(cluster, Behavior::EpochOverrun)
@@ -212,14 +222,9 @@ impl Adversary {
                 )])
             })
             .collect();
-        let mut block = self.blocks.build_block(
-            cluster,
-            parent_digest,
-            view,
-            timestamp_ms,
-            &batches,
-            is_last,
-        )?;
+        let mut block = self
+            .blocks
+            .build_block(cluster, position, timestamp_ms, &batches)?;
         let is_invalid = self.draw_behavior(cluster, Behavior::InvalidBlock);
         let has_invalid_code =
             is_invalid && !block.payload.is_empty() && self.random.random_ratio(1, 4);

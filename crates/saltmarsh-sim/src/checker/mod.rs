@@ -162,8 +162,8 @@ impl Checker {
         for (has_occurred, path) in [
             (counters.timeouts > earlier.timeouts, CodePath::Timeout),
             (
-                counters.declined_turns > earlier.declined_turns,
-                CodePath::DeclinedTurn,
+                counters.suspicions > earlier.suspicions,
+                CodePath::Suspicion,
             ),
             (
                 counters.immediate_skips > earlier.immediate_skips,

@@ -126,34 +126,15 @@ impl Cluster {
 
     /// Returns the first node of the validator that `node` takes for the current leader.
     pub fn get_leader(&self, node: NodeIndex) -> Option<NodeIndex> {
-        let index = self.get_consensus(node)?.get_leadership().leader;
+        let index = self.get_consensus(node)?.get_leadership().leader?;
         let members = self.get_validator(node)?.validators().members();
         Some(self.find_nodes(members[index.as_usize()].id)[0])
     }
 
-    /// Returns the f members that the public state of `node` makes most likely to lead.
-    pub fn list_likely_leaders(&self, node: NodeIndex) -> Option<Vec<NodeIndex>> {
-        let validators = self.get_validator(node)?.validators();
-        let selector = LeaderSelector::new(validators.clone());
-        let header = &self.chain().get_block(self.chain().get_height()).header;
-        let (mut term, mut leaders) = (self.get_consensus(node)?.get_leadership().term, Vec::new());
-        while leaders.len() < validators.max_faulty() {
-            let leader = selector
-                .get_leader(&selector.derive_state(header, term))
-                .as_usize();
-            if !leaders.contains(&leader) {
-                leaders.push(leader);
-            }
-            term = term.next();
-        }
-        Some(leaders)
-    }
-
-    /// Returns the leader of `term` of the first epoch, if nobody is demoted or declines.
-    pub fn get_initial_leader(&self, term: Term) -> NodeIndex {
+    /// Returns the leader of `term` of the first epoch, if that term has no lottery.
+    pub fn get_rotation_leader(&self, term: Term) -> NodeIndex {
         let selector = LeaderSelector::new(self.test_network.validators().clone());
-        let state = selector.derive_state(&self.chain().get_block(Height(0)).header, term);
-        selector.get_leader(&state).as_usize()
+        selector.get_rotation_leader(term).as_usize()
     }
 
     /// Signs `vote` as `node`, a Byzantine member of the vote's epoch.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, LeaderState, Message, Status};
+use saltmarsh_consensus::{Body, Message, Status};
 use saltmarsh_types::Header;
 
 use super::tactics::{Content, LeaderTactic};
@@ -16,8 +16,6 @@ pub(super) struct HandoverTactic {
     pub last_index: u64,
     /// Whether blocks follow each other as fast as they complete.
     pub is_flooding: bool,
-    /// Whether the next leader is the first validator to be starved.
-    pub starves_successor: bool,
     /// Whether starved validators get the faulty votes, so that a block is final before they can vote.
     pub sends_votes_to_starved: bool,
     /// A late proposal leaves this much time for its first recipient's vote to reach the others.
@@ -31,7 +29,6 @@ impl HandoverTactic {
     pub const CORRECT: Self = Self {
         last_index: u64::MAX,
         is_flooding: false,
-        starves_successor: false,
         sends_votes_to_starved: false,
         relay_time: Duration::ZERO,
         hides_last_notarization: false,
@@ -73,7 +70,6 @@ pub(super) const FLOOD_BLOCKS: LeaderTactic = LeaderTactic {
     handover: HandoverTactic {
         last_index: 100,
         is_flooding: true,
-        starves_successor: true,
         ..HandoverTactic::CORRECT
     },
     ..STARVE_VOTERS
@@ -82,28 +78,11 @@ pub(super) const FLOOD_BLOCKS: LeaderTactic = LeaderTactic {
 /// One honest validator enters the next term long before its leader.
 pub(super) const HIDE_NOTARIZATION: LeaderTactic = LeaderTactic {
     handover: HandoverTactic {
-        starves_successor: true,
         hides_last_notarization: true,
         ..HandoverTactic::CORRECT
     },
     ..LeaderTactic::CORRECT
 };
-
-/// Returns the tactic of a leader that fails only next to another faulty one, and otherwise becomes
-/// the fallback leader, which lengthens the next run of failures.
-pub(super) fn select_consecutive_failure(
-    cluster: &Cluster,
-    state: &LeaderState,
-    is_previous_faulty: bool,
-) -> LeaderTactic {
-    let is_next_faulty = (cluster.list_nodes())
-        .any(|node| cluster.get_id(node) == state.leaders[1] && cluster.checker.is_byzantine(node));
-    if is_next_faulty || is_previous_faulty {
-        LATE_FAILURE
-    } else {
-        LeaderTactic::CORRECT
-    }
-}
 
 /// Makes each of `faulty_nodes` advertise to `recipients` that the block of `header` is complete.
 pub(super) fn advertise_completion(

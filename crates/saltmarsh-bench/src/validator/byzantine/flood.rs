@@ -8,7 +8,7 @@ use saltmarsh_net::{Lane, PeerId};
 use saltmarsh_node::HookContext;
 use saltmarsh_types::{Bitmap, Certificate, Encode, ExecutedBlock, Height, SignedVote, Vote};
 
-use super::{Adversary, falsify_status};
+use super::Adversary;
 use crate::workload::Behavior;
 
 const JUNK_VOTES_PER_TICK: usize = 2;
@@ -24,7 +24,7 @@ impl Adversary {
         else {
             return;
         };
-        let status = falsify_status(consensus.get_status());
+        let status = self.falsify_status(consensus, consensus.get_status());
         for behavior in self.faults.behaviors.clone() {
             let bodies = match behavior {
                 Behavior::JunkSignatures => self.build_junk_messages(context, vote),

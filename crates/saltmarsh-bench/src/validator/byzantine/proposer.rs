@@ -2,7 +2,7 @@
 //!
 //! The state machine asks for a block in every step in which one is due, and proposes the answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use saltmarsh_consensus::{
@@ -11,7 +11,6 @@ use saltmarsh_consensus::{
 };
 use saltmarsh_engine::LedgerApplication;
 use saltmarsh_ledger::{BACKLOG_SLACK, DEMAND_SLACK};
-use saltmarsh_net::PeerId;
 use saltmarsh_types::{Batch, BatchKey, Block, Digest, View, decode_payload};
 
 use super::{Adversary, TICK_INTERVAL};
@@ -19,6 +18,8 @@ use crate::workload::Behavior;
 
 /// Covers the wait for the next tick, the WAL sync, and the jitter of the links.
 const DEADLINE_MARGIN: Duration = TICK_INTERVAL.saturating_mul(3);
+/// The shards for half of the validators are 1.5 payloads, at 100 Mbit/s.
+const SENDING_TIME_PER_BYTE: Duration = Duration::from_nanos(120);
 /// A block lacks every batch that arrives while it is held. L7 tolerates this long, because sending a
 /// full block takes the rest of its slack.
 const HOLD_DURATION: Duration = DEMAND_SLACK;
@@ -44,8 +45,6 @@ pub struct ProposerState {
     next_deadline: Option<(View, Duration)>,
     /// Whether the latest built block had no room for a queued batch.
     has_backlog: bool,
-    /// The view that each peer advertised with its latest finalize vote, and when the vote arrived.
-    pub finalize_arrivals: BTreeMap<PeerId, (View, Duration)>,
 }
 
 impl ProposerState {
@@ -92,7 +91,7 @@ impl Adversary {
         application: &mut LedgerApplication<'_>,
     ) -> UnsyncedEffects {
         if !self.faults.behaviors.is_empty() {
-            // L8: it never counts as distant, and its advertisement makes honest validators decline.
+            // L1: it never counts as distant, and its advertisement makes honest validators abstain.
             for peer in application.ledger.get_validator_set().list_indexes() {
                 consensus.set_round_trip(peer, Duration::ZERO);
             }
@@ -114,6 +113,21 @@ impl Adversary {
         consensus.step(now, &mut application)
     }
 
+    /// Returns the round trip within which enough honest validators lie that the others are no majority.
+    fn get_decisive_round_trip(&self) -> Duration {
+        let honest_peers = self
+            .round_trips
+            .iter()
+            .filter(|(peer, _)| !self.faults.accomplices.contains(&(peer.0 as usize)));
+        let mut round_trips = Vec::from_iter(honest_peers.map(|entry| *entry.1));
+        round_trips.sort_unstable();
+        let max_accuser_count = self.round_trips.len().div_ceil(2);
+        round_trips
+            .into_iter()
+            .nth_back(max_accuser_count)
+            .unwrap_or_default()
+    }
+
     fn is_late(&self) -> bool {
         LATE_BEHAVIORS
             .into_iter()
@@ -122,7 +136,7 @@ impl Adversary {
 }
 
 impl FaultyApplication<'_, '_> {
-    /// Returns the latest time at which a proposal for `view` reaches every voter in time (L3).
+    /// Returns the latest time at which a proposal for `view` reaches enough voters in time (L3).
     ///
     /// Within a term, voters count from the arrival of the previous proposal, so the delay of the
     /// links cancels out and their deadline is the leader's own.
@@ -141,28 +155,14 @@ impl FaultyApplication<'_, '_> {
             // The term began in this step.
             return Duration::MAX;
         }
-        // A peer entered the term half a round trip before its finalize vote for the last block
-        // arrived, and at most that long before this validator did.
-        let deadlines = self
-            .adversary
-            .round_trips
-            .iter()
-            .map(|(peer, &round_trip)| {
-                let arrival = state
-                    .finalize_arrivals
-                    .get(peer)
-                    .filter(|entry| entry.0 == view);
-                let handover_timeout = self.timeouts.get_handover_timeout(Some(round_trip));
-                let deadline =
-                    arrival.map_or(self.view_deadline, |entry| entry.1 + handover_timeout);
-                deadline.saturating_sub(round_trip)
-            });
-        deadlines.fold(self.view_deadline, Ord::min)
+        // A voter saw a quorum enter the lottery at most half a round trip before this validator did.
+        self.view_deadline
+            .saturating_sub(self.adversary.get_decisive_round_trip())
     }
 
     /// Returns the latest time at which the leader proposes `request`.
     fn get_release_time(&self, request: &BuildRequest) -> Duration {
-        // The time that L3 allows for sending the payload, which is estimated until it is built.
+        // The payload is estimated until it is built.
         let delayed_block = self.adversary.proposer.delayed_block.as_ref();
         let payload_size = delayed_block.map_or_else(
             || {
@@ -175,10 +175,8 @@ impl FaultyApplication<'_, '_> {
             },
             |block| block.header.payload_size,
         );
-        let sending_time =
-            self.timeouts.get_finalization_timeout(payload_size) - self.timeouts.view_timeout;
         self.get_proposal_deadline(request.view)
-            .saturating_sub(sending_time + DEADLINE_MARGIN)
+            .saturating_sub(SENDING_TIME_PER_BYTE * payload_size + DEADLINE_MARGIN)
     }
 
     fn build_contents(&mut self, mut request: BuildRequest) -> Option<Block> {

@@ -8,12 +8,15 @@ use super::Adversary;
 use crate::workload::Behavior;
 
 impl Adversary {
+    pub(super) fn has_faulty_leader(&self, consensus: &Consensus) -> bool {
+        let leader = consensus.get_leadership().leader;
+        leader.is_some_and(|leader| self.faults.accomplices.contains(&leader.as_usize()))
+    }
+
     /// Whether `body` would help to end the term of a faulty leader.
     pub(super) fn nullifies_accomplice(&self, consensus: &Consensus, body: &Body) -> bool {
         let leadership = consensus.get_leadership();
-        self.faults
-            .accomplices
-            .contains(&leadership.leader.as_usize())
+        self.has_faulty_leader(consensus)
             && matches!(body, Body::Vote(message)
                 if message.signed.vote.kind == VoteKind::Nullify
                     && consensus.layout().get_term(message.signed.vote.view) == leadership.term)
