@@ -186,8 +186,8 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             term: Term(2),
             ticket: Some(Ticket([2; 16])),
         }),
-        Body::Probe(Term(2)),
-        Body::ProbeResponse(Term(2)),
+        Body::Probe(view),
+        Body::ProbeResponse(view),
     ]);
     let responses = list_delayed(&[
         Body::Signatures(certify_vote(validators, finalize, peers)),

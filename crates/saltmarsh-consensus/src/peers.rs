@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, ValidatorSet};
+use saltmarsh_types::{ValidatorIndex, ValidatorSet, View};
 
-use crate::{Status, Term};
+use crate::Status;
 
 /// Each return costs handshakes and a catch-up, and only a faulty peer is ever suspended.
 const FIRST_SUSPENSION: Duration = Duration::from_secs(30);
@@ -23,8 +23,8 @@ struct Peer {
     status_received_at: Duration,
     /// Whether it has been sent the lottery state on the current connection.
     has_lottery_state: bool,
-    /// The term of its latest answered probe.
-    probed_term: Term,
+    /// The view of its latest answered probe.
+    probed_view: View,
     round_trip: Option<Duration>,
     suspended_until: Duration,
     last_suspension: Duration,
@@ -66,10 +66,10 @@ impl PeerTable {
         peer.status.replace(status)
     }
 
-    /// Returns whether this is the first probe of `peer` for `term` or a later one.
-    pub fn record_probe(&mut self, peer: ValidatorIndex, term: Term) -> bool {
-        let probed_term = &mut self.peers[peer.as_usize()].probed_term;
-        mem::replace(probed_term, term.max(*probed_term)) < term
+    /// Returns whether this is the first probe of `peer` for `view` or a later one.
+    pub fn record_probe(&mut self, peer: ValidatorIndex, view: View) -> bool {
+        let probed_view = &mut self.peers[peer.as_usize()].probed_view;
+        mem::replace(probed_view, view.max(*probed_view)) < view
     }
 
     /// Returns the previous value.

@@ -13,7 +13,7 @@ use saltmarsh_types::{
     impl_struct_codec,
 };
 
-use super::{Period, SEED_TERM_COUNT, Ticket};
+use super::{Period, Ticket, get_seeded_period};
 use crate::{Offense, Term};
 
 /// A new process cannot know what came in time, so it echoes every commitment until it has voted
@@ -115,7 +115,7 @@ impl CommitmentStore {
         message: &Commitments,
     ) -> Result<(), Offense> {
         let is_timely = self.startup_ends_at.is_none_or(|time| now < time)
-            || message.period > Period::from_term(Term(term.0 + SEED_TERM_COUNT));
+            || message.period > get_seeded_period(term);
         let tables = &mut self.peer_echoes[sender.as_usize()];
         let table = tables
             .entry(message.period)

@@ -22,6 +22,11 @@ const ENTROPY_BITS_PER_TERM: u32 = 2;
 /// A period's seed comes from this many terms before it.
 const SEED_TERM_COUNT: u64 = (u32::BITS / ENTROPY_BITS_PER_TERM) as u64;
 
+/// Returns the latest period whose seed is partly known in `term`.
+pub(crate) fn get_seeded_period(term: Term) -> Period {
+    Period::from_term(Term(term.0.saturating_add(SEED_TERM_COUNT)))
+}
+
 /// Reads and derives leader states. Its results depend on nothing but its arguments.
 pub struct LeaderSelector {
     validators: ValidatorSet,

@@ -3,6 +3,7 @@
 use saltmarsh_types::{ValidatorIndex, VoteKind};
 
 use super::Consensus;
+use crate::leaders::get_seeded_period;
 use crate::{Body, LotteryEntry, Period, Term};
 
 /// After this many short terms in a row, every second term goes to the rotation, so that progress
@@ -106,11 +107,14 @@ impl Consensus {
             .derive_seed(tip.unwrap_or(self.finalized()), term)
     }
 
-    /// Validators enter an epoch at different times, and exchange their commitments only then.
     fn has_lottery(&self, term: Term) -> bool {
+        // Whoever won every term of a period would otherwise choose the next seed, and win again.
+        let alternates_with_rotation = get_seeded_period(term) > Period::from_term(term)
+            || self.pacemaker.short_term_count() >= SHORT_TERMS_BEFORE_ROTATION;
+        // Validators enter an epoch at different times, and exchange their commitments only then.
         self.layout.has_stable_leaders()
             && !self.is_first_term_of_epoch(term)
-            && (self.pacemaker.short_term_count() < SHORT_TERMS_BEFORE_ROTATION || term.0 % 2 == 1)
+            && !(alternates_with_rotation && term.0.is_multiple_of(2))
     }
 
     /// Reveals the ticket for the next term once the current one seems to end, and no earlier.

@@ -40,9 +40,12 @@ impl Consensus {
                 self.commitments
                     .handle_commitments(now.monotonic, term, sender, &commitments)
             }
-            Body::Probe(term) => return self.answer_probe(sender, term),
-            Body::ProbeResponse(term) => {
-                return self.pacemaker.backoff.record_probe_response(sender, term);
+            Body::Probe(view) => return self.answer_probe(sender, view),
+            Body::ProbeResponse(view) => {
+                return self
+                    .pacemaker
+                    .backoff
+                    .record_probe_response(now.monotonic, sender, view);
             }
             Body::ShardSubscription(is_subscribed) => {
                 if self.subscriptions.record_request(sender, is_subscribed) {

@@ -269,7 +269,7 @@ impl Fixture {
                 .filter(|_| self.are_peers_responsive)
                 .filter_map(|(_, message)| match message.body {
                     Body::LotteryEntry(entry) => Some(build_abstention(entry.term)),
-                    Body::Probe(term) => Some(Body::ProbeResponse(term)),
+                    Body::Probe(view) => Some(Body::ProbeResponse(view)),
                     _ => None,
                 })
                 .collect();

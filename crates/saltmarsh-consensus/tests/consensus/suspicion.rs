@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
 
-use crate::fixture::{Fixture, LONG_DELAY, build_nullify_vote, build_status};
+use crate::fixture::{Fixture, LONG_DELAY, build_nullify_vote, build_status, get_view};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -111,7 +111,7 @@ fn leader_is_not_live_after_the_status_interval_and_a_quarter_of_t() {
     fixture.are_peers_responsive = false;
     fixture.deliver_quorum(build_nullify_vote(1));
     fixture.deliver_abstentions(Term(2));
-    fixture.deliver_from_all(Body::ProbeResponse(Term(2)));
+    fixture.deliver_from_all(Body::ProbeResponse(get_view(2, 0)));
     for (delay_ms, expected) in [(700, None), (1, Some(FailureCause::LeaderNotLive))] {
         fixture.advance_time(delay_ms * MILLISECOND);
         fixture.run_step();
@@ -143,8 +143,8 @@ fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() 
         fixture.are_peers_responsive = false;
         fixture.deliver_quorum(build_nullify_vote(2));
         for (index, peer) in fixture.peers.clone().into_iter().enumerate() {
-            let term = Term(if index < responder_count { 3 } else { 2 });
-            fixture.deliver_body(peer, Body::ProbeResponse(term));
+            let view = get_view(if index < responder_count { 3 } else { 2 }, 0);
+            fixture.deliver_body(peer, Body::ProbeResponse(view));
         }
         fixture.advance_time(10 * LONG_DELAY);
         assert_eq!(get_timeout_ms(&fixture), expected_ms);
@@ -152,7 +152,8 @@ fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() 
 }
 
 #[test]
-fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_and_timely_blocks_lower_it() {
+fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_which_lower_it_once_blocks_are_final()
+ {
     let mut fixture = Fixture::start_leader(31, 0);
     let timeouts_ms: Vec<_> = (1..=17)
         .map(|term| {
@@ -172,15 +173,15 @@ fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_and_timely_blocks
 }
 
 #[test]
-fn each_peer_gets_one_probe_response_per_near_term() {
+fn each_peer_gets_one_probe_response_per_near_view() {
     let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
     let peer = fixture.peers[0];
     fixture.take_unicasts();
     for term in [2, 2, 1, 1000, 3] {
-        fixture.deliver_body(peer, Body::Probe(Term(term)));
+        fixture.deliver_body(peer, Body::Probe(get_view(term, 0)));
     }
     assert_eq!(
         fixture.take_unicasts(),
-        [2, 3].map(|term| (peer, Body::ProbeResponse(Term(term))))
+        [2, 3].map(|term| (peer, Body::ProbeResponse(get_view(term, 0))))
     );
 }
