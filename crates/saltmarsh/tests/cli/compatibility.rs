@@ -1,4 +1,4 @@
-//! Files of release 0.1.0, which every later release must open. `../compatibility/README.md` lists them.
+//! Files of earlier releases, which every later release must open. `../compatibility/README.md` lists them.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,9 @@ use tempfile::TempDir;
 
 use crate::support::{TIMEOUT, run_command};
 
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+/// The number of transfers in the block store of `single/`, for each of [`RELEASES`].
+const STORED_TRANSFER_COUNTS: [u64; 2] = [7, 12];
 const INITIAL_BALANCE: u64 = 100_000_000;
 /// The transfers from account 0 to account 700 in `single/`. Those that settled total 321.
 const TRANSFER_NAMES: [&str; 4] = ["sealed", "rejected", "open", "unflushed"];
@@ -25,10 +28,10 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn extract(network_name: &str) -> Self {
+    fn extract(release: &str, network_name: &str) -> Self {
         let root = TempDir::new().unwrap();
-        let archive =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility/0.1.0.tar.gz");
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join(format!("tests/compatibility/{release}.tar.gz"));
         let mut command = Command::new("tar");
         command.arg("-xzf").arg(archive).current_dir(&root);
         assert!(command.status().unwrap().success());
@@ -45,8 +48,8 @@ impl Fixture {
     }
 
     /// Starts the validator of `single/`. Only its configuration files change.
-    fn start() -> Self {
-        let mut fixture = Self::extract("single");
+    fn start(release: &str) -> Self {
+        let mut fixture = Self::extract(release, "single");
         let endpoints = &fixture.ports.list_endpoints()[0];
         fixture.edit_file("validators/0/node.toml", |text| {
             let mut config: toml::Table = text.parse().unwrap();
@@ -128,108 +131,152 @@ impl Fixture {
 
 #[test]
 fn verifies_stored_proofs_from_genesis_and_from_a_validator_set() {
-    for (network_name, transfer_names) in [
-        ("single", &TRANSFER_NAMES[..]),
-        ("quorum", &["falcon", "ml-dsa"]),
-    ] {
-        let fixture = Fixture::extract(network_name);
-        for name in transfer_names {
-            fixture.assert_receipt(name, &fixture.read_acknowledgement(name));
+    for release in RELEASES {
+        for (network_name, transfer_names) in [
+            ("single", &TRANSFER_NAMES[..]),
+            ("quorum", &["falcon", "ml-dsa"]),
+        ] {
+            let fixture = Fixture::extract(release, network_name);
+            for name in transfer_names {
+                fixture.assert_receipt(name, &fixture.read_acknowledgement(name));
+            }
+            let first = fixture.read_acknowledgement(transfer_names[0]);
+            fixture.assert_receipt("batch", &first);
+            let block = &fixture.verify_proof("block")["blocks"][0];
+            assert_eq!(block["height"], first["height"]);
+            assert_eq!(block["timestamp_ms"], first["timestamp_ms"]);
+            let report = fixture.verify_proof("balance");
+            assert_eq!(
+                report["balances"][0]["balance"],
+                (INITIAL_BALANCE + 21).to_string()
+            );
+            assert_eq!(
+                fixture.get_json("verify proofs/balance.proof --validators validators.json"),
+                report
+            );
         }
-        let first = fixture.read_acknowledgement(transfer_names[0]);
-        fixture.assert_receipt("batch", &first);
-        let block = &fixture.verify_proof("block")["blocks"][0];
-        assert_eq!(block["height"], first["height"]);
-        assert_eq!(block["timestamp_ms"], first["timestamp_ms"]);
-        let report = fixture.verify_proof("balance");
-        assert_eq!(
-            report["balances"][0]["balance"],
-            (INITIAL_BALANCE + 21).to_string()
-        );
-        assert_eq!(
-            fixture.get_json("verify proofs/balance.proof --validators validators.json"),
-            report
-        );
     }
 }
 
 #[test]
 fn audits_stored_histories() {
-    let report = Fixture::extract("quorum").audit_history("history");
-    assert_eq!([&report["epoch"], &report["transfer_count"]], [2, 2]);
+    for (release, transfer_count) in RELEASES.into_iter().zip(STORED_TRANSFER_COUNTS) {
+        let report = Fixture::extract(release, "quorum").audit_history("history");
+        assert_eq!([&report["epoch"], &report["transfer_count"]], [2, 2]);
 
-    let fixture = Fixture::extract("single");
-    let report = fixture.audit_history(DATA_DIRECTORY);
-    assert_eq!([&report["epoch"], &report["transfer_count"]], [2, 7]);
-    // The audit reads no WAL, so the other tests find this transfer only by replaying that.
-    let unflushed_height = fixture.read_acknowledgement("unflushed")["height"].as_u64();
-    assert!(report["tip_height"].as_u64() < unflushed_height);
+        let fixture = Fixture::extract(release, "single");
+        let report = fixture.audit_history(DATA_DIRECTORY);
+        assert_eq!(
+            [&report["epoch"], &report["transfer_count"]],
+            [2, transfer_count]
+        );
+        // The audit reads no WAL, so the other tests find this transfer only by replaying that.
+        let unflushed_height = fixture.read_acknowledgement("unflushed")["height"].as_u64();
+        assert!(report["tip_height"].as_u64() < unflushed_height);
+    }
 }
 
 #[test]
 fn serves_old_balances_and_statements() {
-    let fixture = Fixture::start();
-    fixture.assert_balance(0, INITIAL_BALANCE - 321);
-    fixture.assert_balance(700, INITIAL_BALANCE + 321);
-    fixture.assert_balance(1000, 3000);
-    assert_eq!(
-        fixture.get_json("participant show 4")["name"],
-        "Example Bank"
-    );
-    for (name, credit) in [("open", 21), ("sealed", 1), ("unflushed", 321)] {
-        let height = &fixture.read_acknowledgement(name)["height"];
-        let statement = fixture.get_json(&format!("statement 700 --to-height {height}"));
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        fixture.assert_balance(0, INITIAL_BALANCE - 321);
+        fixture.assert_balance(700, INITIAL_BALANCE + 321);
+        fixture.assert_balance(1000, 3000);
         assert_eq!(
-            statement["closing_balance"],
-            (INITIAL_BALANCE + credit).to_string()
+            fixture.get_json("participant show 4")["name"],
+            "Example Bank"
         );
+        for (name, credit) in [("open", 21), ("sealed", 1), ("unflushed", 321)] {
+            let height = &fixture.read_acknowledgement(name)["height"];
+            let statement = fixture.get_json(&format!("statement 700 --to-height {height}"));
+            assert_eq!(
+                statement["closing_balance"],
+                (INITIAL_BALANCE + credit).to_string()
+            );
+        }
     }
 }
 
 #[test]
 fn serves_old_outcomes_with_new_proofs() {
-    let fixture = Fixture::start();
-    for name in TRANSFER_NAMES {
-        let expected = fixture.read_acknowledgement(name);
-        let batch_id = expected["batch_id"].as_str().unwrap();
-        let status = run_command(&fixture.directory, &format!("batch {batch_id} --json"))
-            .parse_json(if name == "rejected" { 3 } else { 0 });
-        assert_eq!(status["height"], expected["height"]);
-        assert_eq!(status["outcomes"], json!([expected["outcome"]]));
-        let arguments = format!("proof transfer {batch_id} --output proofs/new.proof");
-        run_command(&fixture.directory, &arguments).assert_result(0, "Wrote");
-        fixture.assert_receipt("new", &expected);
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        for name in TRANSFER_NAMES {
+            let expected = fixture.read_acknowledgement(name);
+            let batch_id = expected["batch_id"].as_str().unwrap();
+            let status = run_command(&fixture.directory, &format!("batch {batch_id} --json"))
+                .parse_json(if name == "rejected" { 3 } else { 0 });
+            assert_eq!(status["height"], expected["height"]);
+            assert_eq!(status["outcomes"], json!([expected["outcome"]]));
+            let arguments = format!("proof transfer {batch_id} --output proofs/new.proof");
+            run_command(&fixture.directory, &arguments).assert_result(0, "Wrote");
+            fixture.assert_receipt("new", &expected);
+        }
     }
 }
 
 #[test]
 fn extends_the_old_history_with_the_old_keys() {
-    let mut fixture = Fixture::start();
-    let acknowledgement =
-        fixture.get_json("transfer --from 0 --to 1000 --amount 4000 --proof proofs/new.proof");
-    fixture.assert_receipt("new", &acknowledgement);
-    fixture.get_json("redeem --account 1000 --amount 500 --config authority.toml");
-    fixture.restart_validator();
-    fixture.assert_balance(1000, 6500);
-    fixture.cluster.stop_all();
-    let report = fixture.audit_history(DATA_DIRECTORY);
-    assert_eq!(report["transfer_count"], 10);
-    assert_eq!(
-        report["supply"],
-        (1000 * INITIAL_BALANCE + 2500).to_string()
-    );
+    for (release, transfer_count) in RELEASES.into_iter().zip(STORED_TRANSFER_COUNTS) {
+        let mut fixture = Fixture::start(release);
+        let acknowledgement =
+            fixture.get_json("transfer --from 0 --to 1000 --amount 4000 --proof proofs/new.proof");
+        fixture.assert_receipt("new", &acknowledgement);
+        fixture.get_json("redeem --account 1000 --amount 500 --config authority.toml");
+        fixture.restart_validator();
+        fixture.assert_balance(1000, 6500);
+        fixture.cluster.stop_all();
+        let report = fixture.audit_history(DATA_DIRECTORY);
+        assert_eq!(report["transfer_count"], transfer_count + 3);
+        assert_eq!(
+            report["supply"],
+            (1000 * INITIAL_BALANCE + 2500).to_string()
+        );
+    }
 }
 
 #[test]
 fn restores_results_from_an_old_journal_without_paying_again() {
-    let fixture = Fixture::start();
-    let expected = fixture.read_file("payments.results.csv");
-    for has_results in [true, false] {
-        if !has_results {
-            fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        let expected = fixture.read_file("payments.results.csv");
+        for has_results in [true, false] {
+            if !has_results {
+                fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
+            }
+            fixture.get_json("transfer --file payments.csv");
+            assert_eq!(fixture.read_file("payments.results.csv"), expected);
+            fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
         }
-        fixture.get_json("transfer --file payments.csv");
-        assert_eq!(fixture.read_file("payments.results.csv"), expected);
-        fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
     }
+}
+
+#[test]
+fn pays_no_reference_of_release_0_2_0_again() {
+    let fixture = Fixture::start("0.2.0");
+    let pay_reference = |payer: u32, amount: u64| {
+        let payee = 700 + payer;
+        fixture.get_json(&format!(
+            "transfer --from {payer} --to {payee} --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
+        ))
+    };
+    for (name, payer, amount) in [
+        ("sealed", 0, 1),
+        ("unflushed", 0, 300),
+        ("interrupted", 3, 8),
+    ] {
+        let report = pay_reference(payer, amount);
+        assert_eq!(report["already_paid"], true, "{name}");
+        assert_eq!(
+            report["batch_id"],
+            fixture.read_acknowledgement(name)["batch_id"]
+        );
+    }
+    // The record has no result for this payment, whose batch expired.
+    assert_eq!(pay_reference(3, 7)["already_paid"], false);
+    fixture.get_json("transfer --file references.csv");
+    fixture.assert_balance(700, INITIAL_BALANCE + 321);
+    fixture.assert_balance(702, INITIAL_BALANCE + 110);
+    fixture.assert_balance(703, INITIAL_BALANCE + 15);
 }

@@ -52,6 +52,7 @@ stop_validators() {
 # Usage: create_network NAME VALIDATOR_COUNT
 create_network() {
     mkdir -p "$work_directory/$1" && cd "$work_directory/$1"
+    export SALTMARSH_STATE_DIRECTORY=$PWD/state
     saltmarsh devnet --output-directory . --validators "$2" --block-interval-ms 20 \
         --checkpoint-interval-blocks 32 > "../$1.log" &
     process_ids=($!)
@@ -61,17 +62,36 @@ create_network() {
     start_validators
 }
 
+# Usage: format_reference NUMBER
+format_reference() {
+    printf '97ed4827-7b6f-4491-a06f-%012d' "$1"
+}
+
 # Usage: send_transfer NAME AMOUNT
 send_transfer() {
     saltmarsh transfer --from 0 --to 700 --amount "$2" --proof "proofs/$1.proof" \
-        --reference 97ed4827-7b6f-4491-a06f-b548d5a7512d --json > "$1.json"
+        --reference "$(format_reference "$2")" --json > "$1.json"
+}
+
+# Leaves two payments without a result in the payment record. Only the one of 8 minor units executes.
+interrupt_transfers() {
+    local amount arguments timestamp
+    stop_validators TERM
+    for amount in 7 8; do
+        timestamp=$(printf '%012x' "$(date +%s%3N)")
+        arguments=(transfer --from 3 --to 703 --amount "$amount" --reference "$(format_reference "$amount")"
+            --batch-id "${timestamp:0:8}-${timestamp:8}-7000-8000-00000000000$amount")
+        saltmarsh "${arguments[@]}" --timeout-s 1 && exit 1
+    done
+    start_validators
+    SALTMARSH_STATE_DIRECTORY=$work_directory/other-state saltmarsh "${arguments[@]}" --json > interrupted.json
 }
 
 # Usage: wait_for_blocks BLOCK_COUNT
 wait_for_blocks() {
     local height
     height=$(saltmarsh balance 0 --json | get_field finalized_height)
-    saltmarsh balance 0 --min-height $((height + $1)) --timeout-s 300
+    saltmarsh balance 0 --min-height $((height + $1)) --timeout-s 600
 }
 
 rotate_keys() {
@@ -90,7 +110,7 @@ replace_machine() {
     saltmarsh validator request update --id 0 --new-keys --config replacement/node.toml
     saltmarsh validator sign request.json --administration-key administration/0.key
     # The only validator lacks the next epoch's keys, so it may not confirm the change.
-    saltmarsh governance submit update.json --timeout-s 3 || true
+    saltmarsh governance submit update.json --allow-stall --timeout-s 3 || true
     stop_validators TERM
     rm -r validators/0/keys validators/0/data/wal
     mv replacement/keys validators/0
@@ -128,7 +148,14 @@ saltmarsh issue --account 1000 --amount 5000 --config authority.toml
 saltmarsh redeem --account 1000 --amount 2000 --config authority.toml
 printf 'payer,payee,amount_EUR,note\n1,701,12.50,Invoice 17\n2,701,1000,Rent\n' > payments.csv
 saltmarsh transfer --file payments.csv
+printf 'payer,payee,amount_EUR,reference\n1,702,0.50,%s\n2,702,0.60,%s\n' \
+    "$(format_reference 50)" "$(format_reference 60)" > references.csv
+saltmarsh transfer --file references.csv
+printf 'Payer,Payee,Amount EUR,EndToEndId\n1,704,0.70,E2E-0001\n2,704,0.80,E2E-0002\n' > text-references.csv
+saltmarsh transfer --file text-references.csv
+interrupt_transfers
 rotate_keys
+wait_for_blocks 960
 wait_until compgen -G 'validators/0/data/account-index/*'
 replace_machine
 send_transfer open 20
