@@ -709,6 +709,10 @@ OUTCOMES = (
     "not_authorized",
     "unknown_participant",
     "number_mismatch",
+    "duplicate_reference",
+    "stale_guard",
+    "guard_mismatch",
+    "guard_required",
 )
 
 
@@ -798,7 +802,10 @@ def read_transfer(reader: Reader) -> Transfer:
 
 def read_operation(reader: Reader) -> JsonObject:
     """Decode an `Operation` into its fields as they are reported."""
-    kind = reader.read_kind("operation kind", 5)
+    kind = reader.read_kind("operation kind", 6)
+    if kind == 5:
+        is_required = reader.read_kind("is_guard_required", 2) == 1
+        return {"kind": "set_guard_policy", "is_guard_required": is_required}
     if kind == 3:
         return {"kind": "validator_change", "size_bytes": len(reader.read_bytes(12_000_000))}
     if kind == 2:

@@ -70,6 +70,9 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             public_key,
             possession_proof: None,
         },
+        Operation::SetGuardPolicy {
+            is_guard_required: true,
+        },
         Operation::OpenAccounts {
             owner: ParticipantId(1),
             first_account: AccountId(20),

@@ -20,6 +20,10 @@ Outcome: TypeAlias = Literal[
     "not_authorized",
     "unknown_participant",
     "number_mismatch",
+    "duplicate_reference",
+    "stale_guard",
+    "guard_mismatch",
+    "guard_required",
 ]
 
 

@@ -28,7 +28,7 @@ def load_vectors(prefix):
     return vectors
 
 
-VECTORS = load_vectors("") + load_vectors("version-2/")
+VECTORS = load_vectors("") + load_vectors("version-2/") + load_vectors("version-3/")
 
 # An invalid vector must fail the check that it was built for, not an unrelated one.
 ERROR_PATTERNS = {

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
-    AccountId, Batch, BatchContent, BatchId, BatchKey, DecodeError, Digest, ExecutedBatch, Header,
-    Height, Operation, Outcome, ParticipantId, Reference, Transfer, json,
+    AccountId, Batch, BatchContent, BatchId, BatchKey, DecodeError, Digest, ExecutedBatch, Guard,
+    Header, Height, Operation, Outcome, ParticipantId, Reference, Transfer, json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,9 @@ pub enum OperationJson {
         #[serde(with = "json::hex_bytes")]
         change: Bytes,
     },
+    SetGuardPolicy {
+        is_guard_required: bool,
+    },
 }
 
 impl From<Operation> for OperationJson {
@@ -118,6 +121,9 @@ impl From<Operation> for OperationJson {
                 account_count,
             },
             Operation::ChangeValidators(change) => Self::ChangeValidators { change },
+            Operation::SetGuardPolicy { is_guard_required } => {
+                Self::SetGuardPolicy { is_guard_required }
+            }
         }
     }
 }
@@ -153,17 +159,32 @@ impl From<OperationJson> for Operation {
                 account_count,
             },
             OperationJson::ChangeValidators { change } => Self::ChangeValidators(change),
+            OperationJson::SetGuardPolicy { is_guard_required } => {
+                Self::SetGuardPolicy { is_guard_required }
+            }
         }
     }
 }
 
-/// A signed batch. It has either `transfers` or `operation`.
+/// The prefix of its reference log against which the signer has checked a batch's references.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct GuardJson {
+    pub height: Height,
+    /// The number of the log's entries in the blocks up to and including `height`.
+    pub reference_count: u64,
+}
+
+/// A signed batch. It has either `transfers`, with an optional `guard`, or `operation`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BatchJson {
     pub participant: ParticipantId,
     pub batch_id: BatchId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard: Option<GuardJson>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transfers: Option<Vec<TransferJson>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -174,7 +195,7 @@ pub struct BatchJson {
     /// The body of transfers is `participant` (4 bytes, big-endian), `batch_id` (16 bytes), a zero
     /// byte, the transfer count, and each transfer: `payer`, `payee`, `amount`, and either a zero
     /// byte or the byte 1 and the 16 bytes of `reference`. The count, accounts and amount are
-    /// unsigned LEB128. `docs/proof-format.md` defines the body of an operation.
+    /// unsigned LEB128. `docs/proof-format.md` defines the other bodies.
     #[serde(with = "json::hex_bytes")]
     pub signature: Bytes,
 }
@@ -182,7 +203,8 @@ pub struct BatchJson {
 impl From<&Batch> for BatchJson {
     fn from(batch: &Batch) -> Self {
         let (transfers, operation) = match batch.content() {
-            BatchContent::Transfers(transfers) => (
+            BatchContent::Transfers(transfers)
+            | BatchContent::GuardedTransfers { transfers, .. } => (
                 Some(transfers.iter().copied().map(Into::into).collect()),
                 None,
             ),
@@ -191,6 +213,10 @@ impl From<&Batch> for BatchJson {
         Self {
             participant: batch.key().participant,
             batch_id: batch.key().id,
+            guard: batch.content().guard().map(|guard| GuardJson {
+                height: guard.height,
+                reference_count: guard.reference_count,
+            }),
             transfers,
             operation,
             signature: batch.signature().clone(),
@@ -202,15 +228,28 @@ impl TryFrom<BatchJson> for Batch {
     type Error = DecodeError;
 
     fn try_from(json: BatchJson) -> Result<Self, DecodeError> {
-        let content = match (json.transfers, json.operation) {
-            (Some(transfers), None) => {
-                BatchContent::Transfers(transfers.into_iter().map(Into::into).collect())
+        let content = match (json.transfers, json.guard, json.operation) {
+            (Some(transfers), guard, None) => {
+                let transfers = transfers.into_iter().map(Into::into).collect();
+                match guard {
+                    Some(GuardJson {
+                        height,
+                        reference_count,
+                    }) => BatchContent::GuardedTransfers {
+                        guard: Guard {
+                            height,
+                            reference_count,
+                        },
+                        transfers,
+                    },
+                    None => BatchContent::Transfers(transfers),
+                }
             }
-            (None, Some(operation)) => BatchContent::Operation(Box::new(operation.into())),
+            (None, None, Some(operation)) => BatchContent::Operation(Box::new(operation.into())),
             _ => {
                 return Err(DecodeError::invalid(
                     "batch",
-                    "expected exactly one of transfers and operation",
+                    "expected exactly one of transfers and operation, and a guard only with transfers",
                 ));
             }
         };

@@ -54,3 +54,16 @@ pub struct SupplyResponse {
     pub participant_count: u32,
     pub finalized_height: Height,
 }
+
+/// The end of a signer's reference log: its transfers since protocol version 3 that have a reference
+/// and whose outcome is not a guard rejection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ReferenceLogResponse {
+    pub reference_count: u64,
+    /// The height of the last entry, or 0.
+    pub last_height: Height,
+    /// Whether the signer has forbidden batches without a guard.
+    pub is_guard_required: bool,
+    pub finalized_height: Height,
+}

@@ -18,6 +18,8 @@ pub const ACCOUNT: &str = "/v1/accounts/{account}";
 pub const STATEMENT: &str = "/v1/accounts/{account}/statement";
 /// Returns `ParticipantResponse`.
 pub const PARTICIPANT: &str = "/v1/participants/{participant}";
+/// Returns `ReferenceLogResponse`.
+pub const REFERENCE_LOG: &str = "/v1/participants/{participant}/references";
 /// Returns `SupplyResponse`.
 pub const SUPPLY: &str = "/v1/supply";
 /// `BlockQuery`; returns `BlockResponse` or an encoded `ExecutedBlock`. `height` is a

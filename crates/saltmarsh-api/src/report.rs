@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, Digest, Epoch, Height, NetworkId, Outcome, ParticipantId,
-    VerifiedProof, json,
+    AccountId, BatchId, Digest, Epoch, Height, NetworkId, Outcome, ParticipantId, VerifiedProof,
+    json,
 };
 use serde::Serialize;
 
@@ -98,11 +98,9 @@ impl ProofReport {
 fn list_receipts(proof: &VerifiedProof) -> Vec<ReceiptReport> {
     let mut operations: BTreeMap<_, _> = proof
         .list_batches()
-        .filter_map(|batch| match batch.content() {
-            BatchContent::Operation(operation) => {
-                Some((batch.digest(), OperationJson::from((**operation).clone())))
-            }
-            BatchContent::Transfers(_) => None,
+        .filter_map(|batch| {
+            let operation = batch.content().operation()?.clone();
+            Some((batch.digest(), OperationJson::from(operation)))
         })
         .collect();
     proof

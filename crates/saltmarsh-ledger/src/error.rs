@@ -2,7 +2,7 @@
 
 use saltmarsh_types::{
     AccountId, BatchKey, DecodeError, Digest, GovernanceError, Height, NetworkId, ParticipantId,
-    UnsupportedProtocol, View,
+    ProtocolVersion, UnsupportedProtocol, View,
 };
 
 /// The reason why a batch cannot be part of a block.
@@ -39,6 +39,8 @@ pub enum BatchError {
         size_bytes: u64,
         max_block_bytes: u64,
     },
+    #[error("the batch needs protocol_version {0}, which the network has not reached")]
+    ProtocolTooOld(ProtocolVersion),
     #[error("the operation opens accounts beyond max_accounts {0}")]
     TooManyAccounts(u64),
     #[error("the validator set change does not apply: {0}")]

@@ -13,7 +13,7 @@ use saltmarsh_types::{
 use crate::admission::{check_admission, verify_signatures};
 use crate::balances::Balances;
 use crate::state::{BlockState, is_expired};
-use crate::{BatchError, OwnedRange, Supply, VerifiedBatch};
+use crate::{BatchError, OwnedRange, ReferenceLog, Supply, VerifiedBatch};
 
 /// An account after the finalized block at `height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -104,6 +104,10 @@ impl FinalizedState {
     /// Returns the key of a participant or of the authority.
     pub fn get_public_key(&self, signer: ParticipantId) -> Option<&PublicKey> {
         self.state.registry.get_public_key(signer)
+    }
+
+    pub fn get_reference_log(&self, signer: ParticipantId) -> ReferenceLog {
+        self.state.reference_logs.get_log(signer)
     }
 
     /// Returns the owner of `account`, which never changes.

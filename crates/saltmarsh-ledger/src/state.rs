@@ -10,6 +10,7 @@ use saltmarsh_types::{
 };
 
 use crate::deduplication::DeduplicationWindow;
+use crate::references::ReferenceLogs;
 use crate::registry::Registry;
 
 const SALT_SEED_TAG: &[u8; 8] = b"SM1:SEED";
@@ -49,6 +50,7 @@ pub(crate) struct BlockState {
     pub validator_set: ValidatorSet,
     pub registry: Registry,
     pub supply: Supply,
+    pub reference_logs: ReferenceLogs,
     /// The key of the account salts. Proofs and headers must not reveal it.
     pub salt_seed: Digest,
     /// The weight of the executed batches, from an arbitrary origin. Only the mempool reads it.

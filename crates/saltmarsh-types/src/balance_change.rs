@@ -37,7 +37,11 @@ impl Transfer {
             | Outcome::Overflow
             | Outcome::NotAuthorized
             | Outcome::UnknownParticipant
-            | Outcome::NumberMismatch => 0,
+            | Outcome::NumberMismatch
+            | Outcome::DuplicateReference
+            | Outcome::StaleGuard
+            | Outcome::GuardMismatch
+            | Outcome::GuardRequired => 0,
         };
         [
             BalanceChange {
@@ -61,11 +65,14 @@ pub fn list_balance_changes<'a>(
     outcomes: &'a [Outcome],
 ) -> impl Iterator<Item = BalanceChange> + 'a {
     let transfers = match content {
-        BatchContent::Transfers(transfers) => transfers.as_slice(),
+        BatchContent::Transfers(transfers) | BatchContent::GuardedTransfers { transfers, .. } => {
+            transfers.as_slice()
+        }
         BatchContent::Operation(operation) => match **operation {
             Operation::RegisterParticipant { .. }
             | Operation::RotateParticipantKey { .. }
             | Operation::OpenAccounts { .. }
+            | Operation::SetGuardPolicy { .. }
             | Operation::ChangeValidators(_) => &[],
         },
     };

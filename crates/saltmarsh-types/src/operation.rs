@@ -37,6 +37,8 @@ pub enum Operation {
     },
     /// An encoded validator set change, submitted as [`ParticipantId::GOVERNANCE`].
     ChangeValidators(Bytes),
+    /// Sets whether the signer's own transfers are rejected unless their batch has a guard.
+    SetGuardPolicy { is_guard_required: bool },
 }
 
 /// Returns the message with which the holder of `public_key` accepts it as the key of `participant`.
@@ -108,6 +110,10 @@ impl Encode for Operation {
                 output.push(3);
                 write_bytes(output, change);
             }
+            Self::SetGuardPolicy { is_guard_required } => {
+                output.push(5);
+                is_guard_required.encode(output);
+            }
         }
     }
 }
@@ -133,6 +139,9 @@ impl Decode for Operation {
             3 => Self::ChangeValidators(
                 reader.read_bytes("validator change length", MAX_VALIDATOR_CHANGE_BYTES)?,
             ),
+            5 => Self::SetGuardPolicy {
+                is_guard_required: reader.read()?,
+            },
             kind => return Err(DecodeError::unsupported("operation kind", kind)),
         })
     }

@@ -29,11 +29,19 @@ pub enum Outcome {
     UnknownParticipant = 6,
     /// The participant or account number to create is not the next unused one.
     NumberMismatch = 7,
+    /// The signer's reference log has the reference above the guard's height.
+    DuplicateReference = 8,
+    /// The log has entries above the guard's height that are too old for the ledger to check.
+    StaleGuard = 9,
+    /// The log has another length at the guard's height than the guard states.
+    GuardMismatch = 10,
+    /// The signer has forbidden batches without a guard.
+    GuardRequired = 11,
 }
 
 impl Outcome {
     /// Every outcome, indexed by its code.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 12] = [
         Self::Settled,
         Self::PayerNotOwned,
         Self::UnknownAccount,
@@ -42,10 +50,22 @@ impl Outcome {
         Self::NotAuthorized,
         Self::UnknownParticipant,
         Self::NumberMismatch,
+        Self::DuplicateReference,
+        Self::StaleGuard,
+        Self::GuardMismatch,
+        Self::GuardRequired,
     ];
 
     pub fn is_settled(self) -> bool {
         self == Self::Settled
+    }
+
+    /// Whether the transfer was rejected before it could enter its signer's reference log.
+    pub fn is_guard_rejection(self) -> bool {
+        matches!(
+            self,
+            Self::DuplicateReference | Self::StaleGuard | Self::GuardMismatch | Self::GuardRequired
+        )
     }
 }
 

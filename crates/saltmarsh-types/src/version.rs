@@ -18,9 +18,12 @@ impl_struct_codec!(ProtocolVersion { 0 });
 impl ProtocolVersion {
     /// The protocol of release 0.1.0.
     pub const V1: Self = Self(1);
+    /// The protocol of release 0.2.0.
     pub const V2: Self = Self(2);
+    /// Adds guarded batches.
+    pub const V3: Self = Self(3);
     /// The version of new networks.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
     /// The versions whose epochs this build can execute.
     pub const SUPPORTED: RangeInclusive<Self> = Self::V1..=Self::LATEST;
 

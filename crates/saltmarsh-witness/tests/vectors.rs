@@ -31,6 +31,7 @@ fn list_vectors() -> Vec<Vector> {
     list_directory_vectors("")
         .into_iter()
         .chain(version_2_vectors)
+        .chain(list_directory_vectors("version-3/"))
         .collect()
 }
 

@@ -92,11 +92,12 @@ impl CheckpointJob {
     }
 }
 
-/// Encodes the authority key, the participants and the deduplication window.
+/// Encodes the authority key, the participants, the deduplication window and the reference logs.
 fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
     let mut output = state.registry.authority_key.to_bytes();
     write_list(&mut output, &state.registry.participants);
     state.window.encode(state.header.height, &mut output);
+    state.reference_logs.encode(&mut output);
     let output = Bytes::from(output);
     output
         .chunks(METADATA_CHUNK_BYTES)

@@ -7,6 +7,7 @@ use saltmarsh_types::{DecodeError, Genesis, MAX_PARTICIPANTS, Reader};
 
 use super::manifest::Metadata;
 use crate::deduplication::DeduplicationWindow;
+use crate::references::ReferenceLogs;
 use crate::registry::{Ownership, Registry};
 use crate::state::{BlockState, CheckpointRoot};
 use crate::{Ledger, SnapshotError, SnapshotManifest};
@@ -72,6 +73,7 @@ fn decode_state(
         ownership,
     };
     let window = DeduplicationWindow::decode(header.height, &mut reader)?;
+    let reference_logs = ReferenceLogs::decode(&mut reader)?;
     reader.finish()?;
     let digest = header.compute_digest();
     let latest_checkpoint = Arc::new(CheckpointRoot {
@@ -89,6 +91,7 @@ fn decode_state(
         registry,
         supply,
         salt_seed,
+        reference_logs,
         receipts_tree: None,
         window,
         latest_checkpoint,

@@ -91,7 +91,7 @@ fn version_1_network_moves_to_version_2_at_an_epoch_boundary() {
 fn executes_no_block_of_an_unsupported_version() {
     let mut fixture = Fixture::default();
     let mut block = fixture.build_child(&fixture.get_head(), &[]);
-    fixture.change_protocol(ProtocolVersion(3), |_| {});
+    fixture.change_protocol(ProtocolVersion(4), |_| {});
     let (parent, view) = (fixture.get_head(), fixture.allocate_view());
     assert_eq!(
         fixture
@@ -100,7 +100,7 @@ fn executes_no_block_of_an_unsupported_version() {
         None
     );
     (block.header.parent, block.header.view) = (parent, view);
-    let expected = UnsupportedProtocol(ProtocolVersion(3));
+    let expected = UnsupportedProtocol(ProtocolVersion(4));
     assert_eq!(fixture.ledger.validate_block(&block), Err(expected.into()));
 }
 
@@ -116,7 +116,7 @@ fn checkpoints_keep_their_period_after_the_block_interval_changes() {
             .parameters()
             .block_interval_ms;
         if height == 2049 {
-            fixture.change_protocol(ProtocolVersion::V2, |parameters| {
+            fixture.change_protocol(ProtocolVersion::LATEST, |parameters| {
                 parameters.block_interval_ms = 50
             });
         } else {

@@ -7,6 +7,7 @@ mod execution;
 mod fixture;
 mod forwarding;
 mod governance;
+mod guards;
 mod load_model;
 mod mempool;
 mod overload;

@@ -149,7 +149,7 @@ impl Run {
             self.key_generation += 1;
             build_key_rotation(&validators, id, self.key_generation)
         } else if fault == Fault::ProtocolChange {
-            build_protocol_change(&validators, ProtocolVersion::V2, |parameters| {
+            build_protocol_change(&validators, ProtocolVersion::LATEST, |parameters| {
                 parameters.block_interval_ms = choose_value(&mut self.random, [50, 100, 400]);
                 parameters.term_duration_ms = choose_value(&mut self.random, [400, 1000]);
             })

@@ -9,6 +9,7 @@ mod certificates;
 mod claims;
 mod manifest;
 mod version_2;
+mod version_3;
 mod writer;
 
 use std::path::PathBuf;
@@ -27,7 +28,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (write_vectors, output_directory): (fn(&mut Writer), _) = match &arguments[..] {
         [version, directory] if version == "1" => (write_version_1_vectors, directory),
         [version, directory] if version == "2" => (version_2::write_vectors, directory),
-        _ => return Err("usage: generate_test_vectors 1|2 OUTPUT_DIRECTORY".into()),
+        [version, directory] if version == "3" => (version_3::write_vectors, directory),
+        _ => return Err("usage: generate_test_vectors 1|2|3 OUTPUT_DIRECTORY".into()),
     };
     let mut writer = Writer::create(PathBuf::from(output_directory))?;
     write_vectors(&mut writer);

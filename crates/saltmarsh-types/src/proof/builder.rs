@@ -7,9 +7,9 @@ use saltmarsh_crypto::{Digest, Signature, generate_salts};
 
 use super::multiproof::PathNodes;
 use crate::{
-    AccountId, AccountRecord, BalanceClaims, Batch, BatchKey, BlockClaim, ClaimedHeader,
-    ClaimedReceipts, Claims, ExecutedBlock, Header, Height, Receipt, ReceiptClaim, StateSummary,
-    hash_account_leaves, hash_history_leaf, hash_receipts,
+    AccountId, AccountRecord, BalanceClaims, Batch, BatchContent, BatchKey, BlockClaim,
+    ClaimedHeader, ClaimedReceipts, Claims, ExecutedBlock, Header, Height, Receipt, ReceiptClaim,
+    StateSummary, hash_account_leaves, hash_history_leaf, hash_receipts,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -126,7 +126,11 @@ impl ClaimsBuilder {
                 height: block.header.height,
                 key: *key,
             })?;
-        let batch = Batch::assemble(*key, executed.batch.content(), |_| Signature::new())
+        let content = match executed.batch.content().clone() {
+            BatchContent::GuardedTransfers { transfers, .. } => BatchContent::Transfers(transfers),
+            content => content,
+        };
+        let batch = Batch::assemble(*key, &content, |_| Signature::new())
             .expect("the content of a batch is well formed");
         let claim = ReceiptClaim {
             position: executed.first_receipt_index as u16,

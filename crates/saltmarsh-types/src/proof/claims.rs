@@ -139,7 +139,7 @@ pub enum ClaimedReceipts {
         receipt: Receipt,
         salt: Salt,
     },
-    /// All receipts of `batch`. Its signature is empty, because no receipt authenticates it.
+    /// All receipts of `batch`. It lacks its signature and guard, which no receipt authenticates.
     Batch {
         batch: Batch,
         /// [`Batch::derive_salt_key`] of the signed batch.
@@ -179,6 +179,9 @@ impl Decode for ClaimedReceipts {
             }),
             1 => {
                 let batch: Batch = reader.read()?;
+                if batch.content().guard().is_some() {
+                    return Err(DecodeError::invalid("claimed batch", "it has a guard"));
+                }
                 let salt_key = reader.read()?;
                 let outcomes = read_outcomes(reader, batch.receipt_count())?;
                 Ok(Self::Batch {

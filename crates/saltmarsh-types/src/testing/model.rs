@@ -42,7 +42,7 @@ impl LedgerModel {
     /// Executes a valid batch of `signer`, and returns one outcome per receipt.
     ///
     /// # Panics
-    /// Panics on a registration or a key rotation, because the model has no keys.
+    /// Panics on a registration, a key rotation or a guard, because the model has no keys or heights.
     pub fn execute_batch(&mut self, signer: ParticipantId, content: &BatchContent) -> Vec<Outcome> {
         match content {
             BatchContent::Transfers(transfers) => transfers
@@ -50,6 +50,7 @@ impl LedgerModel {
                 .map(|transfer| self.execute_transfer(signer, transfer))
                 .collect(),
             BatchContent::Operation(operation) => vec![self.execute_operation(signer, operation)],
+            BatchContent::GuardedTransfers { .. } => panic!("the model does not support guards"),
         }
     }
 

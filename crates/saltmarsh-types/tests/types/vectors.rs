@@ -38,6 +38,7 @@ fn check_verdicts(subdirectory: &str, expected_counts: (usize, usize)) {
 fn every_vector_has_its_recorded_verdict() {
     check_verdicts("", (155, 115));
     check_verdicts("version-2", (15, 7));
+    check_verdicts("version-3", (8, 1));
 }
 
 #[test]
@@ -83,11 +84,16 @@ fn version_1_files_keep_their_json_form() {
 
 #[test]
 fn recorded_batches_keep_their_digests_and_signatures() {
-    let genesis: Genesis = load_json("anchors/genesis.json");
-    let batches = load_json::<Manifest>("manifest.json").batches;
-    assert_eq!(batches.len(), 3);
+    check_batches("", 3);
+    check_batches("version-3/", 1);
+}
+
+fn check_batches(prefix: &str, expected_count: usize) {
+    let genesis: Genesis = load_json(&format!("{prefix}anchors/genesis.json"));
+    let batches = load_json::<Manifest>(&format!("{prefix}manifest.json")).batches;
+    assert_eq!(batches.len(), expected_count);
     for vector in batches {
-        let batch: Batch = read_binary(get_directory(), &vector.file).unwrap();
+        let batch: Batch = read_binary(&get_directory().join(prefix), &vector.file).unwrap();
         let public_key = match batch.key().participant {
             ParticipantId::AUTHORITY => &genesis.fields().authority_key,
             ParticipantId(index) => &genesis.fields().participants[index as usize].public_key,

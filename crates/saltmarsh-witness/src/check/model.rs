@@ -1,11 +1,50 @@
 //! The sequential ledger model of `docs/ledger.md`, for participants' transfers.
 
+use std::collections::HashMap;
+
 use crate::event::{FeedEntry, FeedFilter};
 use crate::format::batch::{
-    INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED,
-    SETTLED, Transfer, UNKNOWN_ACCOUNT,
+    DUPLICATE_REFERENCE, GUARD_MISMATCH, Guard, INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT,
+    NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED, SETTLED, STALE_GUARD, Transfer,
+    UNKNOWN_ACCOUNT,
 };
 use crate::format::validators::Genesis;
+
+const GUARD_WINDOW_BLOCKS: u64 = 64;
+
+/// One signer's whole reference log.
+#[derive(Default)]
+pub struct ReferenceLog {
+    entry_heights: Vec<u64>,
+    last_heights: HashMap<[u8; 16], u64>,
+}
+
+impl ReferenceLog {
+    /// Returns the guard rejection of a transfer at `height`, or else logs its `reference`.
+    pub fn append_reference(
+        &mut self,
+        height: u64,
+        guard: Option<Guard>,
+        reference: [u8; 16],
+    ) -> Result<(), Outcome> {
+        if let Some(guard) = guard {
+            let checked_count = self
+                .entry_heights
+                .partition_point(|&entry| entry <= guard.height);
+            let first_unchecked = self.entry_heights.get(checked_count);
+            if first_unchecked.is_some_and(|entry| entry + GUARD_WINDOW_BLOCKS < height) {
+                return Err(STALE_GUARD);
+            } else if checked_count as u64 != guard.reference_count {
+                return Err(GUARD_MISMATCH);
+            } else if self.last_heights.get(&reference) > Some(&guard.height) {
+                return Err(DUPLICATE_REFERENCE);
+            }
+        }
+        self.entry_heights.push(height);
+        self.last_heights.insert(reference, height);
+        Ok(())
+    }
+}
 
 pub struct Accounts {
     owners: Vec<u32>,

@@ -7,13 +7,11 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use rayon::prelude::*;
 
-use super::model::Accounts;
+use super::model::{Accounts, ReferenceLog};
 use super::queries::Queries;
 use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
-use crate::format::batch::{
-    Batch, BatchKey, GOVERNANCE_PARTICIPANT, OUTCOME_NAMES, build_batch_message,
-};
+use crate::format::batch::{Batch, BatchKey, GOVERNANCE_PARTICIPANT, OUTCOME_NAMES};
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
 use crate::format::merkle::{Accumulator, hash_leaf};
@@ -34,6 +32,10 @@ pub struct Ledger<'a> {
     pub genesis_supply: u128,
     pub queries: Queries,
     accounts: Accounts,
+    /// By signer.
+    reference_logs: HashMap<u32, ReferenceLog>,
+    /// The first epoch with protocol version 3, in which the logs start.
+    first_logged_epoch: u64,
     history: Accumulator,
     outcome_counts: [u64; OUTCOME_NAMES.len()],
 }
@@ -49,6 +51,8 @@ impl<'a> Ledger<'a> {
             genesis_supply: accounts.compute_supply(),
             queries,
             accounts,
+            reference_logs: HashMap::new(),
+            first_logged_epoch: 0,
             history: Accumulator::default(),
             outcome_counts: Default::default(),
         }
@@ -59,6 +63,13 @@ impl<'a> Ledger<'a> {
         let (transitions, finalization) = <(Vec<Vec<u8>>, Vec<u8>)>::deserialize_reader(&mut file)?;
         let mut set = self.genesis.build_validator_set();
         for transition in &transitions {
+            if set
+                .protocol
+                .as_ref()
+                .is_none_or(|protocol| protocol.version < 3)
+            {
+                self.first_logged_epoch = set.epoch + 1;
+            }
             set = Reader::decode_all(transition, |reader| set.verify_transition(reader))?;
         }
         let tip = Reader::decode_all(&finalization, |reader| set.verify_finalization(reader))?;
@@ -143,8 +154,15 @@ impl<'a> Ledger<'a> {
             for (transfer_index, (&transfer, &outcome)) in
                 (0..).zip(batch.transfers.iter().zip(outcomes))
             {
-                has_expected_outcomes &=
-                    self.accounts.execute_transfer(key.participant, &transfer) == outcome;
+                let log = self.reference_logs.entry(key.participant).or_default();
+                let expected = transfer
+                    .reference
+                    .filter(|_| block.header.epoch >= self.first_logged_epoch)
+                    .and_then(|reference| {
+                        log.append_reference(height, batch.guard, reference).err()
+                    })
+                    .unwrap_or_else(|| self.accounts.execute_transfer(key.participant, &transfer));
+                has_expected_outcomes &= expected == outcome;
                 self.outcome_counts[usize::from(outcome)] += 1;
                 entries.push(FeedEntry {
                     cursor: (height, first_index + u32::from(transfer_index)),
@@ -220,7 +238,7 @@ fn verify_batch_signature(genesis: &Genesis, batch: &Batch) -> Result<bool> {
         key.participant != u32::MAX && !batch.transfers.is_empty(),
         "batch {key} is an operation or is signed by the authority, which the model does not support"
     );
-    let message = build_batch_message(&genesis.network_id, &batch.digest);
+    let message = batch.build_signed_message(&genesis.network_id);
     Ok(genesis
         .participants
         .get(key.participant as usize)

@@ -25,7 +25,10 @@ pub const UNKNOWN_ACCOUNT: Outcome = 2;
 pub const INSUFFICIENT_FUNDS: Outcome = 3;
 pub const OVERFLOW: Outcome = 4;
 pub const NOT_AUTHORIZED: Outcome = 5;
-pub const OUTCOME_NAMES: [&str; 8] = [
+pub const DUPLICATE_REFERENCE: Outcome = 8;
+pub const STALE_GUARD: Outcome = 9;
+pub const GUARD_MISMATCH: Outcome = 10;
+pub const OUTCOME_NAMES: [&str; 12] = [
     "settled",
     "payer_not_owned",
     "unknown_account",
@@ -34,6 +37,10 @@ pub const OUTCOME_NAMES: [&str; 8] = [
     "not_authorized",
     "unknown_participant",
     "number_mismatch",
+    "duplicate_reference",
+    "stale_guard",
+    "guard_mismatch",
+    "guard_required",
 ];
 
 pub fn parse_outcome(name: &str) -> Result<Outcome> {
@@ -131,11 +138,18 @@ pub fn build_batch_message(network_id: &Digest, batch_digest: &Digest) -> Vec<u8
     [b"SM1:BTCH".as_slice(), network_id, batch_digest].concat()
 }
 
+#[derive(Clone, Copy)]
+pub struct Guard {
+    pub height: u64,
+    pub reference_count: u64,
+}
+
 pub struct Batch {
     pub key: BatchKey,
     pub digest: Digest,
     /// Empty for an operation.
     pub transfers: Vec<Transfer>,
+    pub guard: Option<Guard>,
     pub signature: Vec<u8>,
 }
 
@@ -143,22 +157,50 @@ impl Batch {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
         let start = reader.remaining;
         let key = BatchKey::decode(reader)?;
-        let mut transfers = Vec::new();
+        let (mut transfers, mut guard) = (Vec::new(), None);
         match reader.read_u8()? {
-            0 => {
+            kind @ (0 | 2) => {
+                if kind == 2 {
+                    guard = Some(Guard {
+                        height: reader.read_u64()?,
+                        reference_count: reader.read_u64()?,
+                    });
+                }
                 transfers = reader.read_list(MAX_TRANSFER_COUNT, Transfer::decode)?;
                 ensure!(!transfers.is_empty(), "batch {key} has no transfer");
+                ensure!(
+                    kind == 0 || transfers.iter().all(|item| item.reference.is_some()),
+                    "guarded batch {key} has a transfer without a reference"
+                );
             }
             1 => skip_operation(reader)?,
             kind => bail!("content kind {kind} is unknown"),
         }
-        let digest = hash_batch_body(reader.get_consumed_bytes(start));
+        let digest = match guard {
+            Some(_) => hash_batch_body(&encode_batch_body(key, &transfers)),
+            None => hash_batch_body(reader.get_consumed_bytes(start)),
+        };
         Ok(Self {
             key,
             digest,
             transfers,
+            guard,
             signature: reader.read_bytes(2420)?.to_vec(),
         })
+    }
+
+    pub fn build_signed_message(&self, network_id: &Digest) -> Vec<u8> {
+        let Some(guard) = self.guard else {
+            return build_batch_message(network_id, &self.digest);
+        };
+        let fields = [guard.height, guard.reference_count].map(u64::to_be_bytes);
+        [
+            b"SM3:GARD".as_slice(),
+            network_id,
+            &self.digest,
+            fields.as_flattened(),
+        ]
+        .concat()
     }
 
     pub fn count_receipts(&self) -> usize {
@@ -208,6 +250,7 @@ fn skip_operation(reader: &mut Reader) -> Result<()> {
             PublicKey::decode(reader)?;
             reader.read_bytes(2420).map(drop)
         }
+        5 => reader.read_option(|_| Ok(())).map(drop),
         kind => bail!("operation kind {kind} is unknown"),
     }
 }

@@ -164,8 +164,8 @@ fn read_receipt_claims(
             None => receipts.push(Receipt::decode(reader)?),
             Some(batch) => {
                 ensure!(
-                    batch.signature.is_empty(),
-                    "claimed batch {} has a signature",
+                    batch.signature.is_empty() && batch.guard.is_none(),
+                    "claimed batch {} has a signature or a guard",
                     batch.key
                 );
                 let salt_key = reader.read_array()?;

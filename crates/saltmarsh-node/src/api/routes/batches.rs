@@ -212,6 +212,7 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
         | BatchError::MissingPossessionProof(_)
         | BatchError::InvalidPossessionProof(_)
         | BatchError::TooLarge { .. }
+        | BatchError::ProtocolTooOld(_)
         | BatchError::TooManyAccounts(_) => ErrorCode::MalformedBatch,
         BatchError::InvalidValidatorChange(_) => ErrorCode::InvalidValidatorChange,
     };

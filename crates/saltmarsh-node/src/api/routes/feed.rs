@@ -21,7 +21,7 @@ use super::streaming::{build_streamed_response, insert_keepalives};
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::body::wrap_json;
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, read_account};
+use crate::api::services::history::{ChainReader, authorize_signer, read_account};
 use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
 use crate::api::state::capacity::Permit;
 
@@ -190,16 +190,7 @@ fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
         .account
         .filter(|&account| account != AccountId::ISSUANCE);
     match (query.participant, account) {
-        (Some(participant), _) => {
-            reader.context.authorize_participant(participant)?;
-            match reader.state().get_public_key(participant) {
-                Some(_) => Ok(()),
-                None => Err(ApiError::new(
-                    ErrorCode::ParticipantNotFound,
-                    format!("participant {participant} is not registered"),
-                )),
-            }
-        }
+        (Some(participant), _) => authorize_signer(reader, participant),
         (None, Some(account)) => read_account(reader, account).map(drop),
         (None, None) => reader.context.authorize_operator().map_err(|_| {
             let message =

@@ -3,15 +3,15 @@
 use axum::Json;
 use axum::response::Response;
 use saltmarsh_api::{
-    AccountRangeJson, AccountResponse, ErrorCode, ParticipantResponse, ReadQuery, SupplyResponse,
-    paths,
+    AccountRangeJson, AccountResponse, ErrorCode, ParticipantResponse, ReadQuery,
+    ReferenceLogResponse, SupplyResponse, paths,
 };
 use saltmarsh_types::{AccountId, ParticipantId};
 
 use super::extract::{Path, Query};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, read_account};
+use crate::api::services::history::{ChainReader, authorize_signer, read_account};
 
 /// Returns an account's owner and balance.
 #[utoipa::path(get, path = paths::ACCOUNT, params(("account" = u64, Path), ReadQuery),
@@ -67,6 +67,25 @@ fn read_participant(reader: &ChainReader, participant: ParticipantId) -> ApiResu
         accounts: accounts.collect(),
         finalized_height: reader.height(),
     })
+}
+
+/// Returns the length of the reference log of a participant or of the authority.
+#[utoipa::path(get, path = paths::REFERENCE_LOG, params(("participant" = u64, Path), ReadQuery),
+    responses((status = 200, description = "The end of the log", body = ReferenceLogResponse)))]
+pub(super) async fn get_reference_log(
+    context: RequestContext,
+    Path(participant): Path<ParticipantId>,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<ReferenceLogResponse>> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    authorize_signer(&reader, participant)?;
+    let log = reader.state().get_reference_log(participant);
+    Ok(Json(ReferenceLogResponse {
+        reference_count: log.end.reference_count,
+        last_height: log.end.height,
+        is_guard_required: log.is_guard_required,
+        finalized_height: reader.height(),
+    }))
 }
 
 /// Returns the money supply and the numbers of accounts and participants.

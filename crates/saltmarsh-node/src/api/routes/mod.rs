@@ -49,6 +49,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(batches::get_batch))
         .routes(routes!(ledger::get_account))
         .routes(routes!(ledger::get_participant))
+        .routes(routes!(ledger::get_reference_log))
         .routes(routes!(ledger::get_supply))
         .routes(routes!(statement::get_statement))
         .routes(routes!(feed::get_feed_page))

@@ -11,7 +11,8 @@ use saltmarsh_api::{BlockSelector, ErrorCode, MIN_HEIGHT_WAIT_MS};
 use saltmarsh_ledger::{AccountState, ExecutionStatus, FinalizedState};
 use saltmarsh_storage::{BlockStore, FoundBatch, Lookup, StorageError};
 use saltmarsh_types::{
-    AccountId, BatchKey, Epoch, Finalization, Header, Height, Transition, ValidatorSet,
+    AccountId, BatchKey, Epoch, Finalization, Header, Height, ParticipantId, Transition,
+    ValidatorSet,
 };
 
 use super::context::RequestContext;
@@ -173,6 +174,18 @@ impl ChainReader {
                     .map_or(BatchSearch::Expired, BatchSearch::Executed))
             }
         }
+    }
+}
+
+/// Fails unless the access token includes `signer`, and it is a participant or the authority.
+pub fn authorize_signer(reader: &ChainReader, signer: ParticipantId) -> ApiResult<()> {
+    reader.context.authorize_participant(signer)?;
+    match reader.state().get_public_key(signer) {
+        Some(_) => Ok(()),
+        None => Err(ApiError::new(
+            ErrorCode::ParticipantNotFound,
+            format!("participant {signer} is not registered"),
+        )),
     }
 }
 

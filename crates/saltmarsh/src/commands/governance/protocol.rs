@@ -69,7 +69,8 @@ impl ProtocolArguments {
             .map_or(current.protocol_version(), ProtocolVersion);
         ensure!(
             version != ProtocolVersion::V1 || current.protocol_version() != ProtocolVersion::V1,
-            "protocol version 1 has fixed parameters; add --protocol-version 2"
+            "protocol version 1 has fixed parameters; add --protocol-version {}",
+            ProtocolVersion::LATEST
         );
         let mut table = serde_json::to_value(current.parameters())?;
         for (index, (name, value)) in self.parameter.iter().enumerate() {

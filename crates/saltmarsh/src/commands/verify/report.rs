@@ -114,6 +114,9 @@ fn print_receipt(report: &ReceiptReport) -> Result<()> {
             )
         }
         (_, Some(OperationJson::ChangeValidators { .. })) => "validator set change".into(),
+        (_, Some(OperationJson::SetGuardPolicy { is_guard_required })) => {
+            format!("guard policy with is_guard_required {is_guard_required}")
+        }
         (None, None) => format!(
             "operation with batch digest {}",
             report

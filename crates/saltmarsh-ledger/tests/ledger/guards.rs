@@ -1,0 +1,285 @@
+//! Guarded batches and the reference logs.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use saltmarsh_ledger::BatchError;
+use saltmarsh_types::Outcome::{
+    DuplicateReference, GuardMismatch, GuardRequired, InsufficientFunds, Settled, StaleGuard,
+};
+use saltmarsh_types::testing::{TestConfig, build_transfer};
+use saltmarsh_types::{
+    Batch, BatchContent, Decode, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, Operation, Outcome,
+    ParticipantId, ProtocolVersion, Reference, Transfer,
+};
+
+use crate::fixture::{Fixture, INITIAL_BALANCE, build_checkpoint_config, build_config};
+
+/// `guard` is (height, reference_count), and each payment is (reference, amount).
+fn sign_payments(
+    fixture: &Fixture,
+    signer: u32,
+    guard: Option<(u64, u64)>,
+    payments: &[(u128, u64)],
+) -> Batch {
+    let transfers = payments.iter().map(|&(reference, amount)| Transfer {
+        reference: Some(Reference::from_bytes(reference.to_bytes()).unwrap()),
+        ..build_transfer(signer * 10, 1, amount)
+    });
+    let content = match guard {
+        Some((height, reference_count)) => BatchContent::GuardedTransfers {
+            guard: Guard {
+                height: Height(height),
+                reference_count,
+            },
+            transfers: transfers.collect(),
+        },
+        None => BatchContent::Transfers(transfers.collect()),
+    };
+    fixture
+        .network
+        .sign_batch(ParticipantId(signer), fixture.allocate_id(), &content)
+}
+
+fn finalize_payments(
+    fixture: &mut Fixture,
+    guard: Option<(u64, u64)>,
+    payments: &[(u128, u64)],
+) -> Vec<Outcome> {
+    fixture.finalize_batches(&[sign_payments(fixture, 0, guard, payments)])
+}
+
+#[test]
+fn concurrent_batches_with_one_guard_pay_each_reference_once() {
+    let mut fixture = Fixture::default();
+    let guard = Some((0, 0));
+    let batches = [
+        sign_payments(&fixture, 0, guard, &[(1, 1), (1, 1)]),
+        sign_payments(&fixture, 0, guard, &[(1, 1), (2, 10)]),
+        sign_payments(&fixture, 1, guard, &[(1, 0)]),
+    ];
+    assert_eq!(
+        fixture.finalize_batches(&batches),
+        [
+            Settled,
+            DuplicateReference,
+            DuplicateReference,
+            Settled,
+            Settled
+        ]
+    );
+    assert_eq!(finalize_payments(&mut fixture, None, &[(3, 20)]), [Settled]);
+    assert_eq!(
+        finalize_payments(&mut fixture, guard, &[(2, 10), (3, 20), (4, 100)]),
+        [DuplicateReference, DuplicateReference, Settled]
+    );
+    assert_eq!(fixture.get_balance(1), INITIAL_BALANCE + 131);
+}
+
+#[test]
+fn a_guard_is_stale_only_if_an_entry_above_it_has_left_the_window() {
+    let mut fixture = Fixture::default();
+    assert_eq!(finalize_payments(&mut fixture, None, &[(1, 1)]), [Settled]);
+    for _ in 0..GUARD_WINDOW_BLOCKS {
+        assert_eq!(
+            finalize_payments(&mut fixture, Some((0, 0)), &[(1, 1)]),
+            [DuplicateReference]
+        );
+    }
+    for (guard, expected) in [
+        ((0, 0), StaleGuard),
+        ((1, 0), GuardMismatch),
+        ((1, 2), GuardMismatch),
+        ((u64::MAX, 0), GuardMismatch),
+        ((1, 1), Settled),
+    ] {
+        assert_eq!(
+            finalize_payments(&mut fixture, Some(guard), &[(2, 1)]),
+            [expected]
+        );
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_rejected_transfer_does_not_settle() {
+    let mut fixture = Fixture::default();
+    let payments = [(1, INITIAL_BALANCE + 1)];
+    assert_eq!(
+        finalize_payments(&mut fixture, Some((0, 0)), &payments),
+        [InsufficientFunds]
+    );
+    fixture.finalize_batches(&[fixture.sign_transfers(1, &[(10, 0, 1)])]);
+    assert_eq!(
+        finalize_payments(&mut fixture, Some((0, 0)), &payments),
+        [DuplicateReference]
+    );
+    assert_eq!(
+        finalize_payments(&mut fixture, Some((1, 1)), &payments),
+        [Settled]
+    );
+}
+
+#[test]
+fn the_signature_covers_the_guard_although_the_digest_does_not() {
+    let fixture = Fixture::default();
+    let signed = sign_payments(&fixture, 0, Some((0, 0)), &[(1, 1)]);
+    for guard in [None, Some((1, 0)), Some((0, 1))] {
+        let other = sign_payments(&fixture, 0, guard, &[(1, 1)]);
+        let altered = Batch::assemble(signed.key(), other.content(), |_| {
+            signed.signature().clone()
+        })
+        .unwrap();
+        assert_eq!(altered.digest(), signed.digest());
+        let result = fixture
+            .ledger
+            .get_reader()
+            .verify_batch(&altered, fixture.now_ms);
+        assert_eq!(
+            result.unwrap_err(),
+            BatchError::InvalidSignature(ParticipantId(0))
+        );
+    }
+}
+
+#[test]
+fn forks_have_separate_logs() {
+    let mut fixture = Fixture::default();
+    let [first, second] = [(); 2].map(|()| [sign_payments(&fixture, 0, Some((0, 0)), &[(1, 1)])]);
+    let parent = fixture.extend_chain(&fixture.get_head(), &first);
+    assert_eq!(
+        fixture.extend_chain(&parent.digest, &second).outcomes,
+        [DuplicateReference]
+    );
+    assert_eq!(
+        fixture.extend_chain(&fixture.get_head(), &second).outcomes,
+        [Settled]
+    );
+}
+
+#[test]
+fn guards_and_logs_start_with_protocol_version_3() {
+    let mut fixture = Fixture::new(&TestConfig {
+        protocol_version: ProtocolVersion::V2,
+        ..build_config()
+    });
+    assert_eq!(finalize_payments(&mut fixture, None, &[(1, 1)]), [Settled]);
+    let batches = [
+        sign_payments(&fixture, 0, Some((1, 0)), &[(2, 1)]),
+        fixture.sign_operation(
+            0,
+            Operation::SetGuardPolicy {
+                is_guard_required: true,
+            },
+        ),
+    ];
+    for batch in batches.chunks(1) {
+        assert_eq!(
+            fixture.get_rejection(batch),
+            BatchError::ProtocolTooOld(ProtocolVersion::V3)
+        );
+    }
+    fixture.change_protocol(ProtocolVersion::V3, |_| {});
+    assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
+    let unguarded = [
+        fixture.sign_transfers(0, &[(0, 1, 1)]),
+        fixture.sign_transfers(1, &[(10, 1, 1)]),
+    ];
+    assert_eq!(
+        fixture.finalize_batches(&unguarded),
+        [GuardRequired, Settled]
+    );
+}
+
+/// One signer's whole log, as (height, reference).
+#[derive(Default)]
+struct LogModel {
+    entries: Vec<(u64, u128)>,
+    is_guard_required: bool,
+}
+
+impl LogModel {
+    fn count_entries(&self, height: u64) -> usize {
+        self.entries.partition_point(|entry| entry.0 <= height)
+    }
+
+    fn execute_payment(
+        &mut self,
+        height: u64,
+        guard: Option<(u64, u64)>,
+        (reference, amount): (u128, u64),
+    ) -> Outcome {
+        if let Some((guard_height, reference_count)) = guard {
+            let (checked, unchecked) = self.entries.split_at(self.count_entries(guard_height));
+            if unchecked
+                .iter()
+                .any(|entry| entry.0 + GUARD_WINDOW_BLOCKS < height)
+            {
+                return StaleGuard;
+            } else if checked.len() as u64 != reference_count {
+                return GuardMismatch;
+            } else if unchecked.iter().any(|entry| entry.1 == reference) {
+                return DuplicateReference;
+            }
+        } else if self.is_guard_required {
+            return GuardRequired;
+        }
+        self.entries.push((height, reference));
+        if amount == 0 {
+            Settled
+        } else {
+            InsufficientFunds
+        }
+    }
+}
+
+#[test]
+fn random_batches_match_a_model_of_the_whole_log_across_snapshots() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut fixture = Fixture::new(&build_checkpoint_config(50, 10));
+    let mut models = [LogModel::default(), LogModel::default()];
+    let (mut outcome_counts, mut snapshot_count) = ([0; Outcome::ALL.len()], 0);
+    for height in 1..=1000_u64 {
+        let (mut batches, mut expected) = (Vec::new(), Vec::new());
+        for _ in 0..random.random_range(0..5) {
+            let signer = random.random_range(0..2);
+            let model = &mut models[signer as usize];
+            if random.random_ratio(1, 20) {
+                let is_guard_required = random.random();
+                model.is_guard_required = is_guard_required;
+                batches.push(
+                    fixture.sign_operation(signer, Operation::SetGuardPolicy { is_guard_required }),
+                );
+                expected.push(Settled);
+                continue;
+            }
+            let guard_height = height.saturating_sub(random.random_range(1..80));
+            let count =
+                model.count_entries(guard_height) as u64 ^ u64::from(random.random_ratio(1, 10));
+            let guard = random.random_ratio(4, 5).then_some((guard_height, count));
+            let payments = [0, 0, u64::MAX].map(|amount| (random.random_range(0..400), amount));
+            batches.push(sign_payments(&fixture, signer, guard, &payments));
+            expected.extend(payments.map(|payment| model.execute_payment(height, guard, payment)));
+        }
+        assert_eq!(
+            fixture.finalize_batches(&batches),
+            expected,
+            "height {height}"
+        );
+        expected
+            .iter()
+            .for_each(|&outcome| outcome_counts[outcome as usize] += 1);
+        if let Some(job) = fixture.ledger.take_checkpoint_jobs().pop() {
+            fixture.ledger = fixture.restore_checkpoint(&job.run());
+            snapshot_count += 1;
+        }
+    }
+    assert_eq!(snapshot_count, 20);
+    for outcome in [
+        Settled,
+        DuplicateReference,
+        StaleGuard,
+        GuardMismatch,
+        GuardRequired,
+    ] {
+        assert!(outcome_counts[outcome as usize] > 100, "{outcome}");
+    }
+}
