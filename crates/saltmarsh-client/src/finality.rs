@@ -10,8 +10,8 @@ use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use saltmarsh_api::{BlockSelector, ReadQuery, paths};
 use saltmarsh_types::{
-    Decode, Epoch, Finalization, Genesis, Height, ProofError, Transition, TransitionChain,
-    ValidatorSet, VerifiedFinalization,
+    Decode, Epoch, Finalization, Genesis, Height, ProofError, ProtocolVersion, Transition,
+    TransitionChain, ValidatorSet, VerifiedFinalization,
 };
 
 use crate::certificate_slot::CertificateSlot;
@@ -51,6 +51,28 @@ impl Finality {
 
     pub fn get_validator_set(&self) -> ValidatorSet {
         self.chain.read().latest_validator_set().clone()
+    }
+
+    /// Returns the height and timestamp of the highest verified block.
+    pub fn get_latest_block(&self) -> (Height, u64) {
+        let highest = self.highest.lock();
+        let header = highest.as_ref().map(|highest| highest.header());
+        header.map_or((Height(0), 0), |header| {
+            (header.height, header.timestamp_ms)
+        })
+    }
+
+    /// Returns the height and timestamp of the block after which `version` or a later one applies.
+    pub fn find_upgrade(&self, version: ProtocolVersion) -> Option<(Height, u64)> {
+        let chain = self.chain.read();
+        if chain.genesis().validator_set().protocol_version() >= version {
+            return Some((Height(0), chain.genesis().fields().timestamp_ms));
+        }
+        let transitions = chain.transitions();
+        let index =
+            transitions.partition_point(|item| item.next_validators.protocol_version() < version);
+        let header = &transitions.get(index)?.finalization.header;
+        Some((header.height, header.timestamp_ms))
     }
 
     fn get_slot(&self, height: Height) -> Arc<CertificateSlot> {

@@ -21,6 +21,7 @@ mod hedge;
 mod message;
 mod observer;
 mod options;
+pub mod outbox;
 mod participant;
 mod participant_filter;
 mod pool;

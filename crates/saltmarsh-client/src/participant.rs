@@ -34,7 +34,7 @@ pub struct TransferReceipt {
 
 impl TransferReceipt {
     /// Returns the receipt of the transfer with `index`, which is below the batch's transfer count.
-    fn new(batch_key: BatchKey, execution: &Execution, index: usize) -> Self {
+    pub fn new(batch_key: BatchKey, execution: &Execution, index: usize) -> Self {
         Self {
             batch_key,
             index: index as u16,
@@ -50,8 +50,8 @@ impl TransferReceipt {
 
 /// A client with a signing key.
 ///
-/// Each method that submits uses new batch IDs, so calling it twice pays twice. To survive a crash,
-/// store the ID with the transfers, then use [`Self::sign_transfers`] and [`Client::submit_batch`].
+/// Each method that submits uses new batch IDs, so calling it twice pays twice. An
+/// [`Outbox`](crate::outbox::Outbox) pays each reference once, and survives a crash.
 #[derive(Clone)]
 pub struct Participant {
     client: Client,
@@ -258,6 +258,16 @@ impl Participant {
             possession_proof: None,
         })
         .await
+    }
+
+    /// Sets whether the chain rejects this signer's transfers unless their batch has a guard, as
+    /// those of an outbox do. It needs protocol version 3.
+    pub async fn set_guard_required(
+        &self,
+        is_guard_required: bool,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::SetGuardPolicy { is_guard_required })
+            .await
     }
 
     async fn send_numbered_operation<Number>(

@@ -9,8 +9,8 @@ use std::time::Duration;
 use saltmarsh_api::{
     AccountResponse, BINARY_CONTENT_TYPE, BatchQuery, BatchResponse, BlockFormat, BlockQuery,
     BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse, MAX_WAIT_MS,
-    NetworkResponse, ParticipantResponse, ParticipationResponse, ReadQuery, StatusResponse,
-    SubmitQuery, SupplyResponse, paths,
+    NetworkResponse, ParticipantResponse, ParticipationResponse, ReadQuery, ReferenceLogResponse,
+    StatusResponse, SubmitQuery, SupplyResponse, paths,
 };
 use saltmarsh_types::{
     AccountId, Batch, BatchKey, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
@@ -58,6 +58,15 @@ impl Client {
     ) -> Result<ParticipantResponse, ClientError> {
         let request = Request::new(paths::PARTICIPANT, &[&participant], self.build_read_query());
         self.read_json(request, |body: &ParticipantResponse| body.finalized_height)
+            .await
+    }
+
+    pub async fn get_reference_log(
+        &self,
+        signer: ParticipantId,
+    ) -> Result<ReferenceLogResponse, ClientError> {
+        let request = Request::new(paths::REFERENCE_LOG, &[&signer], self.build_read_query());
+        self.read_json(request, |body: &ReferenceLogResponse| body.finalized_height)
             .await
     }
 

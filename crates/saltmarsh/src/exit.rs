@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use saltmarsh_client::SubmitError;
+use saltmarsh_client::outbox::OutboxError;
 
 use crate::output::OutputClosed;
 
@@ -32,7 +33,11 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         return OUTPUT_CLOSED.into();
     }
     print_diagnostic!("error: {error:#}");
-    ExitCode::from(match error.downcast_ref() {
+    let cause = match error.downcast_ref() {
+        Some(OutboxError::Submit(cause)) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    ExitCode::from(match cause {
         Some(SubmitError::Unresolved { .. }) => UNRESOLVED,
         Some(SubmitError::OperationRejected { .. }) => REJECTED,
         _ => 1,

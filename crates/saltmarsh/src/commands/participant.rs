@@ -1,4 +1,4 @@
-//! `saltmarsh participant`: shows and registers participants, and rotates their keys.
+//! `saltmarsh participant`: shows and registers participants, rotates their keys and sets their guard policy.
 
 use std::path::{Path, PathBuf};
 
@@ -48,6 +48,12 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         secret_key: Option<PathBuf>,
     },
+    /// Make the chain reject your transfers unless it can check that their references are paid once
+    RequireGuards {
+        /// Permit unchecked transfers again
+        #[arg(long)]
+        off: bool,
+    },
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -61,6 +67,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 .register_participant(name, &read_public_key(public_key)?)
                 .await?,
         ),
+        Action::RequireGuards { off } => {
+            let signer = connection.build_participant()?;
+            let summary = if *off {
+                "Permitted unguarded batches of"
+            } else {
+                "Forbade unguarded batches of"
+            };
+            (
+                summary,
+                (signer.id(), signer.set_guard_required(!off).await?),
+            )
+        }
         Action::RotateKey {
             participant,
             public_key,

@@ -1,12 +1,13 @@
 //! `saltmarsh transfer`: signs and submits one transfer, or those of a payment file.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use saltmarsh_api::{ClaimRequest, Cursor, TransferJson};
-use saltmarsh_client::{Participant, SubmitError, TransferReceipt};
+use anyhow::{Context, Result, ensure};
+use saltmarsh_api::{ClaimRequest, TransferJson};
+use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
+use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_types::{AccountId, BatchId, Reference, Transfer};
 use serde_json::json;
 
@@ -17,7 +18,9 @@ use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
 };
 use crate::parsers::parse_amount;
-use crate::payment_file::{FileArguments, check_reference, open_record};
+use crate::payment_file::{
+    FileArguments, check_reference, is_absent_reference, normalize_reference,
+};
 
 #[derive(clap::Args)]
 #[command(
@@ -64,21 +67,52 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     payment.send_transfer(payer, payee).await
 }
 
+/// Gives `text` the reference that it has in a payment file.
+fn parse_reference_argument(text: &str) -> Result<Reference> {
+    let text = normalize_reference(text.trim())?;
+    ensure!(
+        !is_absent_reference(text) && text.contains(char::is_alphanumeric),
+        "it is a placeholder; omit it, or use a unique value"
+    );
+    Ok(parse_reference(text))
+}
+
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct OutboxArguments {
+    /// Pay although references in pruned blocks cannot be checked, and could be paid again
+    #[arg(long)]
+    pub accept_pruned_history: bool,
+}
+
+impl OutboxArguments {
+    /// The outbox is not durable, so that a command pays only what it was asked to.
+    pub async fn open_outbox(&self, participant: &Participant) -> Result<Outbox> {
+        let options = OutboxOptions {
+            is_durable: false,
+            accept_pruned_history: self.accept_pruned_history,
+            ..OutboxOptions::default()
+        };
+        Ok(Outbox::open(participant.clone(), options).await?)
+    }
+}
+
 /// The arguments that `transfer`, `issue` and `redeem` share.
 #[derive(clap::Args)]
 pub struct PaymentArguments {
     /// The amount in minor units, such as 1250 for 12.50
     #[arg(long, required = true, value_parser = parse_amount, allow_negative_numbers = true, value_name = "MINOR_UNITS")]
     amount: Option<u64>,
-    /// A reference that the payee sees, such as an ISO 20022 UETR. It is paid once
-    #[arg(long, value_name = "UUID")]
+    /// A UUID or text that identifies the payment, such as an ISO 20022 UETR. It is paid once
+    #[arg(long, value_parser = parse_reference_argument)]
     reference: Option<Reference>,
-    /// The ID printed by an earlier attempt. Repeating a command with one ID never pays twice
+    /// The ID printed by an earlier attempt without --reference. Repeating a command with one ID never pays twice
     #[arg(long, value_name = "UUIDV7")]
     batch_id: Option<BatchId>,
     /// Also write the transfer's proof to this file
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
+    #[command(flatten)]
+    outbox: OutboxArguments,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -88,7 +122,6 @@ pub struct PaymentArguments {
 impl PaymentArguments {
     pub async fn send_transfer(self, payer: AccountId, payee: AccountId) -> Result<ExitCode> {
         let participant = self.connection.build_participant()?;
-        let client = participant.client();
         let transfer = Transfer {
             payer,
             payee,
@@ -96,7 +129,43 @@ impl PaymentArguments {
             reference: self.reference,
         };
         let started_at = Instant::now();
-        let (receipt, is_repeated) = self.pay_once(&participant, transfer).await?;
+        let Some(payment) = Payment::from_transfer(transfer) else {
+            let receipt = self.submit_transfer(&participant, transfer).await?;
+            return self
+                .report_result(&participant, transfer, receipt, false, started_at)
+                .await;
+        };
+        check_reference(payment.reference)?;
+        let outbox = self.outbox.open_outbox(&participant).await?;
+        print_diagnostic!("Submitting; to retry safely, repeat this command");
+        let result = match outbox.send_payment(payment).await {
+            Ok(paid) => {
+                self.report_result(
+                    &participant,
+                    transfer,
+                    paid.receipt,
+                    paid.is_repeated,
+                    started_at,
+                )
+                .await
+            }
+            Err(error) => Err(error.into()),
+        };
+        if let Err(error) = outbox.close().await {
+            print_diagnostic!("warning: {error}");
+        }
+        result
+    }
+
+    async fn report_result(
+        &self,
+        participant: &Participant,
+        transfer: Transfer,
+        receipt: TransferReceipt,
+        is_repeated: bool,
+        started_at: Instant,
+    ) -> Result<ExitCode> {
+        let client = participant.client();
         let latency_ms = started_at.elapsed().as_millis();
         let (outcome, batch_id) = (receipt.outcome, receipt.batch_key.id);
         let report = json!({
@@ -153,73 +222,28 @@ impl PaymentArguments {
         })
     }
 
-    /// Returns the receipt, and whether it is that of an earlier payment of the reference.
-    async fn pay_once(
+    /// Sends a transfer without a reference, which only its batch ID identifies.
+    async fn submit_transfer(
         &self,
         participant: &Participant,
         transfer: Transfer,
-    ) -> Result<(TransferReceipt, bool)> {
+    ) -> Result<TransferReceipt> {
         let client = participant.client();
-        transfer.reference.map_or(Ok(()), check_reference)?;
-        if self.batch_id.is_none() {
+        let generate_id = async {
             // The printed ID is the only one, so it must not have the time before an outage.
-            (client.wait_for_current_time().await).map_err(SubmitError::NotSent)?;
-        }
-        let mut record = (transfer.reference)
-            .map(|_| open_record(participant, Path::new(".")))
-            .transpose()?;
-        let batch = loop {
-            let batch_id = match self.batch_id {
-                Some(batch_id) => batch_id,
-                None => client
-                    .generate_batch_id()
-                    .await
-                    .map_err(SubmitError::NotSent)?,
-            };
-            let batch = participant.sign_transfers(batch_id, &[transfer])?;
-            let Some(record) = &mut record else {
-                break batch;
-            };
-            let Some((_, holder)) = record.reserve_references(&batch)?.pop() else {
-                break batch;
-            };
-            if let Some(receipt) = holder
-                .get_receipt(&transfer)
-                .context("the transfer was not sent")?
-            {
-                return Ok((receipt, true));
-            }
-            print_diagnostic!(
-                "Waiting for batch {}, which has the same reference",
-                holder.batch_key.id
-            );
-            let result = holder.resolve_batch(participant, &[transfer]).await;
-            if !record.record_result(holder.batch_digest, &result)? {
-                result?;
-            }
+            client.wait_for_current_time().await?;
+            client.generate_batch_id().await
         };
-        print_diagnostic!(
-            "Submitting; to retry safely, add --batch-id {}",
-            batch.key().id
-        );
-        let result = client.submit_batch(&batch).await;
-        // After a failure, the reservation remains, and the next command resolves it.
-        if let Some(Err(error)) =
-            record.map(|mut record| record.record_result(batch.digest(), &result))
-        {
-            print_diagnostic!("warning: {error}");
-        }
-        let execution = result?;
-        let receipt = TransferReceipt {
-            batch_key: batch.key(),
-            index: 0,
-            cursor: Cursor {
-                height: execution.height,
-                index: execution.first_index,
-            },
-            timestamp_ms: execution.timestamp_ms,
-            outcome: execution.outcomes[0],
+        let batch_id = match self.batch_id {
+            Some(batch_id) => batch_id,
+            None => generate_id.await.map_err(SubmitError::NotSent)?,
         };
-        Ok((receipt, false))
+        let batch = participant.sign_transfers(batch_id, &[transfer])?;
+        print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}");
+        Ok(TransferReceipt::new(
+            batch.key(),
+            &client.submit_batch(&batch).await?,
+            0,
+        ))
     }
 }

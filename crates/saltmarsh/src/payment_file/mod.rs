@@ -42,7 +42,7 @@ use input::{LedgerFacts, PaymentFile, parse_payments};
 use journal::{Identity, JOURNAL_EXTENSION, Journal, JournalReader, ROWS_PER_BATCH};
 use mapping::{Mapping, Role, normalize_name};
 use results::{Phase, check_journal_coverage, count_rows, write_results};
-pub use row::check_reference;
+pub use row::{check_reference, is_absent_reference, normalize_reference};
 use send::Sender;
 
 const MAX_INPUT_BYTES: usize = 512 << 20;

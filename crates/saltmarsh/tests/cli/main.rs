@@ -6,6 +6,7 @@ mod compatibility;
 mod data_directory;
 mod disk_loss;
 mod local_network;
+mod outbox;
 mod payment_files;
 mod payments;
 mod recovery;

@@ -122,7 +122,7 @@ fn refuses_parameters_that_cannot_apply() {
         ),
         ("--parameter block_interval_ms=400", "keeps the protocol"),
         ("--parameter view_timeout_ms=20000", "batches would expire"),
-        ("--protocol-version 1", "below the minimum 2"),
+        ("--protocol-version 1", "below the minimum 3"),
         (
             "--protocol-version 4",
             "outside the range 1 to 3 that this build supports",

@@ -1,0 +1,373 @@
+//! Brings the history up to date with the chain.
+//!
+//! A feed entry is proven, but a validator can omit one. Since protocol version 3, the length of
+//! the reference log reveals that, so one validator's feed suffices. Earlier blocks, and the range
+//! of an omission, are read from `confirmation_count` validators.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use saltmarsh_api::{Cursor, ErrorCode, ReadQuery, ReferenceLogResponse, StatusResponse, paths};
+use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, Reference};
+use tokio::time::Instant;
+
+use super::history::{History, Lookup};
+use super::record::Progress;
+use super::{OutboxError, PaymentReceipt, run_blocking};
+use crate::hedge::ReadPolicy;
+use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
+
+/// The number of payments in memory that causes a write to the record.
+pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 16;
+/// The interval at which a count is compared again while acknowledgements are expected.
+const COUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SyncTarget {
+    /// At least this final height. The first synchronization always reaches the latest one.
+    Height(Height),
+    /// The latest height of one validator. Own acknowledgements may supply the missing payments
+    /// during the given time, before the feed is read.
+    Latest(Duration),
+    /// The latest height of several validators, for an answer that no guard checks.
+    ConfirmedLatest,
+    /// The latest height, after the chain has rejected the count of this guard.
+    Repair(Guard),
+}
+
+#[derive(Default)]
+struct SyncState {
+    /// Callers that were waiting at that time share the error, instead of each timing out in turn.
+    last_failure: Option<(Instant, OutboxError)>,
+    /// Guards below this height predate the last repair.
+    repaired_height: Height,
+}
+
+pub(super) struct Follower {
+    client: Client,
+    signer: ParticipantId,
+    history: Arc<History>,
+    accepts_pruned_history: bool,
+    has_synchronized: AtomicBool,
+    state: tokio::sync::Mutex<SyncState>,
+}
+
+impl Follower {
+    pub fn new(
+        client: &Client,
+        signer: ParticipantId,
+        history: History,
+        accepts_pruned_history: bool,
+    ) -> Self {
+        Self {
+            client: client.unpin_validator(),
+            signer,
+            history: Arc::new(history),
+            accepts_pruned_history,
+            has_synchronized: AtomicBool::new(false),
+            state: tokio::sync::Mutex::default(),
+        }
+    }
+
+    fn get_log_start(&self) -> Height {
+        let upgrade = self
+            .client
+            .shared
+            .finality
+            .find_upgrade(ProtocolVersion::V3);
+        upgrade.map_or(Height(u64::MAX), |(height, _)| height.next())
+    }
+
+    /// Runs `operation`, which also gets the start of the reference log, on a blocking thread.
+    pub async fn access_history<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&History, Height) -> Result<T, OutboxError> + Send + 'static,
+    ) -> Result<T, OutboxError> {
+        let (history, log_start) = (self.history.clone(), self.get_log_start());
+        run_blocking(move || operation(&history, log_start)).await
+    }
+
+    pub async fn find_payments(&self, references: Vec<Reference>) -> Result<Lookup, OutboxError> {
+        self.access_history(move |history, log_start| history.find_payments(&references, log_start))
+            .await
+    }
+
+    pub async fn flush_payments(&self, min_count: usize) -> Result<(), OutboxError> {
+        self.access_history(move |history, log_start| history.flush_payments(min_count, log_start))
+            .await
+    }
+
+    async fn edit_progress(
+        &self,
+        edit: impl Fn(&mut Progress) + Send + 'static,
+    ) -> Result<(), OutboxError> {
+        self.access_history(move |history, log_start| history.edit_record(&[], log_start, edit))
+            .await
+    }
+
+    async fn complete_by_count(&self, end: Guard) -> Result<bool, OutboxError> {
+        self.access_history(move |history, log_start| history.complete_by_count(end, log_start))
+            .await
+    }
+
+    /// Whether `lookup` searched every block up to `height`, so that a batch may rely on it.
+    pub fn is_sufficient(&self, lookup: &Lookup, height: Height) -> bool {
+        self.has_synchronized.load(Ordering::Relaxed)
+            && lookup.guard.height >= height
+            && (lookup.gap_start.is_none() || self.accepts_pruned_history)
+    }
+
+    pub async fn synchronize_history(&self, target: SyncTarget) -> Result<(), OutboxError> {
+        let requested_at = Instant::now();
+        let mut state = self.state.lock().await;
+        if let Some((failed_at, error)) = &state.last_failure
+            && *failed_at > requested_at
+        {
+            return Err(error.clone());
+        }
+        let result = Box::pin(self.reach_target(target, &mut state)).await;
+        state.last_failure = result.clone().err().map(|error| (Instant::now(), error));
+        result
+    }
+
+    async fn reach_target(
+        &self,
+        target: SyncTarget,
+        state: &mut SyncState,
+    ) -> Result<(), OutboxError> {
+        let current = self.find_payments(Vec::new()).await?;
+        match target {
+            SyncTarget::Height(height) if self.is_sufficient(&current, height) => return Ok(()),
+            SyncTarget::Repair(guard) if guard.height < state.repaired_height => return Ok(()),
+            _ => {}
+        }
+        // This also follows the validator set changes, which determine the start of the log.
+        self.client.get_certified_time_ms().await?;
+        if let Some(gap_start) = current.gap_start.filter(|_| !self.accepts_pruned_history) {
+            self.reopen_gap(gap_start, current.guard.height).await?;
+        }
+        let log_start = self.get_log_start();
+        if log_start == Height(u64::MAX) {
+            let height = match target {
+                SyncTarget::Height(height) => height,
+                // Reading from many validators is too costly to do without need.
+                SyncTarget::Latest(_) => return Ok(()),
+                _ => self.client.get_finalized_height().await?,
+            };
+            self.read_feed(height, true).await?;
+        } else {
+            self.read_feed(log_start.previous(), true).await?;
+            if matches!(target, SyncTarget::Repair(_)) || !self.follow_log(target).await? {
+                state.repaired_height = self.repair_log().await?;
+            }
+        }
+        if !self.accepts_pruned_history && self.find_payments(Vec::new()).await?.gap_start.is_some()
+        {
+            return Err(OutboxError::HistoryPruned);
+        }
+        self.has_synchronized.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether the history then has as many payments as the reference log.
+    async fn follow_log(&self, target: SyncTarget) -> Result<bool, OutboxError> {
+        let (end, last_height) = self
+            .read_log_end(target == SyncTarget::ConfirmedLatest)
+            .await?;
+        let started_at = Instant::now();
+        while !self.complete_by_count(end).await? {
+            if !matches!(target, SyncTarget::Latest(timeout) if started_at.elapsed() < timeout) {
+                self.read_feed(last_height, false).await?;
+                return self.complete_by_count(end).await;
+            }
+            tokio::time::sleep(COUNT_POLL_INTERVAL).await;
+        }
+        Ok(true)
+    }
+
+    /// Reads the unconfirmed part of the log again, and returns the height that it reached.
+    async fn repair_log(&self) -> Result<Height, OutboxError> {
+        let (end, _) = self.read_log_end(true).await?;
+        self.edit_progress(|progress| progress.position = progress.confirmed)
+            .await?;
+        let can_merge =
+            self.build_policy(true).response_count == self.client.get_confirmation_count();
+        let is_pruned = self.read_feed(end.height, can_merge).await?;
+        if is_pruned && !self.complete_by_count(end).await? {
+            self.edit_progress(move |progress| {
+                if progress.position.height == end.height {
+                    progress.gap_start.get_or_insert(progress.confirmed);
+                    progress.position = end;
+                }
+            })
+            .await?;
+        }
+        Ok(end.height)
+    }
+
+    /// Returns to `gap_start` if a validator now has the blocks between it and `end_height`.
+    async fn reopen_gap(&self, gap_start: Guard, end_height: Height) -> Result<(), OutboxError> {
+        let mut feed = self.open_feed(gap_start.height, false);
+        // A page ends before a pruned block, and empty blocks are never pruned.
+        while feed.cursor().height <= end_height {
+            match feed.next_page(false).await {
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    return Err(OutboxError::HistoryPruned);
+                }
+                Err(error) => return Err(error.into()),
+                Ok(entries) if entries.is_empty() => {}
+                Ok(_) => break,
+            }
+        }
+        let progress = Progress {
+            position: gap_start,
+            confirmed: gap_start,
+            gap_start: None,
+        };
+        self.edit_progress(move |current| {
+            if current.gap_start == Some(gap_start) {
+                *current = progress;
+            }
+        })
+        .await
+    }
+
+    /// Returns the feed above `height`.
+    fn open_feed(&self, height: Height, should_merge: bool) -> Feed {
+        self.client.open_feed(FeedOptions {
+            cursor: Cursor::from_height(height.next()),
+            participant: Some(self.signer),
+            include_rejected: true,
+            confirm_completeness: should_merge || height.next() < self.get_log_start(),
+            ..FeedOptions::default()
+        })
+    }
+
+    /// Adds the payments up to `end_height`, and returns whether it skipped pruned blocks.
+    async fn read_feed(&self, end_height: Height, should_merge: bool) -> Result<bool, OutboxError> {
+        let (mut open_feed, mut is_pruned) = (None::<Feed>, false);
+        loop {
+            // Another process can move the record's position at any time.
+            let start_height = self.find_payments(Vec::new()).await?.guard.height;
+            if start_height >= end_height {
+                return Ok(is_pruned);
+            }
+            open_feed.take_if(|feed| feed.cursor().height != start_height.next());
+            let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, should_merge));
+            let (entries, next_height) = match feed.next_page(false).await {
+                Ok(entries) => (entries, feed.cursor().height),
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    is_pruned = true;
+                    let first_height = self.find_retained_height(start_height.next()).await?;
+                    if start_height.next() < self.get_log_start() {
+                        self.record_gap(
+                            start_height,
+                            first_height
+                                .min(self.get_log_start())
+                                .previous()
+                                .min(end_height),
+                        )
+                        .await?;
+                        continue;
+                    }
+                    (Vec::new(), first_height)
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let own_entries = entries
+                .iter()
+                .filter(|entry| entry.participant == self.signer);
+            let payments: Vec<_> = own_entries.filter_map(PaymentReceipt::from_entry).collect();
+            self.access_history(move |history, log_start| {
+                history.add_payments(&payments, None);
+                history.complete_range(start_height, next_height.previous().min(end_height));
+                history.flush_payments(FLUSH_PAYMENT_COUNT, log_start)
+            })
+            .await?;
+        }
+    }
+
+    /// Skips the pruned blocks above `start_height` and up to `end_height`, which no count covers.
+    async fn record_gap(
+        &self,
+        start_height: Height,
+        end_height: Height,
+    ) -> Result<(), OutboxError> {
+        self.edit_progress(move |progress| {
+            if progress.position.height == start_height {
+                progress.gap_start.get_or_insert(progress.position);
+                progress.position.height = end_height;
+                progress.confirmed = progress.position;
+            }
+        })
+        .await
+    }
+
+    /// With `should_confirm`, a read asks `confirmation_count` validators, or all if they are fewer.
+    fn build_policy(&self, should_confirm: bool) -> ReadPolicy {
+        let response_count = match should_confirm {
+            true => self
+                .client
+                .list_validators()
+                .len()
+                .clamp(1, self.client.get_confirmation_count()),
+            false => 1,
+        };
+        ReadPolicy {
+            response_count,
+            ..ReadPolicy::default()
+        }
+    }
+
+    /// Returns the longest stated end of the log at a verified height, and the height of its last entry.
+    async fn read_log_end(&self, should_confirm: bool) -> Result<(Guard, Height), ClientError> {
+        let (client, min_height) = (&self.client, self.client.get_read_height());
+        let request = Request::new(
+            paths::REFERENCE_LOG,
+            &[&self.signer],
+            ReadQuery { min_height },
+        );
+        let check_response = |response: Response| async move {
+            let log: ReferenceLogResponse = response.parse_json()?;
+            // Verifying `finalized_height` itself would often download another certificate.
+            let height = log
+                .finalized_height
+                .min(client.min_height())
+                .max(log.last_height);
+            client.accept_height(height, min_height, &response).await?;
+            Ok((
+                Guard {
+                    height,
+                    reference_count: log.reference_count,
+                },
+                log.last_height,
+            ))
+        };
+        let policy = self.build_policy(should_confirm);
+        let ends = client
+            .collect_responses(&request, policy, check_response)
+            .await?;
+        Ok(ends
+            .into_iter()
+            .max_by_key(|(end, _)| end.reference_count)
+            .unwrap_or_default())
+    }
+
+    /// Returns the lowest height above `pruned_height` at which a validator's history starts.
+    async fn find_retained_height(&self, pruned_height: Height) -> Result<Height, OutboxError> {
+        let request = Request::new(paths::STATUS, &[], ReadQuery::default());
+        let check_response = |response: Response| async move {
+            Ok(response
+                .parse_json::<StatusResponse>()?
+                .first_available_height)
+        };
+        let policy = self.build_policy(true);
+        let heights = self
+            .client
+            .collect_responses(&request, policy, check_response)
+            .await?;
+        let heights = heights.into_iter().filter(|&height| height > pruned_height);
+        heights.min().ok_or(OutboxError::HistoryPruned)
+    }
+}

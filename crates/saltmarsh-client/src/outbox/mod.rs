@@ -1,0 +1,284 @@
+//! Pays each reference once, whatever happens to local files, and however many hosts pay it.
+//!
+//! The chain enforces that: see `docs/outbox.md`. The outbox stores each payment, batches it with
+//! others, and signs and sends it until it has a verified result.
+
+mod database;
+mod follower;
+mod history;
+mod migration;
+mod payment;
+mod pending;
+mod queue;
+mod record;
+mod sender;
+mod sequence;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use saltmarsh_crypto::SecretKey;
+use saltmarsh_types::{Height, Reference};
+use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
+
+pub use database::{STATE_DIRECTORY_VARIABLE, find_state_directory};
+use follower::{Follower, SyncTarget};
+use history::History;
+pub use payment::{OutboxError, Payment, PaymentReceipt, PaymentResult};
+pub use pending::PendingPayment;
+use pending::PendingSet;
+use queue::Queue;
+use sender::Sender;
+
+use crate::{Participant, SubmitError, TransferReceipt};
+
+/// Up to this many payments of one call share a batch, in which they execute in order.
+pub const PAYMENTS_PER_BATCH: usize = 1000;
+/// How many batches [`Outbox::send_payments`] takes from its input before their results are read.
+const MAX_BUFFERED_BATCHES: usize = 32;
+/// How long [`Outbox::close`] waits for the read that spares the next process a scan of the feed.
+const CLOSE_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone)]
+pub struct OutboxOptions {
+    /// On a local file system; by default [`find_state_directory`]. Processes can share it.
+    pub state_directory: Option<PathBuf>,
+    /// Whether unfinished payments are stored, retried after any failure, and resumed by the next
+    /// [`Outbox::open`]; by default true. Otherwise an error ends the attempts of a payment.
+    pub is_durable: bool,
+    /// Whether to pay although pruned blocks have payments that the record lacks. Their references
+    /// can then be paid again, so it is off: turn it on only for references that are newer.
+    pub accept_pruned_history: bool,
+}
+
+impl Default for OutboxOptions {
+    fn default() -> Self {
+        Self {
+            state_directory: None,
+            is_durable: true,
+            accept_pruned_history: false,
+        }
+    }
+}
+
+/// Clones share one outbox, which stops when the last one is dropped.
+#[derive(Clone)]
+pub struct Outbox(Arc<Handle>);
+
+struct Handle {
+    sender: Arc<Sender>,
+    tasks: [AbortHandle; 2],
+    resumed_payments: Mutex<Vec<(Payment, PendingPayment)>>,
+}
+
+impl Handle {
+    fn stop_tasks(&self) {
+        self.tasks.iter().for_each(AbortHandle::abort);
+        self.sender.pending.reject_waiters();
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.stop_tasks();
+    }
+}
+
+impl Outbox {
+    /// Opens or creates the outbox of `participant`. A durable one resumes the unfinished payments
+    /// of processes that have ended.
+    pub async fn open(
+        participant: Participant,
+        options: OutboxOptions,
+    ) -> Result<Self, OutboxError> {
+        let (client, signer) = (participant.client().clone(), participant.id());
+        if !client.shared.options.verify_proofs {
+            return Err(OutboxError::UnverifiedClient);
+        }
+        let directory = options
+            .state_directory
+            .map_or_else(find_state_directory, Ok)?;
+        let prefix = directory.join(format!(
+            "{}/participant-{signer}",
+            client.genesis().network_id()
+        ));
+        let [record_path, queue_path, legacy_path] = ["record.sqlite", "queue.sqlite", "sqlite"]
+            .map(|extension| prefix.with_extension(extension));
+        let history = run_blocking(move || History::open(&record_path)).await?;
+        let follower = Follower::new(&client, signer, history, options.accept_pruned_history);
+        migration::migrate_record(&legacy_path, &participant, &follower).await?;
+        let open_queue = move || {
+            options
+                .is_durable
+                .then(|| Queue::open(queue_path))
+                .transpose()
+        };
+        let (queue, rows) = run_blocking(open_queue).await?.unzip();
+
+        let (group_sender, groups) = mpsc::unbounded_channel();
+        let pending = PendingSet::new(queue, group_sender);
+        let resumed_payments = rows.into_iter().flatten().flat_map(|row| {
+            let futures = pending.resume_row(&row);
+            row.payments.into_iter().zip(futures)
+        });
+        let resumed_payments = Mutex::new(resumed_payments.collect());
+        let sender = Arc::new(Sender {
+            client,
+            participant: watch::Sender::new(participant),
+            rotation_lock: tokio::sync::RwLock::new(()),
+            follower,
+            pending,
+            executed_height: watch::Sender::new(Height(0)),
+        });
+        let tasks = [
+            tokio::spawn(sender.clone().dispatch_groups(groups)).abort_handle(),
+            tokio::spawn(sender.clone().maintain_history()).abort_handle(),
+        ];
+        Ok(Self(Arc::new(Handle {
+            sender,
+            tasks,
+            resumed_payments,
+        })))
+    }
+
+    /// Pays `payment` unless its reference is paid already, and returns the result in either case.
+    pub async fn send_payment(&self, payment: Payment) -> PaymentResult {
+        self.enqueue_payments(&[payment]).await?.remove(0).await
+    }
+
+    /// Pays any number of `payments` in bounded memory, and yields their results in order. Each
+    /// [`PAYMENTS_PER_BATCH`] share a batch, and batches execute in any order.
+    pub fn send_payments(
+        &self,
+        payments: impl IntoIterator<Item = Payment>,
+    ) -> impl Stream<Item = PaymentResult> {
+        stream::iter(payments)
+            .chunks(PAYMENTS_PER_BATCH)
+            .map(move |chunk| async move {
+                stream::iter(match self.enqueue_payments(&chunk).await {
+                    Ok(futures) => join_all(futures).await,
+                    Err(error) => vec![Err(error); chunk.len()],
+                })
+            })
+            .buffered(MAX_BUFFERED_BATCHES)
+            .flatten()
+    }
+
+    /// Starts to pay `payments`, and returns their future results once they are stored.
+    pub async fn enqueue_payments(
+        &self,
+        payments: &[Payment],
+    ) -> Result<Vec<PendingPayment>, OutboxError> {
+        let (sender, mut futures) = (&self.0.sender, Vec::with_capacity(payments.len()));
+        for chunk in payments.chunks(PAYMENTS_PER_BATCH) {
+            futures.extend(
+                sender
+                    .pending
+                    .add_payments(chunk, sender.client.min_height())
+                    .await?,
+            );
+        }
+        Ok(futures)
+    }
+
+    /// Returns each reference's settled payment, or else its last rejected one, and pays nothing.
+    /// A reference without a result may have a batch in flight.
+    pub async fn find_payments(
+        &self,
+        references: &[Reference],
+    ) -> Result<Vec<Option<PaymentReceipt>>, OutboxError> {
+        let (follower, mut results) = (
+            &self.0.sender.follower,
+            Vec::with_capacity(references.len()),
+        );
+        follower
+            .synchronize_history(SyncTarget::ConfirmedLatest)
+            .await?;
+        let height = follower.find_payments(Vec::new()).await?.guard.height;
+        // Short lookups let the batches' own lookups interleave.
+        while let Some(chunk) = references[results.len()..]
+            .chunks(PAYMENTS_PER_BATCH)
+            .next()
+        {
+            let lookup = follower.find_payments(chunk.to_vec()).await?;
+            match follower.is_sufficient(&lookup, height) {
+                true => results.extend(lookup.results),
+                false => {
+                    follower
+                        .synchronize_history(SyncTarget::Height(height))
+                        .await?
+                }
+            }
+        }
+        Ok(results)
+    }
+
+    /// Returns the payments that [`Self::open`] resumed, once. They are paid without this call too.
+    pub fn take_resumed_payments(&self) -> Vec<(Payment, PendingPayment)> {
+        std::mem::take(&mut self.0.resumed_payments.lock())
+    }
+
+    /// Adds final transfers that were signed without their reference. The chain does not know
+    /// these references, so only this state directory protects them.
+    pub async fn import_payments(&self, payments: Vec<PaymentReceipt>) -> Result<(), OutboxError> {
+        let follower = &self.0.sender.follower;
+        follower
+            .access_history(move |history, log_start| {
+                history.edit_record(&payments, log_start, |_| {})
+            })
+            .await
+    }
+
+    /// Replaces the participant's key on the chain, and signs the unfinished payments with it.
+    pub async fn rotate_key(&self, new_key: SecretKey) -> Result<TransferReceipt, SubmitError> {
+        let _rotation = self.0.sender.rotation_lock.write().await;
+        let participant = self.0.sender.participant.borrow().clone();
+        let receipt = participant.rotate_own_key(&new_key).await?;
+        self.set_secret_key(new_key);
+        Ok(receipt)
+    }
+
+    /// Signs the unfinished and all later payments with `secret_key`, after a rotation elsewhere.
+    pub fn set_secret_key(&self, secret_key: SecretKey) {
+        self.0.sender.participant.send_modify(|participant| {
+            *participant =
+                Participant::new(participant.client().clone(), participant.id(), secret_key);
+        });
+    }
+
+    /// Stops paying and saves the record. Unfinished payments get [`OutboxError::Closed`]. Without
+    /// this call, the next process reads the last seconds from the chain again.
+    pub async fn close(&self) -> Result<(), OutboxError> {
+        self.0.stop_tasks();
+        let Sender {
+            follower,
+            pending,
+            executed_height,
+            ..
+        } = &*self.0.sender;
+        let height = *executed_height.borrow();
+        if height > Height(0) {
+            let synchronization = follower.synchronize_history(SyncTarget::Height(height));
+            let _ = tokio::time::timeout(CLOSE_SYNC_TIMEOUT, synchronization).await;
+        }
+        pending
+            .close_queue()
+            .await
+            .and(follower.flush_payments(0).await)
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, OutboxError> + Send + 'static,
+) -> Result<T, OutboxError> {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(OutboxError::Closed),
+    }
+}

@@ -1,0 +1,147 @@
+//! Payments, their results and the outbox's errors.
+
+use saltmarsh_api::FeedEntry;
+use saltmarsh_api::files::FileError;
+use saltmarsh_types::{AccountId, BatchKey, Height, Reference, Transfer, impl_struct_codec};
+
+use crate::{ClientError, SubmitError, TransferReceipt};
+
+/// A transfer with the reference that identifies it among its signer's payments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payment {
+    pub reference: Reference,
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub amount: u64,
+}
+
+impl_struct_codec!(Payment {
+    reference,
+    payer,
+    payee,
+    amount
+});
+
+impl Payment {
+    /// Returns `None` if `transfer` has no reference.
+    pub fn from_transfer(transfer: Transfer) -> Option<Self> {
+        Some(Self {
+            reference: transfer.reference?,
+            payer: transfer.payer,
+            payee: transfer.payee,
+            amount: transfer.amount,
+        })
+    }
+}
+
+impl From<Payment> for Transfer {
+    fn from(payment: Payment) -> Self {
+        Self {
+            payer: payment.payer,
+            payee: payment.payee,
+            amount: payment.amount,
+            reference: Some(payment.reference),
+        }
+    }
+}
+
+/// The final result of a payment. After a rejection, its reference can be used again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use = "a final payment moved funds only if its outcome is `Settled`"]
+pub struct PaymentReceipt {
+    pub payment: Payment,
+    pub receipt: TransferReceipt,
+    /// Whether this is the result of another call, process or host.
+    pub is_repeated: bool,
+}
+
+impl PaymentReceipt {
+    /// Returns `None` if `entry` has no reference or was rejected by a guard rule.
+    pub(super) fn from_entry(entry: &FeedEntry) -> Option<Self> {
+        (!entry.outcome.is_guard_rejection()).then_some(Self {
+            payment: Payment::from_transfer(entry.to_transfer())?,
+            receipt: TransferReceipt {
+                batch_key: BatchKey {
+                    id: entry.batch_id,
+                    participant: entry.participant,
+                },
+                index: entry.transfer_index,
+                cursor: entry.cursor,
+                timestamp_ms: entry.timestamp_ms,
+                outcome: entry.outcome,
+            },
+            is_repeated: true,
+        })
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.receipt.cursor.height
+    }
+
+    /// Returns the first settled one of a reference's `results`, or else the last rejected one.
+    pub(super) fn select_result(results: impl IntoIterator<Item = Self>) -> Option<Self> {
+        results.into_iter().reduce(|left, right| {
+            let (earlier, later) = match left.receipt.cursor < right.receipt.cursor {
+                true => (left, right),
+                false => (right, left),
+            };
+            if earlier.receipt.outcome.is_settled() {
+                earlier
+            } else {
+                later
+            }
+        })
+    }
+}
+
+pub type PaymentResult = Result<PaymentReceipt, OutboxError>;
+
+/// The reason why a payment has no result. Repeating the payment is always safe.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OutboxError {
+    /// Terminal: other content has settled under the reference, or is pending if `receipt` is `None`.
+    #[error(
+        "its reference {} {} minor units from account {} to account {}{}; another payment needs another reference",
+        if receipt.is_some() { "already paid" } else { "is being used to pay" },
+        existing.amount, existing.payer, existing.payee,
+        receipt.map(|receipt| format!(" in batch {}", receipt.batch_key.id)).unwrap_or_default()
+    )]
+    Conflict {
+        existing: Payment,
+        receipt: Option<TransferReceipt>,
+    },
+    /// Terminal: nothing was sent.
+    #[error("the nil and max UUIDs are placeholders; a payment needs a unique reference")]
+    NilReference,
+    /// Terminal: the payment was not sent, because its reference cannot be checked.
+    #[error(
+        "the validators have pruned earlier payments that the payment record lacks, so the reference may be paid already; restore a backup of the record, configure a validator that has the history, or accept the pruned history"
+    )]
+    HistoryPruned,
+    #[error("the chain counts other payments of this participant than the validators' feeds show")]
+    IncompleteFeed,
+    /// A durable outbox retains the payment, and keeps trying to pay it.
+    #[error("the payment is stored and will be retried: {0}")]
+    Pending(Box<Self>),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    /// A local file failed. A durable outbox may have sent the payment nevertheless.
+    #[error("{0}")]
+    Record(String),
+    #[error("an outbox requires a client with verify_proofs")]
+    UnverifiedClient,
+    #[error("the outbox was closed, and the payment may have executed or may still execute")]
+    Closed,
+}
+
+impl From<FileError> for OutboxError {
+    fn from(error: FileError) -> Self {
+        Self::Record(error.to_string())
+    }
+}
+
+impl From<ClientError> for OutboxError {
+    fn from(error: ClientError) -> Self {
+        SubmitError::NotSent(error).into()
+    }
+}

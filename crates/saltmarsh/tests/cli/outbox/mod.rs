@@ -1,0 +1,181 @@
+//! The outbox against real validators. The feed decides what was paid.
+
+mod kills;
+mod omission;
+mod payments;
+mod records;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use futures_util::StreamExt;
+use saltmarsh_api::FeedEntry;
+use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentReceipt};
+use saltmarsh_client::{AccountId, FeedOptions, Participant, parse_reference};
+use saltmarsh_types::ProtocolVersion;
+
+use crate::sdk::load_participant;
+use crate::support::Network;
+
+fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> Network {
+    let mut network = Network::generate(validator_count, |spec| {
+        spec.protocol_version = protocol_version;
+        // Without guards, batch IDs change with a period of the sum of these.
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.parameters.max_clock_skew_ms = 1000;
+    });
+    network.start_validators();
+    network
+}
+
+fn build_payment(number: u32) -> Payment {
+    Payment {
+        reference: parse_reference(&format!("INV-{number}")),
+        payer: AccountId(number % 250),
+        payee: AccountId(700),
+        amount: u64::from(1 + number % 3),
+    }
+}
+
+fn build_options(state_directory: PathBuf) -> OutboxOptions {
+    OutboxOptions {
+        state_directory: Some(state_directory),
+        ..OutboxOptions::default()
+    }
+}
+
+/// Opens the outbox of participant 0 with a new client, in the state directory of `host_name`.
+async fn open_outbox(network: &Network, host_name: &str) -> Outbox {
+    Outbox::open(
+        load_participant(network, 0),
+        build_options(network.get_path(host_name)),
+    )
+    .await
+    .unwrap()
+}
+
+async fn pay_numbers(outbox: &Outbox, numbers: Range<u32>) -> Vec<PaymentReceipt> {
+    outbox
+        .send_payments(numbers.map(build_payment))
+        .map(Result::unwrap)
+        .collect()
+        .await
+}
+
+/// Returns all transfers, the rejected ones included.
+async fn read_feed(participant: &Participant) -> Vec<FeedEntry> {
+    let client = participant.client();
+    let mut end_height = client.min_height();
+    for validator in client.list_validators() {
+        end_height = end_height.max(
+            client
+                .pin_validator(validator)
+                .get_finalized_height()
+                .await
+                .unwrap(),
+        );
+    }
+    let mut feed = client.open_feed(FeedOptions {
+        include_rejected: true,
+        ..FeedOptions::default()
+    });
+    let mut entries = Vec::new();
+    while feed.cursor().height <= end_height {
+        entries.extend(feed.next_page(false).await.unwrap());
+    }
+    entries
+}
+
+/// Asserts that exactly the payments below `payment_count` settled, once each, and returns their entries.
+async fn assert_paid_once(network: &Network, payment_count: u32) -> Vec<FeedEntry> {
+    let mut settled = BTreeMap::new();
+    for entry in read_feed(&load_participant(network, 0)).await {
+        if let Some(reference) = entry.reference.filter(|_| entry.outcome.is_settled()) {
+            assert_eq!(
+                settled.insert(reference, entry),
+                None,
+                "paid again: {entry:?}"
+            );
+        }
+    }
+    assert_eq!(settled.len(), payment_count as usize);
+    let entries = (0..payment_count).map(build_payment).map(|payment| {
+        let entry = settled[&payment.reference];
+        assert_eq!(entry.to_transfer(), payment.into());
+        entry
+    });
+    entries.collect()
+}
+
+fn list_files(state_directory: &Path) -> Vec<PathBuf> {
+    let networks = state_directory.read_dir().into_iter().flatten();
+    let files = networks.flat_map(|entry| entry.unwrap().path().read_dir().unwrap());
+    files.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// A copy of a state directory, which is inconsistent if a process was writing.
+type Backup = Vec<(PathBuf, Vec<u8>)>;
+
+fn create_backup(state_directory: &Path) -> Backup {
+    let files = list_files(state_directory).into_iter();
+    files
+        .filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes)))
+        .collect()
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Damage {
+    Delete,
+    DeleteWal,
+    TruncateToZero,
+    TruncateToHalf,
+    Restore,
+    RestoreWithoutWal,
+    /// Restores every other page, as in a copy that was taken during a checkpoint.
+    RestoreSomePages,
+}
+
+impl Damage {
+    const ALL: [Self; 7] = [
+        Self::Delete,
+        Self::DeleteWal,
+        Self::TruncateToZero,
+        Self::TruncateToHalf,
+        Self::Restore,
+        Self::RestoreWithoutWal,
+        Self::RestoreSomePages,
+    ];
+
+    fn damage_directory(self, state_directory: &Path, backup: &Backup) {
+        const PAGE_BYTES: usize = 4096;
+        let is_wal = |path: &Path| path.extension() == Some("sqlite-wal".as_ref());
+        for (path, mut bytes) in create_backup(state_directory) {
+            match self {
+                Self::DeleteWal if !is_wal(&path) => {}
+                Self::TruncateToZero => fs::write(path, []).unwrap(),
+                Self::TruncateToHalf => fs::write(path, &bytes[..bytes.len() / 2]).unwrap(),
+                Self::RestoreSomePages => {
+                    let old_files = backup.iter().filter(|file| file.0 == path);
+                    let old_pages = old_files.flat_map(|file| file.1.chunks_exact(PAGE_BYTES));
+                    for (page, old_page) in bytes
+                        .chunks_exact_mut(PAGE_BYTES)
+                        .zip(old_pages)
+                        .skip(2)
+                        .step_by(2)
+                    {
+                        page.copy_from_slice(old_page);
+                    }
+                    fs::write(path, bytes).unwrap();
+                }
+                _ => fs::remove_file(path).unwrap(),
+            }
+        }
+        for (path, bytes) in backup {
+            if self == Self::Restore || (self == Self::RestoreWithoutWal && !is_wal(path)) {
+                fs::write(path, bytes).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Repetitions, rejections, concurrent hosts, resumption, key rotation and the protocol upgrade.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use saltmarsh_client::outbox::OutboxError;
+use saltmarsh_client::{Outcome, Reference, Scheme, Transfer};
+use saltmarsh_types::testing::derive_key;
+
+use super::*;
+use crate::support::INITIAL_BALANCE;
+
+#[tokio::test]
+async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    let existing = build_payment(0);
+    let changed = Payment {
+        amount: 9,
+        ..existing
+    };
+    let nil = Payment {
+        reference: Reference::default(),
+        ..existing
+    };
+    let results = join_all(
+        outbox
+            .enqueue_payments(&[existing, existing, changed, nil])
+            .await
+            .unwrap(),
+    )
+    .await;
+    let first = results[0].clone().unwrap();
+    let repeated = PaymentReceipt {
+        is_repeated: true,
+        ..first
+    };
+    assert!(!first.is_repeated);
+    assert_eq!(
+        results[1..],
+        [
+            Ok(repeated),
+            Err(OutboxError::Conflict {
+                existing,
+                receipt: None
+            }),
+            Err(OutboxError::NilReference)
+        ]
+    );
+    for outbox in [outbox, open_outbox(&network, "other").await] {
+        let references = [existing.reference, build_payment(1).reference];
+        assert_eq!(
+            outbox.find_payments(&references).await,
+            Ok(vec![Some(repeated), None])
+        );
+        assert_eq!(outbox.send_payment(existing).await, Ok(repeated));
+        let receipt = Some(first.receipt);
+        assert_eq!(
+            outbox.send_payment(changed).await,
+            Err(OutboxError::Conflict { existing, receipt })
+        );
+    }
+    assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test]
+async fn workers_with_shared_and_separate_directories_pay_each_reference_once() {
+    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
+        let network = &start_network(4, version);
+        let workers =
+            [("shared", 0), ("shared", 500), ("other", 250)].map(|(host_name, start)| async move {
+                (
+                    start,
+                    pay_numbers(&open_outbox(network, host_name).await, start..5000).await,
+                )
+            });
+        let results = join_all(workers).await;
+        let entries = assert_paid_once(network, 5000).await;
+        for (start, receipts) in results {
+            let cursors = receipts.iter().map(|paid| paid.receipt.cursor);
+            assert!(cursors.eq(entries[start as usize..].iter().map(|entry| entry.cursor)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_workers_sign_expired_payments_again_and_pay_them_once() {
+    let mut network = start_network(4, ProtocolVersion::V3);
+    let workers = [
+        open_outbox(&network, "host").await,
+        open_outbox(&network, "host").await,
+    ];
+    for worker in &workers {
+        pay_numbers(worker, 0..1).await;
+    }
+    network.cluster.kill_validators(&[0, 1, 2, 3]);
+    let outage = async {
+        // It exceeds `batch_ttl_ms` plus `max_clock_skew_ms`.
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        network.cluster.start_all().unwrap();
+    };
+    tokio::join!(
+        pay_numbers(&workers[0], 1..10),
+        pay_numbers(&workers[1], 1..10),
+        outage
+    );
+    network
+        .cluster
+        .wait_until_ready(crate::support::TIMEOUT)
+        .unwrap();
+    assert_paid_once(&network, 10).await;
+}
+
+#[tokio::test]
+async fn resumes_the_payments_of_an_ended_process_but_retries_no_rejected_one() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    let directory = network.get_path("host");
+    let excessive = Payment {
+        amount: 2 * INITIAL_BALANCE,
+        ..build_payment(1)
+    };
+    network.cluster.kill_validator(0);
+    let outbox = open_outbox(&network, "host").await;
+    let mut futures = outbox
+        .enqueue_payments(&[build_payment(0), excessive])
+        .await
+        .unwrap();
+    let neighbor = open_outbox(&network, "host").await;
+    assert!(neighbor.take_resumed_payments().is_empty());
+    neighbor.close().await.unwrap();
+    outbox.close().await.unwrap();
+    assert_eq!(futures.remove(0).await, Err(OutboxError::Closed));
+    let backup = create_backup(&directory);
+    network.start_validators();
+
+    for _ in 0..2 {
+        Damage::Restore.damage_directory(&directory, &backup);
+        let outbox = open_outbox(&network, "host").await;
+        let results = join_all(
+            outbox
+                .take_resumed_payments()
+                .into_iter()
+                .map(|(_, future)| future),
+        )
+        .await;
+        let outcomes = Vec::from_iter(
+            results
+                .into_iter()
+                .map(|result| result.unwrap().receipt.outcome),
+        );
+        assert_eq!(outcomes, [Outcome::Settled, Outcome::InsufficientFunds]);
+        outbox.close().await.unwrap();
+        network.get_json(&format!(
+            "issue --account 1 --amount {INITIAL_BALANCE} --config authority.toml"
+        ));
+    }
+    assert_paid_once(&network, 1).await;
+    let outbox = open_outbox(&network, "host").await;
+    assert!(outbox.take_resumed_payments().is_empty());
+    assert_eq!(
+        outbox
+            .send_payment(excessive)
+            .await
+            .unwrap()
+            .receipt
+            .outcome,
+        Outcome::Settled
+    );
+}
+
+#[tokio::test]
+async fn pays_through_key_rotations() {
+    let network = start_network(4, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    let [first_key, second_key] =
+        ["first", "second"].map(|label| derive_key(Scheme::falcon512(), label));
+    let (_, rotation) = tokio::join!(
+        pay_numbers(&outbox, 0..20_000),
+        outbox.rotate_key(first_key)
+    );
+    assert!(rotation.unwrap().outcome.is_settled());
+
+    let authority = Participant::from_config_file(network.get_path("authority.toml")).unwrap();
+    let rotation = authority
+        .rotate_key(saltmarsh_client::ParticipantId(0), second_key.public_key())
+        .await;
+    assert!(rotation.unwrap().outcome.is_settled());
+    let result = outbox.send_payment(build_payment(20_000)).await;
+    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
+    outbox.set_secret_key(second_key);
+    pay_numbers(&outbox, 20_000..20_001).await;
+    assert_paid_once(&network, 20_001).await;
+}
+
+#[tokio::test]
+async fn sees_unguarded_payments_until_the_participant_forbids_them() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let (participant, outbox) = (
+        load_participant(&network, 0),
+        open_outbox(&network, "host").await,
+    );
+    let send_unguarded = async |number| {
+        participant
+            .send_transfer(Transfer::from(build_payment(number)))
+            .await
+            .unwrap()
+    };
+    pay_numbers(&outbox, 0..1).await;
+    let unguarded = send_unguarded(1).await;
+    assert_eq!(pay_numbers(&outbox, 1..2).await[0].receipt, unguarded);
+    network.get_json("participant require-guards");
+    assert_eq!(send_unguarded(0).await.outcome, Outcome::GuardRequired);
+    pay_numbers(&outbox, 2..3).await;
+    network.get_json("participant require-guards --off");
+    assert_eq!(send_unguarded(3).await.outcome, Outcome::Settled);
+    assert_paid_once(&network, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hosts_pay_once_through_the_upgrade_to_guards() {
+    let network = start_network(1, ProtocolVersion::V2);
+    let client = load_participant(&network, 0).client().clone();
+    let hosts = [
+        open_outbox(&network, "first").await,
+        open_outbox(&network, "second").await,
+    ];
+    pay_numbers(&hosts[0], 0..10).await;
+    let load = tokio::spawn(async move {
+        let mut payment_count = 10;
+        loop {
+            payment_count += 10;
+            let (receipts, _) = tokio::join!(
+                pay_numbers(&hosts[0], payment_count - 5..payment_count),
+                pay_numbers(&hosts[1], 0..payment_count)
+            );
+            let block = client
+                .get_executed_block(receipts[0].receipt.cursor.height)
+                .await
+                .unwrap();
+            if block.batches[0].content().guard().is_some() {
+                return payment_count;
+            }
+        }
+    });
+    for arguments in [
+        "export validators",
+        "governance propose --protocol-version 3",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        network.run_command(arguments).assert_result(0, "");
+    }
+    let payment_count = tokio::time::timeout(crate::support::TIMEOUT, load)
+        .await
+        .unwrap()
+        .unwrap();
+    pay_numbers(&open_outbox(&network, "third").await, 0..payment_count + 1).await;
+    assert_paid_once(&network, payment_count + 1).await;
+}
