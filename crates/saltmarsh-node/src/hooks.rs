@@ -1,18 +1,17 @@
 //! Extension points through which another binary observes or alters a validator.
 //!
-//! Only the `hooks` feature exports them. Without it, [`NoHooks`] is the only implementation.
+//! This module and its call sites are compiled only with the `hooks` feature.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_consensus::{AbandonedTerm, Consensus, Message, UnsyncedEffects};
-use saltmarsh_engine::{Destination, LedgerApplication, Now, Services, Validator};
+use saltmarsh_engine::{Destination, LedgerApplication, Now, Schedule, Services, Validator};
 use saltmarsh_ledger::ForwardMessage;
 use saltmarsh_net::{Event, Lane};
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorId};
 
 /// What a hook on the consensus thread can access.
-#[cfg_attr(not(feature = "hooks"), allow(dead_code))]
 pub struct HookContext<'a> {
     pub now: Now,
     pub own_id: ValidatorId,
@@ -79,7 +78,7 @@ pub trait NodeHooks: Send + Sync + 'static {
     fn rewrite_received_batches(&self, sender: ValidatorId, message: &mut ForwardMessage) {}
 }
 
-/// The hooks of a production validator.
+/// The hooks of an unaltered validator.
 pub(crate) struct NoHooks;
 
 impl NodeHooks for NoHooks {}
@@ -99,8 +98,12 @@ impl TickTimer {
         }
     }
 
-    pub fn next_tick_at(&self) -> Option<Duration> {
-        self.next_tick_at
+    /// Returns `schedule` with a deadline no later than the next tick.
+    pub fn limit_schedule(&self, schedule: Schedule) -> Schedule {
+        Schedule {
+            deadline: schedule.deadline.into_iter().chain(self.next_tick_at).min(),
+            ..schedule
+        }
     }
 
     /// Returns whether a tick is due, and schedules the next one if so.

@@ -7,6 +7,7 @@ mod clock;
 mod clock_monitor;
 mod config;
 mod error;
+#[cfg(feature = "hooks")]
 mod hooks;
 mod keys;
 mod logging;
@@ -34,10 +35,18 @@ pub use saltmarsh_api::files::{read_json, read_toml, write_json};
 
 /// Runs a validator that owns its process, until a signal or a failure stops it.
 pub fn run_node(config: NodeConfig) -> Result<()> {
-    runtime::run_node(config, hooks::NoHooks)
+    runtime::run_node(
+        config,
+        #[cfg(feature = "hooks")]
+        hooks::NoHooks,
+    )
 }
 
 /// Starts a validator on background threads, without changing process-wide state.
 pub fn start_node(config: NodeConfig) -> Result<RunningNode> {
-    runtime::start_node(config, hooks::NoHooks)
+    runtime::start_node(
+        config,
+        #[cfg(feature = "hooks")]
+        hooks::NoHooks,
+    )
 }

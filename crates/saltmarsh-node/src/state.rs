@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use crate::chain::ChainSnapshot;
 use crate::config::NodeConfig;
 use crate::error::{IoContext, Result};
+#[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
 use crate::metrics::Metrics;
 
@@ -74,6 +75,7 @@ pub(crate) struct NodeState {
     pub own_id: ValidatorId,
     pub services: Arc<Services>,
     pub transport: Transport,
+    #[cfg(feature = "hooks")]
     pub hooks: Box<dyn NodeHooks>,
     pub metrics: Metrics,
     pub status: Mutex<ConsensusStatus>,

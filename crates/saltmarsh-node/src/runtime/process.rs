@@ -10,6 +10,7 @@ use signal_hook::iterator::Signals;
 use super::{build_panic_error, start_node};
 use crate::config::NodeConfig;
 use crate::error::{IoContext, Result};
+#[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
 use crate::logging::finish_logging;
 
@@ -17,11 +18,16 @@ use crate::logging::finish_logging;
 /// which a closed terminal or a log rotation sends, has no effect.
 ///
 /// After an error, the caller prints it and exits with [`crate::NodeError::get_exit_code`].
-pub fn run_node(config: NodeConfig, hooks: impl NodeHooks) -> Result<()> {
+pub fn run_node(config: NodeConfig, #[cfg(feature = "hooks")] hooks: impl NodeHooks) -> Result<()> {
     raise_open_file_limit();
     let mut signals =
         Signals::new([SIGTERM, SIGINT, SIGHUP]).add_context("register signal handlers")?;
-    let node = start_node(config, hooks).inspect_err(|_| finish_logging(None))?;
+    let node = start_node(
+        config,
+        #[cfg(feature = "hooks")]
+        hooks,
+    )
+    .inspect_err(|_| finish_logging(None))?;
 
     // The hook also covers the transport's threads and the API's tasks.
     let (print_panic, state) = (panic::take_hook(), Arc::downgrade(&node.state));

@@ -82,6 +82,7 @@ impl<'a> Publisher<'a> {
             let (now, layout) = (read_clocks(), TermLayout::new(validator.validators()));
             for block in &output.finalized {
                 self.record_block(now, layout, &block.header);
+                #[cfg(feature = "hooks")]
                 self.node.hooks.observe_finalized_block(now, block);
             }
             for (stage, duration) in STEP_STAGES

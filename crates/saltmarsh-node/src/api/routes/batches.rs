@@ -221,11 +221,12 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
 
 fn insert_batch(node: &NodeState, batch: &Batch) -> Result<(), SubmitError> {
     let (services, now_ms) = (&node.services, get_unix_time_ms());
+    #[cfg(feature = "hooks")]
     if !node.hooks.should_keep_submitted_batch(batch) {
         services.ledger.verify_batch(batch, now_ms)?;
-    } else {
-        services.submit_batch(batch, now_ms, |task| node.wake_task(task))?;
+        return Ok(());
     }
+    services.submit_batch(batch, now_ms, |task| node.wake_task(task))?;
     Ok(())
 }
 
