@@ -92,7 +92,9 @@ impl ConnectionSettings {
         let roots = roots.map_err(|error| ConfigError::Certificates(error.to_string()))?;
         Ok(Self {
             roots: roots.map_or_else(OnceLock::new, |roots| Arc::new(roots).into()),
-            proxies: Matcher::from_env(),
+            proxies: parse_proxies(|name| {
+                Some(std::env::var_os(name)?.to_string_lossy().into_owned())
+            })?,
         })
     }
 
@@ -127,6 +129,25 @@ impl ConnectionSettings {
         config.alpn_protocols = vec![alpn_protocol.to_vec()];
         (connector, config).into()
     }
+}
+
+/// Unlike `Matcher::from_env`, this never falls back to a direct connection for an invalid value.
+fn parse_proxies(get_variable: impl Fn(&str) -> Option<String>) -> Result<Matcher, ConfigError> {
+    let find_variable = |names: &[&'static str]| {
+        let mut variables = names
+            .iter()
+            .filter_map(|&name| Some((name, get_variable(name)?)));
+        variables
+            .find(|(_, value)| !value.trim().is_empty())
+            .unwrap_or_default()
+    };
+    let (variable, url) = find_variable(&["HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"]);
+    Matcher::builder()
+        // Windows user names have the form DOMAIN\USER.
+        .https(url.trim().replace('\\', "%5C"))
+        .no(find_variable(&["NO_PROXY", "no_proxy"]).1)
+        .build_strict()
+        .map_err(|_| ConfigError::Proxy { variable })
 }
 
 fn parse_roots(ca_certificates: &[u8]) -> Result<RootCertStore, Box<dyn Error>> {

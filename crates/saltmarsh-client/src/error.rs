@@ -17,6 +17,12 @@ pub enum ConfigError {
     },
     #[error("the CA certificates are invalid: {0}")]
     Certificates(String),
+    /// The message omits the variable's value, which can contain a password.
+    #[error(
+        "{variable} is not of the form http[s]://[USER:PASSWORD@]HOST[:PORT]; percent-encode \
+         special characters in USER and PASSWORD"
+    )]
+    Proxy { variable: &'static str },
 }
 
 /// The reason why a request has no complete response.

@@ -26,10 +26,10 @@ async fn accept_request(client: &HttpClient, url: &str, listener: &TcpListener) 
 }
 
 fn build_proxied_client(url: &str, proxy_address: SocketAddr) -> HttpClient {
-    let proxy_url = format!("http://user:password@{proxy_address}");
+    let proxy_url = format!("http://BANK\\user:password@{proxy_address} ");
     let settings = ConnectionSettings {
         roots: Arc::new(RootCertStore::empty()).into(),
-        proxies: Matcher::builder().all(proxy_url).build_lossy(),
+        proxies: parse_proxies(|name| (name == "ALL_PROXY").then(|| proxy_url.clone())).unwrap(),
     };
     settings.build_client(&Address::parse(url).unwrap())
 }
@@ -61,7 +61,7 @@ async fn tunnels_https_but_not_http_through_a_proxy() {
     while stream.read_line(&mut head).await.unwrap() > "\r\n".len() {}
     assert!(
         head.starts_with(&format!("CONNECT {validator_address} "))
-            && head.contains("Basic dXNlcjpwYXNzd29yZA=="),
+            && head.contains("Basic QkFOS1x1c2VyOnBhc3N3b3Jk"),
         "{head}"
     );
     stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
@@ -70,6 +70,32 @@ async fn tunnels_https_but_not_http_through_a_proxy() {
 
     let url = format!("http://{validator_address}");
     accept_request(&build_proxied_client(&url, proxy_address), &url, &validator).await;
+}
+
+#[test]
+fn proxy_variable_is_used_or_refused_but_never_ignored() {
+    let target: Uri = "https://validator.invalid".parse().unwrap();
+    // The other variables are set but empty.
+    let parse_value = |value: &str| {
+        parse_proxies(|name| Some(if name == "https_proxy" { value } else { "" }.to_owned()))
+    };
+    for value in ["proxy.invalid:3128", "\thttp://proxy.invalid:3128/\r\n"] {
+        let proxy = parse_value(value).unwrap().intercept(&target).unwrap();
+        assert_eq!(proxy.uri(), "http://proxy.invalid:3128/");
+    }
+    for value in [
+        "http://first last:secret@proxy.invalid",
+        "http://user:secret\u{e4}@proxy.invalid",
+        "\"http://proxy.invalid\"",
+        "htp://proxy.invalid",
+        "http://",
+    ] {
+        let message = parse_value(value).expect_err(value).to_string();
+        assert!(
+            message.starts_with("https_proxy") && !message.contains("secret"),
+            "{message}"
+        );
+    }
 }
 
 #[tokio::test]
