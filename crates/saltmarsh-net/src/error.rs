@@ -27,7 +27,10 @@ pub enum TransportError {
         value: u64,
         maximum: u64,
     },
-    #[error("congestion_control {name:?} is not available: {source}")]
+    #[error(
+        "congestion_control {name:?} is not available: {source}; it needs its kernel module and an \
+         entry in net.ipv4.tcp_allowed_congestion_control (see deploy/60-saltmarsh.conf)"
+    )]
     CongestionControl { name: String, source: io::Error },
     #[error("cannot bind {field} {address}: {source}")]
     Bind {

@@ -9,6 +9,7 @@
 //! liveness check of all three lanes, so its owner must keep calling [`Lane::poll`].
 
 mod config;
+mod congestion;
 mod connection;
 mod connector;
 mod control;
@@ -24,6 +25,7 @@ mod token_bucket;
 mod transport;
 
 pub use config::{LaneConfig, Peer, PeerId, RateLimit, ResolveFn, TransportConfig};
+pub use congestion::avoid_slow_start_after_idle;
 pub use error::TransportError;
 pub use key::{PUBLIC_KEY_BYTES, TransportKey};
 pub use lane::{Event, Lane, PeerDetails};

@@ -8,27 +8,16 @@ use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::config::LaneKind;
+use crate::congestion::set_peer_algorithm;
 use crate::statistics::LaneCounters;
 use crate::{TransportConfig, TransportError};
 
 pub(crate) use platform::{get_minimum_round_trip, set_lane_options, set_retransmission_limits};
 
-/// With this many peers, a shard of a full block fits TCP's initial window.
-const MIN_CUBIC_PEER_COUNT: usize = 64;
 const LISTEN_BACKLOG: i32 = 4096;
 /// A connection that carries only votes keeps its initial window, by default 64 KB. A larger message
 /// would then cost a further round trip.
 const INITIAL_RECEIVE_WINDOW_BYTES: i32 = 384 << 10;
-
-/// BBR keeps its window after an idle period or a random loss, which large shards need. It also paces
-/// every message, which only delays small ones (`journal/transport.md`).
-fn select_congestion_control(peer_count: usize) -> &'static str {
-    if peer_count >= MIN_CUBIC_PEER_COUNT {
-        "cubic"
-    } else {
-        "bbr"
-    }
-}
 
 /// Accepted sockets inherit these options from the listener.
 fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket, TransportError> {
@@ -38,20 +27,8 @@ fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
     platform::raise_receive_window(&socket, INITIAL_RECEIVE_WINDOW_BYTES);
-    if let Some(name) = &config.congestion_control {
-        platform::set_congestion_control(&socket, name).map_err(|source| {
-            TransportError::CongestionControl {
-                name: name.clone(),
-                source,
-            }
-        })?;
-    } else {
-        // Without permission or the kernel module, the system's algorithm stays in effect.
-        let _ = platform::set_congestion_control(
-            &socket,
-            select_congestion_control(config.peers.len()),
-        );
-    }
+    // `bind_listener` reports a failure once. The system's algorithm then stays in effect.
+    let _ = set_peer_algorithm(&socket, config);
     Ok(socket)
 }
 
@@ -76,6 +53,12 @@ pub(crate) fn bind_listener(config: &TransportConfig) -> Result<TcpListener, Tra
         bind_socket(&create_socket(address, config)?, "source_address", address)?;
     }
     let socket = create_socket(config.listen_address, config)?;
+    if let Err(error) = set_peer_algorithm(&socket, config) {
+        if config.congestion_control.is_some() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "peer connections use the system's TCP algorithm, which can be slower");
+    }
     bind_socket(&socket, "listen_address", config.listen_address)?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
@@ -177,7 +160,7 @@ mod platform {
 
     use libc::{IPPROTO_IP, IPPROTO_TCP, c_int, socklen_t};
 
-    use super::{Duration, LaneKind, Socket, TcpStream, io};
+    use super::{Duration, LaneKind, Socket, TcpStream};
 
     /// Caps the retransmission backoff. Available since Linux 6.15, with a minimum of 1,000 ms.
     const TCP_RTO_MAX_MS: c_int = 44;
@@ -202,10 +185,6 @@ mod platform {
                 length,
             )
         };
-    }
-
-    pub fn set_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
-        socket.set_tcp_congestion(name.as_bytes())
     }
 
     /// Raising `SO_RCVLOWAT` grows the receive buffer to match, and restoring it keeps that size.
@@ -311,11 +290,7 @@ mod platform {
 
 #[cfg(not(target_os = "linux"))]
 mod platform {
-    use super::{Duration, LaneKind, Socket, TcpStream, io};
-
-    pub fn set_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+    use super::{Duration, LaneKind, Socket, TcpStream};
 
     pub fn raise_receive_window(_: &Socket, _: i32) {}
 

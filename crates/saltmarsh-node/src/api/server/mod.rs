@@ -134,6 +134,13 @@ fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
+    if let Err(error) = saltmarsh_net::avoid_slow_start_after_idle(&socket) {
+        tracing::warn!(
+            %error,
+            "a large response on an idle API connection takes several round trips, because \
+             net.ipv4.tcp_slow_start_after_idle is not 0"
+        );
+    }
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(socket.into())
