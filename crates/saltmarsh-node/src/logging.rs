@@ -1,7 +1,8 @@
 //! Structured logs on standard error. One thread writes them, so a full pipe blocks no other.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -19,6 +20,23 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static WORKER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 static DROPPED_LINES: OnceLock<ErrorCounter> = OnceLock::new();
+static FAILED_WRITE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts the lines that standard error refuses. The log thread passes one line per call.
+struct CountingStderr;
+
+impl Write for CountingStderr {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if io::stderr().write_all(line).is_err() {
+            FAILED_WRITE_COUNT.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stderr().flush()
+    }
+}
 
 /// Installs the process's log subscriber. Fails if it already has one.
 pub fn init_logging(config: &LogConfig) -> Result<()> {
@@ -34,7 +52,7 @@ pub fn init_logging(config: &LogConfig) -> Result<()> {
         .buffered_lines_limit(MAX_QUEUED_LINES)
         .lossy(true)
         .thread_name("log")
-        .finish(std::io::stderr());
+        .finish(CountingStderr);
     DROPPED_LINES.get_or_init(|| writer.error_counter());
     WORKER.lock().get_or_insert(worker);
     let layer = tracing_subscriber::fmt::layer()
@@ -53,6 +71,7 @@ pub fn init_logging(config: &LogConfig) -> Result<()> {
 
 pub(crate) fn count_dropped_lines() -> usize {
     DROPPED_LINES.get().map_or(0, ErrorCounter::dropped_lines)
+        + FAILED_WRITE_COUNT.load(Ordering::Relaxed)
 }
 
 /// Ends the log, and writes the queued lines and then `last_line`. Call it before the process
@@ -66,7 +85,7 @@ pub fn finish_logging(last_line: Option<String>) {
         let notice =
             (dropped_count > 0).then(|| format!("warning: {dropped_count} log lines were dropped"));
         for line in notice.into_iter().chain(last_line) {
-            let _ = writeln!(std::io::stderr(), "{line}");
+            let _ = writeln!(io::stderr(), "{line}");
         }
     };
     if std::thread::Builder::new().spawn(write_lines).is_ok() {

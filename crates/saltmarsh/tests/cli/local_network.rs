@@ -1,4 +1,4 @@
-//! `demo` and `devnet`.
+//! `demo`, `devnet`, and the log of their validators.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::process::Child;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tempfile::TempDir;
 
-use crate::support::{build_command, run_command, wait_until};
+use crate::support::{Network, TIMEOUT, build_command, run_command, wait_until};
 
 #[test]
 fn demo_leaves_a_proof_that_verifies_offline() {
@@ -83,4 +83,29 @@ fn devnet_stops_its_validators_and_resumes_with_its_ledger() {
     let devnet = Devnet::start(path, "devnet");
     run_command(path, "balance 999").assert_result(0, "1000012.50 EUR");
     devnet.assert_clean_shutdown(Signal::TERM);
+}
+
+#[test]
+fn validator_counts_log_lines_that_standard_error_refuses() {
+    use std::io::{Write, read_to_string};
+
+    let mut network = Network::generate(1, |_| {});
+    let layout = network.generated.layout.clone();
+    std::os::unix::fs::symlink("/dev/full", layout.get_log_file(0)).unwrap();
+    network.cluster.start_all().unwrap();
+    // A failure report would read the device without end.
+    std::fs::remove_file(layout.get_log_file(0)).unwrap();
+    network.cluster.wait_until_ready(TIMEOUT).unwrap();
+    let config = saltmarsh_node::NodeConfig::load(&layout.get_node_config_file(0)).unwrap();
+    wait_until(|| {
+        let mut stream = std::net::TcpStream::connect(config.api.listen_address).unwrap();
+        stream
+            .write_all(b"GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n")
+            .unwrap();
+        let metrics = read_to_string(stream).unwrap();
+        let (_, value) = metrics
+            .split_once("\nsaltmarsh_dropped_log_lines ")
+            .unwrap();
+        !value.starts_with('0')
+    });
 }
