@@ -70,7 +70,8 @@ sleep_randomly() {
 
 # Usage: fetch_path VALIDATOR PATH
 fetch_path() {
-    curl --silent --fail --max-time 5 "http://$host:$((base_port + 2 * $1 + 1))/$2"
+    curl --silent --fail --max-time 5 --oauth2-bearer "$(< network/operator.token)" \
+        "http://$host:$((base_port + 2 * $1 + 1))/$2"
 }
 
 # Usage: get_metric VALIDATOR NAME
@@ -96,6 +97,13 @@ wait_until_all_vote() {
     local validator
     for validator in $(seq 0 "$last_validator"); do wait_until is_metric_above "$validator" ready 0; done
     wait_until is_metric_above 0 voting_peers $((last_validator - 1))
+}
+
+# Release 0.1.0 ignores the token on loopback, so its clients can send it before the upgrade.
+add_operator_token() {
+    (umask 077 && tr -d '\n' < /proc/sys/kernel/random/uuid > network/operator.token)
+    printf '[[endpoint]]\nvalidator = %s\ntoken_file = "operator.token"\n' {0..6} >> network/client.toml
+    printf 'network/validators/%s/keys\n' {0..6} | xargs -n 1 cp -p network/operator.token
 }
 
 # Creates a history with a checkpoint, a snapshot and two epochs, and proofs and a backup of it.
@@ -127,6 +135,7 @@ amount = { min = 1, mean = 5000, max = 1000000 }
 END
     run_logged "${old_program%/*}/saltmarsh-bench" generate workload.toml --hosts "$host" \
         --base-port $base_port --output-directory network
+    add_operator_token
     control_validators "$old_program" init all
     control_validators "$old_program" start all
     wait_until_all_vote
@@ -196,6 +205,7 @@ cause_nullify_votes() {
 start_new_validators() {
     local validator
     for validator in $(seq "${1%-*}" "${1#*-}"); do
+        sed -i -E '/^(timeout_floor_ms|forward_target_count) =/d' "data/$validator/node.toml"
         [[ $scenario == running ]] ||
             sed -i -E '/^([a-z_]+_bytes_per_s|max_connections[a-z_]*) =/d' "data/$validator/node.toml"
     done
@@ -231,21 +241,19 @@ is_version_2() {
     [[ $(fetch_path 0 v1/network) == *'"protocol_version":2'* ]]
 }
 
-# Each program pays through validators of the other release, and the file is paid only once.
+# A file that the old program paid is not paid again after the upgrade.
 run_payments() {
     [[ $scenario == payments ]] || return 0
     case $1 in
         old-validators)
-            run_logged "$new_program" status
             mkdir files
             printf 'payer,payee,amount,reference\n0,4000,1.00,%s\n' "$(< /proc/sys/kernel/random/uuid)" > files/payments.csv
             run_logged "$old_program" transfer --file files/payments.csv
             run_logged "$old_program" transfer --from 0 --to 4000 --amount 10 --proof transfer.proof
-            run_logged "$new_program" transfer --from 0 --to 4000 --amount 10
             ;;
         version-1)
-            run_logged "$old_program" status
-            run_logged "$old_program" transfer --from 0 --to 4000 --amount 10
+            run_logged "$new_program" status
+            run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
             run_logged "$new_program" import-journals files
             ;;
         version-2)

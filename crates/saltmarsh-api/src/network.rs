@@ -1,15 +1,14 @@
 //! The network's definition and its validator sets.
 
 use saltmarsh_types::{
-    Epoch, Genesis, Height, NetworkId, Parameters, Protocol, ProtocolVersion, ValidatorSet,
+    Epoch, Genesis, Height, NetworkId, Parameters, ProtocolVersion, ValidatorSet,
 };
-use serde::ser::SerializeStruct;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "openapi")]
 use crate::schema::*;
 
-#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct NetworkResponse {
     pub network_id: NetworkId,
@@ -18,36 +17,11 @@ pub struct NetworkResponse {
     pub currency_scale: u8,
     /// The protocol version of the next block.
     #[cfg_attr(feature = "openapi", schema(value_type = u16))]
-    #[serde(default = "get_first_protocol_version")]
     pub protocol_version: ProtocolVersion,
-    /// The parameters of the next block. Version 1 has five.
+    /// The parameters of the next block.
     #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub parameters: Parameters,
     pub finalized_height: Height,
-}
-
-/// Release 0.1.0 omits the version.
-fn get_first_protocol_version() -> ProtocolVersion {
-    ProtocolVersion::V1
-}
-
-impl Serialize for NetworkResponse {
-    /// Clients of release 0.1.0 reject the parameters of later versions.
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let protocol = Protocol {
-            version: self.protocol_version,
-            parameters: self.parameters,
-        };
-        let mut object = serializer.serialize_struct("NetworkResponse", 7)?;
-        object.serialize_field("network_id", &self.network_id)?;
-        object.serialize_field("network_name", &self.network_name)?;
-        object.serialize_field("currency", &self.currency)?;
-        object.serialize_field("currency_scale", &self.currency_scale)?;
-        object.serialize_field("protocol_version", &protocol.version)?;
-        object.serialize_field("parameters", &protocol.format_parameters())?;
-        object.serialize_field("finalized_height", &self.finalized_height)?;
-        object.end()
-    }
 }
 
 impl NetworkResponse {

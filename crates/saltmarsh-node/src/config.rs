@@ -62,11 +62,6 @@ pub struct PeerConfig {
     pub source_address: Option<IpAddr>,
     /// Linux TCP congestion control algorithm, such as `cubic`.
     pub congestion_control: Option<String>,
-    /// Release 0.1.0 wrote this key and the next one into every file. Both have no effect.
-    #[serde(skip_serializing)]
-    pub timeout_floor_ms: Option<u64>,
-    #[serde(skip_serializing)]
-    pub forward_target_count: Option<u64>,
 }
 
 impl Default for PeerConfig {
@@ -75,8 +70,6 @@ impl Default for PeerConfig {
             listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             source_address: None,
             congestion_control: None,
-            timeout_floor_ms: None,
-            forward_target_count: None,
         }
     }
 }

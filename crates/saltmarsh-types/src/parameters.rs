@@ -274,7 +274,7 @@ impl_struct_codec!(Protocol {
 
 impl Protocol {
     /// Returns the JSON form of the parameters, which in version 1 has only that version's five.
-    pub fn format_parameters(&self) -> impl Serialize + use<> {
+    pub(crate) fn format_parameters(&self) -> impl Serialize + use<> {
         ParameterTable(*self)
     }
 

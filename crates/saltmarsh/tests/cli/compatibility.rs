@@ -53,6 +53,9 @@ impl Fixture {
         let endpoints = &fixture.ports.list_endpoints()[0];
         fixture.edit_file("validators/0/node.toml", |text| {
             let mut config: toml::Table = text.parse().unwrap();
+            for removed_key in ["timeout_floor_ms", "forward_target_count"] {
+                config["peer"].as_table_mut().unwrap().remove(removed_key);
+            }
             config["peer"]["listen_address"] = endpoints.peer_listen_address.to_string().into();
             config["api"]["listen_address"] = endpoints.api_listen_address.to_string().into();
             config.to_string()
