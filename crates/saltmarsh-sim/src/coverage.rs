@@ -17,6 +17,9 @@ pub(crate) enum CodePath {
     ImmediateSkip,
     RecoveredProposal,
     Suspicion,
+    RaisedTimeout,
+    /// Two honest validators took different ones for the leader of a term.
+    LeaderDisagreement,
     InvalidBlock,
     OptimisticVote,
     FinalizeAfterNullify,

@@ -297,10 +297,11 @@ fn recovery_that_ends_with_an_imported_removal_is_durable() {
 fn wal_stays_lost_until_the_epoch_of_its_forgotten_vote() {
     let mut cluster = Cluster::start_default(4);
     cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(2));
-    // Only node 3 obtains finalizations, so it enters epoch 1 alone.
-    cluster.add_filter(|envelope| {
+    // Only `node` obtains finalizations, so it enters epoch 1 alone. It proposes the first block there.
+    let node = cluster.get_rotation_leader(Term(2));
+    cluster.add_filter(move |envelope| {
         let is_sync = envelope.payload.decode_sync_message().is_some();
-        if envelope.recipient != 3 && (is_sync || has_finalize_signature(&envelope.payload)) {
+        if envelope.recipient != node && (is_sync || has_finalize_signature(&envelope.payload)) {
             FilterAction::Drop
         } else {
             FilterAction::Deliver
@@ -309,13 +310,15 @@ fn wal_stays_lost_until_the_epoch_of_its_forgotten_vote() {
     let change = build_key_rotation(cluster.test_network().validators(), ValidatorId(0), 1);
     finalize_change(&mut cluster, &change);
     let list_views = |cluster: &Cluster, epoch| -> Vec<View> {
-        let votes = cluster.list_votes(3).filter(|vote| vote.epoch.0 == epoch);
+        let votes = cluster
+            .list_votes(node)
+            .filter(|vote| vote.epoch.0 == epoch);
         votes.map(|vote| vote.view).collect()
     };
     cluster.wait_until(TIMEOUT, |cluster| !list_views(cluster, 1).is_empty());
     let forgotten_views = [list_views(&cluster, 0), list_views(&cluster, 1)];
 
-    cluster.wipe_disk(3);
+    cluster.wipe_disk(node);
     cluster.add_filter(|envelope| {
         if has_finalize_signature(&envelope.payload) {
             FilterAction::Drop
@@ -323,22 +326,22 @@ fn wal_stays_lost_until_the_epoch_of_its_forgotten_vote() {
             FilterAction::Deliver
         }
     });
-    cluster.start_node(3);
+    cluster.start_node(node);
     cluster.wait_until(TIMEOUT, |cluster| {
         list_views(cluster, 0) != forgotten_views[0]
     });
-    // Node 3 also votes to finalize a repeated proposal, in a view above its abstention.
+    // `node` also votes to finalize a repeated proposal, in a view above its abstention.
     cluster.run_for(Duration::from_secs(2));
 
     cluster.heal_network();
     cluster.wait_until(TIMEOUT, |cluster| {
-        cluster.get_validator(3).unwrap().validators().epoch().0 == 1
+        cluster.get_validator(node).unwrap().validators().epoch().0 == 1
     });
     assert_eq!(
-        cluster.get_validator(3).unwrap().vote_history(),
+        cluster.get_validator(node).unwrap().vote_history(),
         VoteHistory::Lost
     );
-    cluster.wait_for_height(TIMEOUT, &[3], cluster.chain().get_height().next());
+    cluster.wait_for_height(TIMEOUT, &[node], cluster.chain().get_height().next());
     cluster.wait_until(TIMEOUT, |cluster| {
         list_views(cluster, 1) != forgotten_views[1]
     });

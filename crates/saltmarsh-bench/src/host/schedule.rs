@@ -13,7 +13,7 @@ use crate::workload::{Behavior, FaultKind, Selector, Workload};
 
 /// The age of the data that `rollback_disk` restores.
 const ROLLBACK_AGE: Microseconds = 10 * SECOND;
-/// Without a new block for this long, `next_leaders` counts from the last final block.
+/// Without a new block for this long, the last final block determines the leader.
 const LEADER_SELECTION_TIMEOUT: Microseconds = 3 * SECOND;
 
 /// Simultaneous actions happen in the order of these variants. The values are fault indexes.
@@ -39,6 +39,10 @@ pub struct FaultSchedule<'a> {
     actions: BTreeSet<(Microseconds, Action)>,
     /// The validators, on all hosts, of each active fault.
     active_faults: BTreeMap<usize, BTreeSet<usize>>,
+    /// The validator that each index of a selector stands for. `include_leader` permutes them.
+    roles: Vec<usize>,
+    /// The faults with `include_leader` whose exchange of roles is outstanding.
+    pending_exchanges: BTreeSet<usize>,
     finalized_header: Header,
 }
 
@@ -51,9 +55,17 @@ impl<'a> FaultSchedule<'a> {
         let mut active_faults = BTreeMap::new();
         for (index, fault) in workload.faults.iter().enumerate() {
             let start_us = fault.get_start_us();
-            let max_delay_us = match fault.validators {
-                Selector::NextLeaders(_) => LEADER_SELECTION_TIMEOUT,
-                _ => 0,
+            // Faults that start together must all see the same roles.
+            let waits_for_leader = fault.depends_on_leader()
+                || workload.faults.iter().any(|other| {
+                    other.include_leader
+                        && other.at_s == fault.at_s
+                        && fault.kind != FaultKind::OldDisk
+                });
+            let max_delay_us = if waits_for_leader {
+                LEADER_SELECTION_TIMEOUT
+            } else {
+                0
             };
             actions.insert((start_us + max_delay_us, Action::ApplyFault(index)));
             if fault.kind == FaultKind::RollbackDisk {
@@ -67,6 +79,10 @@ impl<'a> FaultSchedule<'a> {
             validators: genesis.validator_set(),
             actions,
             active_faults,
+            roles: (0..workload.network.validators).collect(),
+            pending_exchanges: (0..workload.faults.len())
+                .filter(|&index| workload.faults[index].include_leader)
+                .collect(),
             finalized_header: genesis.build_block().header,
         }
     }
@@ -75,8 +91,8 @@ impl<'a> FaultSchedule<'a> {
         self.actions.first().map(|entry| entry.0)
     }
 
-    /// Makes `next_leaders` faults due at the first block proposed at or after their start that does
-    /// not end its term. All hosts see the same block, so they select the same leaders.
+    /// Makes the faults that depend on the leader due at the first block that is proposed at or after their
+    /// start and does not end its term. All hosts see the same block, so they select the same leaders.
     pub fn handle_finalization(
         &mut self,
         header: &Header,
@@ -120,15 +136,46 @@ impl<'a> FaultSchedule<'a> {
                     deadline_us.min(time_us + duration_us)
                 });
                 self.actions.insert((end_us, Action::UndoFault(index)));
+                if fault.kind != FaultKind::OldDisk {
+                    self.exchange_roles(fault.at_s);
+                }
                 let validators = match fault.validators {
                     Selector::NextLeaders(count) => self.list_next_leaders(count),
-                    _ => self.workload.list_fault_candidates(index),
+                    _ if fault.kind == FaultKind::OldDisk => {
+                        self.workload.list_selected_validators(index)
+                    }
+                    _ => self
+                        .workload
+                        .list_selected_validators(index)
+                        .into_iter()
+                        .map(|role| self.roles[role])
+                        .collect(),
                 };
                 self.active_faults.insert(index, validators.clone());
                 validators
             }
         };
         Some((action, validators))
+    }
+
+    /// Gives the current leader a role in each fault with `include_leader` that starts by `at_s`.
+    fn exchange_roles(&mut self, at_s: f64) {
+        let is_due = |index: &usize| self.workload.faults[*index].at_s <= at_s;
+        for index in Vec::from_iter(self.pending_exchanges.extract_if(.., is_due)) {
+            let (selected_roles, leaders) = (
+                self.workload.list_selected_validators(index),
+                self.list_next_leaders(1),
+            );
+            if let Some(leader_role) = self
+                .roles
+                .iter()
+                .position(|validator| leaders.contains(validator))
+                && let Some(&first_role) = selected_roles.first()
+                && !selected_roles.contains(&leader_role)
+            {
+                self.roles.swap(leader_role, first_role);
+            }
+        }
     }
 
     /// Returns the current leader, and the only later leaders that are public: those of the rotation,
@@ -275,6 +322,21 @@ mod tests {
             view: View(90_004),
             leader_state: state.to_bytes().into(),
             ..Header::default()
+        }
+    }
+
+    #[test]
+    fn included_leader_exchanges_roles_in_simultaneous_and_later_faults() {
+        let (workload, network) = create_inputs(
+            "{at_s=5,duration_s=1,kind='kill',validators='3'},\
+             {at_s=5,duration_s=2,kind='kill',validators='0-1',include_leader=true},\
+             {at_s=9,kind='kill',validators='0'}",
+        );
+        let mut schedule = FaultSchedule::new(&workload, &network.genesis);
+        assert!(list_stopped_validators(&mut schedule, 5).is_empty());
+        schedule.handle_finalization(&build_header(false), 5 * SECOND, 6 * SECOND);
+        for (time_s, expected) in [(6, &[0, 1, 3][..]), (7, &[1, 3]), (8, &[]), (9, &[3])] {
+            assert_eq!(list_stopped_validators(&mut schedule, time_s), expected);
         }
     }
 

@@ -16,6 +16,10 @@ pub struct Fault {
     pub duration_s: Option<f64>,
     pub kind: FaultKind,
     pub validators: Selector,
+    /// Makes the validator that leads at the start one of `validators`. It exchanges roles with the
+    /// first of them, in every fault that starts from then on.
+    #[serde(default)]
+    pub include_leader: bool,
     pub behavior: Option<Behavior>,
     /// The participants whose batches `censor` drops; by default all.
     pub participants: Option<ParticipantSelector>,
@@ -84,6 +88,11 @@ impl Fault {
         self.duration_s.map(convert_seconds)
     }
 
+    /// Whether the validators are selected during the run.
+    pub fn depends_on_leader(&self) -> bool {
+        self.include_leader || matches!(self.validators, Selector::NextLeaders(_))
+    }
+
     pub(super) fn validate(&self, network: &NetworkSettings) -> Result<()> {
         check_range("at_s", self.at_s, 0.0, MAX_DURATION_S)?;
         if let Some(duration_s) = self.duration_s {
@@ -128,8 +137,8 @@ impl Fault {
                 self.at_s
             );
             ensure!(
-                !matches!(self.validators, Selector::NextLeaders(_)),
-                "kind old_disk precedes the first view, so validators cannot be next_leaders"
+                !self.depends_on_leader(),
+                "kind old_disk precedes the first view, so it cannot have next_leaders or include_leader"
             );
         }
         Ok(())

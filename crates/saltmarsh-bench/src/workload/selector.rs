@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use saltmarsh_types::{MAX_PARTICIPANTS, MAX_VALIDATORS};
 use serde::{Deserialize, Serialize};
 
-use super::{Workload, check_range};
+use super::{FaultKind, Workload, check_range};
 use crate::random::{Stream, create_generator};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +32,23 @@ impl Selector {
 }
 
 impl Workload {
-    /// Returns the validators that the fault at `fault_index` can affect. For `next_leaders` these
-    /// are all validators, because the selection happens during the run.
+    /// Returns the validators that the fault at `fault_index` can affect: all of them, if the
+    /// selection happens during the run.
     pub fn list_fault_candidates(&self, fault_index: usize) -> BTreeSet<usize> {
+        let fault = &self.faults[fault_index];
+        let follows_exchange = fault.kind != FaultKind::OldDisk
+            && self
+                .faults
+                .iter()
+                .any(|other| other.include_leader && other.at_s <= fault.at_s);
+        if follows_exchange {
+            return (0..self.network.validators).collect();
+        }
+        self.list_selected_validators(fault_index)
+    }
+
+    /// Evaluates `validators` of the fault at `fault_index`. `next_leaders` gives all validators.
+    pub fn list_selected_validators(&self, fault_index: usize) -> BTreeSet<usize> {
         let validator_count = self.network.validators;
         match &self.faults[fault_index].validators {
             Selector::Indexes(indexes) => indexes.clone(),

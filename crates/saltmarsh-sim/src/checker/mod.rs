@@ -4,6 +4,7 @@
 //! A violation is a panic whose message starts with the name of the promise or rule and a colon.
 
 mod chain;
+mod leaders;
 mod reads;
 mod recovery;
 mod resources;
@@ -16,12 +17,13 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use saltmarsh_consensus::{Body, Counters, VoteHistory};
+use saltmarsh_consensus::{Body, Counters, Message, VoteHistory};
 use saltmarsh_engine::sync::{Request, Response, SyncMessage};
 use saltmarsh_engine::{Activity, EngineConfig, Services, StepOutput, Validator};
 use saltmarsh_types::{Decode, Finalization, Genesis, Height, ValidatorId, Vote, VoteKind};
 
 pub use self::chain::ChainModel;
+use self::leaders::LeaderModel;
 use self::recovery::RecoveryModel;
 use self::resources::ResourceUsage;
 use self::timers::OpenVotes;
@@ -65,6 +67,7 @@ pub(crate) struct Checker {
     /// Honest validators that voted after a rollback that they could not detect.
     rolled_back_ids: BTreeSet<ValidatorId>,
     votes: VoteModel,
+    leaders: LeaderModel,
     /// Selects the reads to sample, without affecting the run.
     random: ChaCha8Rng,
 }
@@ -81,6 +84,7 @@ impl Checker {
             byzantine_ids: BTreeSet::new(),
             rolled_back_ids: BTreeSet::new(),
             votes: VoteModel::default(),
+            leaders: LeaderModel::default(),
         }
     }
 
@@ -147,6 +151,9 @@ impl Checker {
         self.check_state(node, services);
         self.check_retention(node, validator, services);
         if !self.is_byzantine(node) {
+            if let Some(consensus) = validator.get_consensus() {
+                self.record_leadership(validator.validators().epoch(), consensus);
+            }
             for (_, abandoned) in &output.abandoned_terms {
                 *self
                     .abandonment_counts
@@ -221,6 +228,12 @@ impl Checker {
             self.record_path(node, paths[signatures.vote.kind as usize]);
         } else if let Some(Body::Shards { .. }) = payload.get_body() {
             self.record_path(node, CodePath::BlockRepair);
+        } else if let Some(Message {
+            status,
+            body: Body::LotteryEntry(entry),
+        }) = &payload.message
+        {
+            self.check_lottery_entry(node, entry, status);
         }
         match payload.decode_sync_message() {
             Some(SyncMessage::Request {

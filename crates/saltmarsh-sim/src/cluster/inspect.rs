@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_consensus::{Consensus, LeaderSelector, Term};
+use saltmarsh_crypto::SecretKey;
 use saltmarsh_engine::{EngineConfig, EngineError, Services, Validator};
 use saltmarsh_types::testing::{TestNetwork, build_batch_id, sign_vote};
-use saltmarsh_types::{Batch, Digest, Height, SignedVote, Transfer, ValidatorId, View, Vote};
+use saltmarsh_types::{
+    Batch, Digest, Epoch, Height, SignedVote, Transfer, ValidatorId, View, Vote,
+};
 
 use super::{Cluster, ClusterConfig, NodeIndex};
 use crate::{ChainModel, Coverage};
@@ -135,6 +138,17 @@ impl Cluster {
     pub fn get_rotation_leader(&self, term: Term) -> NodeIndex {
         let selector = LeaderSelector::new(self.test_network.validators().clone());
         selector.get_rotation_leader(term).as_usize()
+    }
+
+    /// Returns the secret voting key of the Byzantine `node`, if that is a member of `epoch`.
+    pub fn find_voting_key(&self, node: NodeIndex, epoch: Epoch) -> Option<SecretKey> {
+        assert!(
+            self.checker.is_byzantine(node),
+            "node {node} is not marked as Byzantine"
+        );
+        let validators = self.chain().get_validator_set(epoch);
+        let member = validators.get_member(validators.find_index(self.get_id(node))?)?;
+        (self.nodes[node].config.find_voting_key)(&member.voting_key)
     }
 
     /// Signs `vote` as `node`, a Byzantine member of the vote's epoch.

@@ -70,8 +70,8 @@ impl Plan {
                 Behavior::MirroredVote => (0.8, [0.5, 0.9, 1.0]),
                 Behavior::RequestFlood => (0.1, [0.002; 3]),
                 Behavior::FalseNullify | Behavior::FalseSubscription => (0.3, [0.02, 0.1, 0.5]),
-                // These get their sender suspended, which suppresses the other behaviors.
-                Behavior::Junk | Behavior::FalseLeader => (0.2, [0.005, 0.05, 1.0]),
+                // This gets its sender suspended, which suppresses the other behaviors.
+                Behavior::Junk => (0.2, [0.005, 0.05, 1.0]),
                 Behavior::DroppedMessage | Behavior::FalseStatus | Behavior::Replay => {
                     (0.3, [0.1, 0.5, 1.0])
                 }
