@@ -1,5 +1,6 @@
 //! Runs one host's validators, applies the workload's faults to them, and records what they did.
 
+mod contention;
 mod processes;
 mod resources;
 mod schedule;
@@ -100,6 +101,9 @@ impl<'a> Host<'a> {
             &self.validators,
             &clock,
         )?;
+        for &entry in &self.network.workload.contentions {
+            contention::spawn_busy_loops(entry, clock)?;
+        }
         let mut next_poll_us = clock.get_time_us();
         loop {
             while let Some((action, validators)) = self.schedule.pop_action(clock.get_time_us()) {

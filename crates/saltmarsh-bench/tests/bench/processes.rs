@@ -22,8 +22,13 @@ const SMALL_NETWORK: [&str; 7] = [
     "phase=[{duration_s=5,transfers_per_s=250}]",
 ];
 
-/// Every one of four validators gets a turn, however the rotation is shuffled.
-const SHORT_TERMS: [&str; 2] = ["network.term_duration_ms=200", "phase.0.duration_s=8"];
+/// The validator that leads when the load starts has the first fault.
+const FAULTY_LEADER: [&str; 4] = [
+    "fault.0.at_s=0",
+    "fault.0.validators=0",
+    "fault.0.include_leader=true",
+    "phase.0.duration_s=8",
+];
 
 /// Concurrent clusters would starve each other on 2 cores.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
@@ -115,9 +120,38 @@ impl CompletedRun {
             .unwrap_or(0)
     }
 
-    /// Asserts that `validator` was demoted, and that an honest validator found `cause`.
+    /// Asserts that the only validator of the fault at `fault_index` led while that was active: one
+    /// of its blocks became final, or a vote to end its term was cast. Returns that validator.
     #[track_caller]
-    fn assert_demotion(&self, validator: usize, cause: &str) {
+    fn assert_faulty_leader(&self, fault_index: usize) -> usize {
+        let history = &self.history;
+        let mut changes = history.fault_changes.iter();
+        let onset = changes
+            .find(|change| change.fault_index == fault_index && change.is_active)
+            .unwrap();
+        let validator = *onset.validators.first().unwrap();
+        let has_final_block = history.finalizations.iter().any(|block| {
+            let start = history
+                .term_starts
+                .iter()
+                .rfind(|start| start.proposed_us <= block.proposed_us);
+            block.proposed_us > onset.time_us
+                && start.is_some_and(|start| start.leader == validator)
+        });
+        let mut votes = history.term_end_votes.iter();
+        assert!(
+            has_final_block
+                || votes.any(|vote| vote.leader == validator && vote.time_us > onset.time_us),
+            "validator {validator} did not lead: {:#}",
+            self.report["leadership"]
+        );
+        validator
+    }
+
+    /// Asserts that the faulty leader's term failed, and that an honest validator found `cause`.
+    #[track_caller]
+    fn assert_replacement(&self, cause: &str) {
+        let validator = self.assert_faulty_leader(0);
         let leadership = &self.report["leadership"];
         let demoted_validators = leadership["demoted_validators"].as_array().unwrap();
         assert!(
@@ -147,21 +181,23 @@ fn run_workload_with(arguments: &[&str], name: &str, overrides: &[&str]) -> Comp
     CompletedRun::load(directory)
 }
 
-/// Validator 0 has `behavior` throughout the load.
+/// The first leader has `behavior` throughout the load.
 fn run_behavior(behavior: &str) -> CompletedRun {
-    let fault = format!("fault=[{{at_s=0,kind='byzantine',validators='0',behavior='{behavior}'}}]");
-    run_workload("byzantine", &[&SHORT_TERMS[..], &[&fault]].concat())
+    let behavior = format!("fault.0.behavior={behavior}");
+    let run = run_workload("attack", &[&FAULTY_LEADER[..], &[&behavior]].concat());
+    run.assert_faulty_leader(0);
+    run
 }
 
-/// On the standard WAN, validator 0 has the behavior of `overrides` throughout the load.
+/// On the standard WAN, the first leader has the behavior of `overrides` throughout the load.
 fn run_attack(overrides: &[&str]) -> CompletedRun {
-    let overrides = [
-        &SHORT_TERMS,
-        &["fault.0.at_s=0", "fault.0.validators=0"],
-        overrides,
-    ]
-    .concat();
-    run_workload_with(&["run", "--wan"], "attack", &overrides)
+    let run = run_workload_with(
+        &["run", "--wan"],
+        "attack",
+        &[overrides, &FAULTY_LEADER].concat(),
+    );
+    run.assert_faulty_leader(0);
+    run
 }
 
 #[test]
@@ -213,8 +249,8 @@ fn wan_survives_a_slow_leader_that_withholds_votes() {
 }
 
 #[test]
-fn wan_demotes_a_silent_leader() {
-    run_attack(&["fault.0.behavior=silent_leader"]).assert_demotion(0, "proposal_timeout");
+fn wan_replaces_a_silent_leader() {
+    run_attack(&["fault.0.behavior=silent_leader"]).assert_replacement("proposal_timeout");
 }
 
 #[test]
@@ -261,7 +297,14 @@ fn reference_workload_checks_rejections_duplicates_and_proofs() {
 fn survives_an_outage_and_a_paused_leader() {
     let faults = "fault=[{at_s=0.5,duration_s=1.5,kind='kill',validators='0'},\
                   {at_s=3,duration_s=1,kind='pause',validators='next_leaders:1'}]";
-    let run = run_workload("outage", &[faults, "phase.0.duration_s=7"]);
+    let run = run_workload(
+        "outage",
+        &[
+            faults,
+            "phase.0.duration_s=7",
+            "contention=[{at_s=5,duration_s=0.5,thread_count=1}]",
+        ],
+    );
     assert!(run.report["reads"]["failed"]["count"].as_u64() > Some(0));
 }
 
@@ -285,34 +328,38 @@ fn suspends_a_sender_of_junk_signatures() {
 fn rejects_invalid_blocks() {
     let run = run_behavior("invalid_block");
     assert!(run.get_counter("invalid_blocks") > 0);
-    run.assert_demotion(0, "invalid_block");
+    run.assert_replacement("invalid_block");
 }
 
 #[test]
 fn survives_combined_byzantine_behaviors() {
-    let assignments = [(0, 7), (1, 8), (2, 9), (3, 9), (4, 7), (5, 8), (6, 8)];
+    // Three leaders in turn become faulty. The first two are replaced before the next onset.
+    let assignments = [(0, 0), (1, 1), (2, 2), (3, 2), (4, 0), (5, 1), (6, 1)];
     let overrides: Vec<_> = assignments
         .iter()
-        .flat_map(|(index, validator)| {
+        .flat_map(|(index, role)| {
             [
-                format!("fault.{index}.validators={validator}"),
-                format!("fault.{index}.at_s=0"),
+                format!("fault.{index}.validators={role}"),
+                format!("fault.{index}.at_s={}", 5 * role),
+                format!("fault.{index}.include_leader=true"),
             ]
         })
         .chain([
             "network.validators=10".into(),
-            "network.term_duration_ms=100".into(),
-            "phase.0.duration_s=20".into(),
+            "phase.0.duration_s=16".into(),
         ])
         .collect();
     let run = run_workload(
         "byzantine",
         &Vec::from_iter(overrides.iter().map(String::as_str)),
     );
-    assert!(
-        run.read_log(0)
-            .contains("signed conflicting votes validator=7")
+    let faulty_validators = [0, 1, 2].map(|index| run.assert_faulty_leader(index));
+    let honest_validator = (0..10).find(|validator| !faulty_validators.contains(validator));
+    let expected = format!(
+        "signed conflicting votes validator={}",
+        faulty_validators[0]
     );
+    assert!(run.read_log(honest_validator.unwrap()).contains(&expected));
     assert!(run.get_counter("refused_repair_requests") > 0);
 }
 

@@ -84,11 +84,11 @@ impl Adversary {
             .is_some_and(|leader| !cluster.checker.is_byzantine(leader))
     }
 
-    /// Answers an honest validator's lottery entry with the faulty validators' entries and probes
-    /// for that term or a later one, so that its timers start before those of its peers.
+    /// Answers an honest validator's lottery entry with the faulty validators' entries for that term
+    /// or a later one, so that its timers start before those of its peers, and with needless probes.
     pub(super) fn answer_lottery_entry(&mut self, cluster: &mut Cluster, sent: &SentMessage) {
         let Some(Message {
-            status: Status { epoch, .. },
+            status: Status { epoch, view, .. },
             body: Body::LotteryEntry(entry),
         }) = sent.payload.message
         else {
@@ -103,8 +103,8 @@ impl Adversary {
             let ticket = tickets.map(|tickets| tickets.derive_ticket(term));
             for body in [
                 Body::LotteryEntry(LotteryEntry { term, ticket }),
-                Body::Probe(term),
-                Body::ProbeResponse(term),
+                Body::Probe(view),
+                Body::ProbeResponse(view),
             ] {
                 self.send_body(cluster, node, sent.sender, epoch, body);
             }
