@@ -146,6 +146,9 @@ impl Consensus {
         {
             let ticket = (is_candidate && self.can_lead() && !self.proposer.has_resigned)
                 .then(|| self.tickets.derive_ticket(term));
+            if ticket.is_some() && self.has_lottery(term) {
+                self.proposer.distance_at_entry = Some((term, self.advertiser.is_distant()));
+            }
             let entry = LotteryEntry { term, ticket };
             self.lottery.insert_entry(own_index, entry);
             self.send_to_all(Body::LotteryEntry(entry));

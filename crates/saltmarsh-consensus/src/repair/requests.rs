@@ -1,6 +1,6 @@
 //! The schedule of requests for missing items, and the choice of their sources (C3).
 //!
-//! No interval here depends on a timeout or on a peer's behavior.
+//! The intervals grow with the backoff (L7), so a slow network is asked less. No peer can change them.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -67,6 +67,8 @@ struct Source {
 pub(crate) struct RepairRequests {
     own_index: ValidatorIndex,
     next_scan_at: Duration,
+    /// T as a multiple of its default.
+    pub backoff_factor: u32,
     items: BTreeMap<Item, Attempts>,
     sources: Vec<Source>,
     sent_quotas: Vec<RequestQuota>,
@@ -80,6 +82,7 @@ impl RepairRequests {
         Self {
             own_index,
             next_scan_at: Duration::ZERO,
+            backoff_factor: 1,
             items: BTreeMap::new(),
             sources: vec![Source::default(); validator_count],
             sent_quotas: vec![RequestQuota::for_sender(validator_count); validator_count],
@@ -106,7 +109,11 @@ impl RepairRequests {
                 has_progressed && matches!(item, Item::Block(..) | Item::Certificate(..));
             let attempts = earlier_items.remove(&item).unwrap_or(Attempts {
                 count: 0,
-                next_at: if is_revealed { now } else { now + GRACE_PERIOD },
+                next_at: if is_revealed {
+                    now
+                } else {
+                    now + GRACE_PERIOD * self.backoff_factor
+                },
                 asked_peers: Bitmap::default(),
             });
             if clock.poll_timer(attempts.next_at) {
@@ -149,11 +156,12 @@ impl RepairRequests {
         holders.truncate(1 << attempts.count.min(MAX_FANOUT_DOUBLINGS));
         attempts.count += u32::from(!holders.is_empty());
         attempts.next_at = now
-            + match item {
-                _ if attempts.count > MAX_FANOUT_DOUBLINGS => MAX_RETRY_INTERVAL,
-                Item::Shards(..) | Item::Block(..) => BLOCK_RETRY_INTERVAL,
-                _ => RETRY_INTERVAL,
-            };
+            + self.backoff_factor
+                * match item {
+                    _ if attempts.count > MAX_FANOUT_DOUBLINGS => MAX_RETRY_INTERVAL,
+                    Item::Shards(..) | Item::Block(..) => BLOCK_RETRY_INTERVAL,
+                    _ => RETRY_INTERVAL,
+                };
         clock.schedule_step(attempts.next_at);
         for (peer, _) in &holders {
             attempts.asked_peers.insert(*peer);

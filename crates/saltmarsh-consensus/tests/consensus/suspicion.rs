@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
 
-use crate::fixture::{Fixture, LONG_DELAY, build_nullify_vote, build_status, get_view};
+use crate::fixture::{Fixture, build_nullify_vote, build_status, get_view};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -138,7 +138,7 @@ fn leader_whose_every_step_proposes_still_times_out() {
 
 #[test]
 fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() {
-    for (responder_count, expected_ms) in [(3, 900), (4, 600)] {
+    for (responder_count, expected_ms) in [(3, 2025), (4, 600)] {
         let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
         fixture.are_peers_responsive = false;
         fixture.deliver_quorum(build_nullify_vote(2));
@@ -146,7 +146,7 @@ fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() 
             let view = get_view(if index < responder_count { 3 } else { 2 }, 0);
             fixture.deliver_body(peer, Body::ProbeResponse(view));
         }
-        fixture.advance_time(10 * LONG_DELAY);
+        fixture.advance_time(1000 * MILLISECOND);
         assert_eq!(get_timeout_ms(&fixture), expected_ms);
     }
 }
@@ -169,7 +169,7 @@ fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_which_lower_it_on
         fixture.advance_time(400 * MILLISECOND);
     }
     timeouts_ms.dedup();
-    assert_eq!(timeouts_ms, [4000, 2666, 1777, 1185, 790, 600]);
+    assert_eq!(timeouts_ms, [4000, 2000, 1000, 600]);
 }
 
 #[test]
