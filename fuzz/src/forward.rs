@@ -1,37 +1,42 @@
-//! Messages of the batch lane: decoding, and insertion into a leader's mempool.
+//! Messages of the batch lane: decoding, and their handling by a leader and by another validator.
 
-use saltmarsh_ledger::{ForwardMessage, ForwardedBatch, Mempool, MempoolLimits};
-use saltmarsh_types::{Encode, ValidatorId, View};
+use std::sync::Arc;
+
+use saltmarsh_engine::{BatchRelay, Now, Offer, PeerEvent, RelayChannel, RelayMessage};
+use saltmarsh_ledger::{Mempool, MempoolLimits};
+use saltmarsh_types::{Batch, Decode, Encode, ValidatorId, View};
 
 use crate::{SAMPLE, build_ledger, decode_canonical, get_timestamp_ms};
 
 pub fn check_input(input: &[u8]) {
-    let Some(message) = decode_canonical::<ForwardMessage>(input) else {
+    if decode_canonical::<RelayMessage>(input).is_none() {
         return;
-    };
-    let ledger = build_ledger();
-    let (mempool, parent) = (
-        Mempool::new(ledger.get_reader(), MempoolLimits::default()),
-        ledger.get_finalized_digest(),
-    );
-    mempool.receive_forwarded(ValidatorId(1), &message, get_timestamp_ms());
-    for view in [View(1), View(1000)] {
-        mempool.set_tip(&ledger, &parent, view);
-        ledger.build_block(&parent, view, get_timestamp_ms(), &mempool, usize::MAX);
+    }
+    let (ledger, [own_id, peer]) = (build_ledger(), [0, 1].map(ValidatorId));
+    let now = Now { unix_ms: get_timestamp_ms(), ..Now::default() };
+    for leader in [own_id, peer] {
+        let mempool = Arc::new(Mempool::new(ledger.get_reader(), MempoolLimits::default()));
+        let channel = RelayChannel { leader: Some(leader), ..RelayChannel::default() };
+        let mut relay = BatchRelay::new(own_id, mempool.clone(), Arc::new(channel.into()), 0);
+        relay.handle_event(PeerEvent::Connected(peer));
+        relay.handle_event(PeerEvent::Message(peer, input.to_vec().into()));
+        for (_, message) in relay.step(now).messages {
+            assert_eq!(RelayMessage::from_bytes(message.to_bytes()), Ok(message));
+        }
+        let parent = ledger.get_finalized_digest();
+        ledger.build_block(&parent, View(1), now.unix_ms, &mempool, usize::MAX);
     }
 }
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
-    let messages = SAMPLE.chain.blocks.iter().map(|block| {
-        let batches = block.batches.iter().cloned().map(|batch| ForwardedBatch {
-            submitted_ms: get_timestamp_ms(),
-            batch,
-        });
-        ForwardMessage {
-            view: View(1),
-            batches: batches.collect(),
-        }
-        .to_bytes()
+    let messages = SAMPLE.chain.blocks.iter().flat_map(|block| {
+        let keys: Vec<_> = block.batches.iter().map(Batch::key).collect();
+        [
+            RelayMessage::Forwarded(block.batches.clone()),
+            RelayMessage::ToRelay(block.batches.clone()),
+            RelayMessage::Offers(block.batches.iter().map(Offer::from_batch).collect()),
+            RelayMessage::Request { granted: keys.clone(), paced: keys },
+        ]
     });
-    messages.collect()
+    messages.map(|message| message.to_bytes()).collect()
 }

@@ -42,7 +42,12 @@ impl Components {
         } = open_engine(config.clone(), file_system, recovery_nonce, now)?;
         Ok(Self {
             validator,
-            relay: BatchRelay::new(services.clone()),
+            relay: BatchRelay::new(
+                config.own_id,
+                services.mempool.clone(),
+                services.relay_channel.clone(),
+                sync_seed,
+            ),
             synchronizer: Synchronizer::new(config, services.clone(), sync_seed, now),
             archiver,
             services,
@@ -106,7 +111,7 @@ impl Driver {
                 Task::Consensus
             }
             Lane::Batch => {
-                self.components.relay.handle_event(now, event, |_, _| {});
+                self.components.relay.handle_event(event);
                 Task::Relay
             }
             Lane::Sync => {
@@ -121,6 +126,7 @@ impl Driver {
     /// Reports the smallest round trip that the transport has measured to `peer`.
     pub fn set_round_trip(&mut self, peer: ValidatorId, round_trip: Duration) {
         self.components.validator.set_round_trip(peer, round_trip);
+        self.components.services.set_round_trip(peer, round_trip);
     }
 
     /// Admits a client's `batch`.

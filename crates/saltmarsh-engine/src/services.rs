@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltmarsh_consensus::{MIN_FULL_BUDGET_BYTES, Term};
-use saltmarsh_ledger::{LedgerReader, Mempool, ObservedBlock};
+use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
+use saltmarsh_ledger::{LedgerReader, Mempool};
 use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
-use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId, ValidatorSet, View};
+use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId, ValidatorSet};
+
+use crate::RelayChannel;
 
 /// What a connected peer claims to have finalized. Only a certificate makes it true.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,17 +24,12 @@ pub struct PeerPosition {
 pub struct Services {
     pub genesis: Arc<Genesis>,
     pub ledger: LedgerReader,
-    pub mempool: Mempool,
+    pub mempool: Arc<Mempool>,
     pub block_store: BlockStore,
     pub snapshots: SnapshotStore,
     pub evidence: EvidenceStore,
     pub(crate) own_id: ValidatorId,
-    pub(crate) upcoming_leaders: Mutex<Vec<(View, ValidatorId)>>,
-    pub(crate) round_trips: Mutex<BTreeMap<ValidatorId, Duration>>,
-    /// Executed blocks that the relay has not yet examined, oldest first.
-    pub(crate) observed_blocks: Mutex<Vec<ObservedBlock>>,
-    /// The relay's latest report that the validator has not yet taken.
-    pub(crate) censored_term: Mutex<Option<Term>>,
+    pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,
     pub(crate) is_serving: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,
     pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
@@ -64,15 +61,18 @@ impl Services {
             .store(connected_count >= validators.quorum(), Ordering::Release);
     }
 
-    /// Returns the leaders to which submitted batches are forwarded, earliest view first.
-    pub fn get_upcoming_leaders(&self) -> Vec<(View, ValidatorId)> {
-        self.upcoming_leaders.lock().clone()
+    /// Tells the relay the shortest time in which the process of `peer` has answered.
+    pub fn set_round_trip(&self, peer: ValidatorId, round_trip: Duration) {
+        self.relay_channel
+            .lock()
+            .round_trips
+            .insert(peer, round_trip);
     }
 
     /// Whether the validator must step after an insertion into the mempool: a leader that holds a
     /// full block proposes before its interval ends.
     pub fn is_leader_with_full_block(&self) -> bool {
-        let leader = self.upcoming_leaders.lock().first().map(|entry| entry.1);
+        let leader = self.relay_channel.lock().leader;
         leader == Some(self.own_id) && self.mempool.has_full_block_at_tip(MIN_FULL_BUDGET_BYTES)
     }
 

@@ -1,18 +1,20 @@
-//! Times the ledger on full blocks, and runs the mempool load model.
+//! Times the ledger on full blocks.
 //!
 //! An argument selects the scenarios whose name contains it.
 
-#[path = "../tests/ledger/load_model.rs"]
-mod load_model;
+#[path = "../tests/ledger/hash_scheme.rs"]
+mod hash_scheme;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use load_model::{Traffic, register_hash_scheme, simulate_load, simulate_load_with_retries};
+use hash_scheme::register_hash_scheme;
 use saltmarsh_crypto::{Scheme, hash_bytes, merkle};
 use saltmarsh_ledger::{Ledger, Mempool, MempoolLimits};
 use saltmarsh_types::{AccountId, MAX_TRANSFERS, Parameters, View, decode_payload, hash_receipts};
+use traffic::Traffic;
 
 #[derive(Default)]
 struct Timings(BTreeMap<&'static str, Vec<Duration>>);
@@ -104,9 +106,7 @@ fn run_chain(scheme: Scheme, account_count: u32, batch_size: usize, block_count:
             .measure_call("replay_block", || replayer.replay_block(&executed))
             .unwrap();
         leader.replay_block(&executed).unwrap();
-        timings.measure_call("set_tip (leader)", || {
-            mempool.set_tip(&leader, &digest, view)
-        });
+        timings.measure_call("set_tip (leader)", || mempool.set_tip(&leader, &digest));
     }
     println!(
         "  3 ledgers: {}",
@@ -153,26 +153,5 @@ fn main() {
             println!("{name}: {account_count} accounts, batches of {batch_size}, {scheme}");
             run_chain(scheme, account_count, batch_size, block_count);
         }
-    }
-    for (name, transfers_per_second, outage_ms) in [
-        ("load_design", 10_000, 0..0),
-        ("load_outage", 10_000, 5_000..7_000),
-        ("load_burst", 25_000, 0..0),
-        ("load_burst_outage", 25_000, 5_000..6_200),
-        ("load_overload", 80_000, 0..0),
-        ("load_extreme", 240_000, 0..0),
-    ] {
-        if name.contains(&filter) {
-            println!(
-                "{name}: {:.1?}",
-                simulate_load(transfers_per_second, 60_000, outage_ms)
-            );
-        }
-    }
-    if "load_retries".contains(&filter) {
-        println!(
-            "load_retries: {:.1?}",
-            simulate_load_with_retries(80_000, 20_000)
-        );
     }
 }

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use saltmarsh_types::TokenBucket;
 
 use crate::LaneConfig;
 use crate::frame::{Frame, FrameDecoder, MessageArena};
@@ -16,7 +17,6 @@ use crate::lane::ProbeState;
 use crate::shared::Session;
 use crate::socket::{CountingStream, check_ready, get_minimum_round_trip};
 use crate::statistics::LaneCounters;
-use crate::token_bucket::TokenBucket;
 
 const WRITE_CHUNK_BYTES: usize = 64 * 1024;
 const MAX_FRAMES_PER_WRITE: usize = 16;
@@ -65,7 +65,7 @@ pub(crate) struct Receiver {
     /// Only on the consensus lane, whose owner bounds the number of messages that it retains. The
     /// owners of the other lanes bound their total length.
     pub arena: Option<MessageArena>,
-    pub shared_byte_bucket: TokenBucket,
+    pub shared_byte_bucket: TokenBucket<Instant>,
 }
 
 pub(crate) struct Connection {
@@ -76,8 +76,8 @@ pub(crate) struct Connection {
     pub is_write_blocked: bool,
     decoder: FrameDecoder,
     max_message_bytes: usize,
-    message_bucket: TokenBucket,
-    byte_bucket: TokenBucket,
+    message_bucket: TokenBucket<Instant>,
+    byte_bucket: TokenBucket<Instant>,
     /// The socket may hold unread bytes. Readiness is edge-triggered, so this must be remembered.
     pub is_readable: bool,
     /// The peer has closed its side, so a short read does not imply that another event follows.
@@ -110,8 +110,8 @@ impl Connection {
             is_write_blocked: false,
             decoder: FrameDecoder::default(),
             max_message_bytes: limits.max_message_bytes,
-            message_bucket: TokenBucket::new(limits.message_rate, now),
-            byte_bucket: TokenBucket::new(limits.byte_rate, now),
+            message_bucket: TokenBucket::new(limits.message_rate),
+            byte_bucket: TokenBucket::new(limits.byte_rate),
             // The handshake may have read the first messages.
             is_readable: true,
             is_read_closed: false,

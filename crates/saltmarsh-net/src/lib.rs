@@ -21,14 +21,14 @@ mod lane;
 mod shared;
 mod socket;
 mod statistics;
-mod token_bucket;
 mod transport;
 
-pub use config::{LaneConfig, Peer, PeerId, RateLimit, ResolveFn, TransportConfig};
+pub use config::{LaneConfig, Peer, PeerId, ResolveFn, TransportConfig};
 pub use congestion::avoid_slow_start_after_idle;
 pub use error::TransportError;
 pub use key::{PUBLIC_KEY_BYTES, TransportKey};
 pub use lane::{Event, Lane, PeerDetails};
+pub use saltmarsh_types::RateLimit;
 pub use shared::Waker;
 pub use statistics::{LaneStatistics, Statistics};
 pub use transport::{Lanes, Transport, start_transport};

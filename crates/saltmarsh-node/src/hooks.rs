@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_consensus::{AbandonedTerm, Consensus, Message, UnsyncedEffects};
-use saltmarsh_engine::{Destination, LedgerApplication, Now, Schedule, Services, Validator};
-use saltmarsh_ledger::ForwardMessage;
+use saltmarsh_engine::{
+    Destination, LedgerApplication, Now, RelayMessage, Schedule, Services, Validator,
+};
 use saltmarsh_net::{Event, Lane};
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorId};
 
@@ -74,8 +75,8 @@ pub trait NodeHooks: Send + Sync + 'static {
         true
     }
 
-    /// Called before the batches that `sender` forwarded enter the mempool.
-    fn rewrite_received_batches(&self, sender: ValidatorId, message: &mut ForwardMessage) {}
+    /// Called before the relay handles a `message` of `sender`.
+    fn rewrite_received_batches(&self, sender: ValidatorId, message: &mut RelayMessage) {}
 }
 
 /// The hooks of an unaltered validator.

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use saltmarsh_consensus::{Body, Message};
 use saltmarsh_engine::Lane;
+use saltmarsh_engine::RelayMessage;
 use saltmarsh_engine::sync::{Response, SyncMessage};
-use saltmarsh_ledger::RelayMessageKind;
 use saltmarsh_types::{Decode, Encode, SignedVote, Vote};
 
 /// One message. Its recipient gets only `bytes`.
@@ -52,10 +52,10 @@ impl Payload {
     pub fn get_type_name(&self) -> &'static str {
         match self.lane {
             Lane::Consensus => self.get_body().map_or("malformed", Body::name),
-            Lane::Batch => {
-                RelayMessageKind::from_bytes(self.bytes.slice(..self.bytes.len().min(1)))
-                    .map_or("malformed", RelayMessageKind::name)
-            }
+            Lane::Batch => self
+                .bytes
+                .first()
+                .map_or("malformed", |&tag| RelayMessage::get_name(tag)),
             Lane::Sync => "sync",
         }
     }

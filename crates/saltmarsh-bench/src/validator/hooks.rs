@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltmarsh_consensus::{AbandonedTerm, Consensus, Message, UnsyncedEffects};
+use saltmarsh_engine::RelayMessage;
 use saltmarsh_engine::{Destination, LedgerApplication, Now, Services};
-use saltmarsh_ledger::ForwardMessage;
 use saltmarsh_net::{Event, Lane};
 use saltmarsh_node::{HookContext, NodeHooks};
 use saltmarsh_types::{Batch, Digest, Encode, ExecutedBlock, ValidatorId};
@@ -148,7 +148,7 @@ impl NodeHooks for BenchmarkHooks {
         self.call_adversary(|adversary| adversary.censor_batch(batch)) != Some(true)
     }
 
-    fn rewrite_received_batches(&self, _sender: ValidatorId, message: &mut ForwardMessage) {
+    fn rewrite_received_batches(&self, _sender: ValidatorId, message: &mut RelayMessage) {
         self.call_adversary(|adversary| adversary.rewrite_received_batches(message));
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::{BlockStore, Lookup, Result};
-use saltmarsh_types::{Decode, Header, Height, LeakyBucket};
+use saltmarsh_types::{Decode, Header, Height, RateLimit, TokenBucket};
 
 use super::block_window::build_range_task;
 use super::message::Request;
@@ -45,7 +45,7 @@ pub(super) struct Backfill {
     interval_end: u64,
     checkpoint_request_count: usize,
     checkpoint_check_at: Duration,
-    pub received_bytes: LeakyBucket,
+    pub received_bytes: TokenBucket,
 }
 
 impl Backfill {
@@ -61,7 +61,7 @@ impl Backfill {
             interval_end: 0,
             checkpoint_request_count: 0,
             checkpoint_check_at: Duration::ZERO,
-            received_bytes: LeakyBucket::default(),
+            received_bytes: TokenBucket::default(),
         }
     }
 
@@ -142,12 +142,12 @@ impl Backfill {
     ) -> Result<()> {
         // The validator cannot vote without these blocks, so no rate limit applies.
         if let Some(heights) = step.find_replay_gap() {
-            self.received_bytes = LeakyBucket::default();
+            self.received_bytes = TokenBucket::default();
             return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
         }
-        let delay =
-            self.received_bytes
-                .poll_delay(step.now, self.config.backfill_bytes_per_second, 0);
+        let limit = RateLimit::new(self.config.backfill_bytes_per_second, 1);
+        self.received_bytes.set_limit(limit, step.now);
+        let delay = self.received_bytes.get_refill_time(1, step.now);
         if is_catching_up {
             return Ok(());
         }

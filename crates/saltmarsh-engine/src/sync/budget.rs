@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use saltmarsh_storage::Result;
-use saltmarsh_types::{HEADER_BYTES, Height, LeakyBucket, ValidatorId};
+use saltmarsh_types::{HEADER_BYTES, Height, RateLimit, TokenBucket, ValidatorId};
 
 use super::message::{RangeRequest, Request, Response};
 use super::{Step, SyncConfig};
@@ -58,15 +58,15 @@ struct PeerBudget {
     credit_bytes: i64,
     /// [`Budget::grown_bytes`] when `credit_bytes` was last updated.
     grown_bytes: u64,
-    guaranteed_bytes: LeakyBucket,
+    guaranteed_bytes: TokenBucket,
     sent_responses: VecDeque<SentResponse>,
 }
 
 pub(super) struct Budget {
     config: SyncConfig,
     peers: BTreeMap<ValidatorId, PeerBudget>,
-    uploaded_bytes: LeakyBucket,
-    shared_bytes: LeakyBucket,
+    uploaded_bytes: TokenBucket,
+    shared_bytes: TokenBucket,
     /// The number of validators between which the network's limits are divided.
     server_count: u64,
     /// The height and size of the latest blocks above the tip's checkpoint.
@@ -83,8 +83,8 @@ impl Budget {
         Self {
             config,
             peers: BTreeMap::new(),
-            uploaded_bytes: LeakyBucket::default(),
-            shared_bytes: LeakyBucket::default(),
+            uploaded_bytes: TokenBucket::default(),
+            shared_bytes: TokenBucket::default(),
             server_count: 1,
             recent_blocks: VecDeque::new(),
             measured_height: Height(0),
@@ -125,7 +125,8 @@ impl Budget {
     pub fn poll_upload_delay(&mut self, now: Duration) -> Option<Duration> {
         let rate = self.config.server.upload_bytes_per_second;
         self.uploaded_bytes
-            .poll_delay(now, rate, UPLOAD_BURST_BYTES)
+            .set_limit(RateLimit::new(rate, UPLOAD_BURST_BYTES), now)
+            .get_refill_time(1, now)
     }
 
     /// Returns the account that can pay for answering `request` of `peer` now.
@@ -142,7 +143,11 @@ impl Budget {
             credit_bytes: max_credit_bytes,
             grown_bytes: self.grown_bytes,
             // The guarantee is a rate, so it does not start with a free response.
-            guaranteed_bytes: LeakyBucket::with_level(now, self.config.max_range_bytes as usize),
+            guaranteed_bytes: {
+                let mut bucket = TokenBucket::default();
+                bucket.consume_tokens(self.config.max_range_bytes as usize, now);
+                bucket
+            },
             sent_responses: VecDeque::new(),
         });
         let growth_bytes = (self.grown_bytes - budget.grown_bytes) / server_count;
@@ -155,9 +160,9 @@ impl Budget {
             return None;
         }
         let burst_bytes = (SMALL_REQUEST_BURST * limits.min_request_cost_bytes) as u64;
-        let has_tokens = |bucket: &mut LeakyBucket, network_rate: u64| {
-            let delay = bucket.poll_delay(now, network_rate / server_count, burst_bytes);
-            delay.is_none()
+        let has_tokens = |bucket: &mut TokenBucket, network_rate: u64| {
+            let limit = RateLimit::new(network_rate / server_count, burst_bytes);
+            bucket.set_limit(limit, now).has_token(now)
         };
         if budget.credit_bytes > 0 && !is_backfill_request(step, peer, request) {
             Some(Account::Credit)
@@ -182,11 +187,11 @@ impl Budget {
         let budget = self.peers.get_mut(&peer).expect("an account was selected");
         let size_bytes = response.get_content_bytes();
         let cost = size_bytes.max(limits.min_request_cost_bytes);
-        self.uploaded_bytes.add_cost(cost);
+        self.uploaded_bytes.consume_tokens(cost, now);
         match account {
             Account::Credit => budget.credit_bytes -= cost as i64,
-            Account::Shared => self.shared_bytes.add_cost(cost),
-            Account::Guaranteed => budget.guaranteed_bytes.add_cost(cost),
+            Account::Shared => self.shared_bytes.consume_tokens(cost, now),
+            Account::Guaranteed => budget.guaranteed_bytes.consume_tokens(cost, now),
         }
         if size_bytes == 0 {
             return;

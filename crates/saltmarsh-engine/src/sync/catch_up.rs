@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_storage::Result;
-use saltmarsh_types::{Finalization, Height, LeakyBucket, ValidatorSet};
+use saltmarsh_types::{Finalization, Height, RateLimit, TokenBucket, ValidatorSet};
 
 use super::block_window::{BlockWindow, build_range_task};
 use super::import::{ImportContent, ImportPermits, MAX_PENDING_IMPORTS};
@@ -57,7 +57,7 @@ pub(super) struct CatchUp {
     /// The tip's height once the pending imports are applied.
     queued_height: Height,
     pub permits: ImportPermits,
-    pub received_bytes: LeakyBucket,
+    pub received_bytes: TokenBucket,
 }
 
 impl CatchUp {
@@ -72,7 +72,7 @@ impl CatchUp {
             lag_deadline: None,
             queued_height: Height(0),
             permits: ImportPermits::default(),
-            received_bytes: LeakyBucket::default(),
+            received_bytes: TokenBucket::default(),
         }
     }
 
@@ -242,7 +242,9 @@ impl CatchUp {
             self.config.download_bytes_per_second,
             self.config.max_import_bytes as u64,
         );
-        if let Some(resume_at) = self.received_bytes.poll_delay(step.now, rate, burst) {
+        self.received_bytes
+            .set_limit(RateLimit::new(rate, burst), step.now);
+        if let Some(resume_at) = self.received_bytes.get_refill_time(1, step.now) {
             step.schedule_step(resume_at);
             return Ok(());
         }

@@ -220,11 +220,15 @@ impl Synchronizer {
                 )?;
                 self.progress.downloaded_bytes += size_bytes as u64;
                 if purpose.is_backfill() {
-                    self.backfill.received_bytes.add_cost(size_bytes);
+                    self.backfill
+                        .received_bytes
+                        .consume_tokens(size_bytes, now.monotonic);
                     self.backfill
                         .handle_verified(now, &self.services, verified)?;
                 } else {
-                    self.catch_up.received_bytes.add_cost(size_bytes);
+                    self.catch_up
+                        .received_bytes
+                        .consume_tokens(size_bytes, now.monotonic);
                     self.catch_up
                         .handle_verified(now.monotonic, &self.services, verified)?;
                 }

@@ -100,7 +100,7 @@ impl Validator {
         if let Ok(previous) = &self.consensus {
             consensus.inherit_from(previous);
         }
-        for (peer, round_trip) in self.services.round_trips.lock().iter() {
+        for (peer, round_trip) in &self.services.relay_channel.lock().round_trips {
             if let Some(index) = self.validators.find_index(*peer) {
                 consensus.set_round_trip(index, *round_trip);
             }

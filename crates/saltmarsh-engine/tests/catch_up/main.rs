@@ -5,5 +5,4 @@ mod cluster;
 mod faulty_peers;
 mod messages;
 mod rejoin;
-mod relay;
 mod server;

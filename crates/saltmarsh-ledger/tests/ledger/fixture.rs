@@ -19,7 +19,7 @@ use saltmarsh_types::{
     ValidatorId, View, encode_payload,
 };
 
-use crate::load_model::register_hash_scheme;
+use crate::hash_scheme::register_hash_scheme;
 
 pub const INITIAL_BALANCE: u64 = 1000;
 pub const AUTHORITY: u32 = ParticipantId::AUTHORITY.0;
@@ -81,7 +81,7 @@ impl Fixture {
         }
     }
 
-    /// Returns an odd number, so that no view prefers the largest batch.
+    /// Returns an odd number, so that every view takes a participant's oldest batches first.
     fn allocate_sequence(&self) -> u64 {
         self.sequence.replace(self.sequence.get() + 2)
     }

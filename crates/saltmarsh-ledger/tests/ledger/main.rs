@@ -1,15 +1,12 @@
 //! Tests of the ledger's public interface.
 
 mod admission;
-mod censorship;
 mod checkpoints;
 mod execution;
 mod fixture;
-mod forwarding;
 mod governance;
 mod guards;
-mod load_model;
+mod hash_scheme;
 mod mempool;
-mod overload;
 mod random_chains;
 mod validation;

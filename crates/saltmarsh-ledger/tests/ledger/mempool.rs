@@ -4,9 +4,9 @@ use std::slice::from_ref;
 
 use saltmarsh_ledger::{
     Admission, BatchError, Mempool, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause,
-    SubmitError,
+    Source, SubmitError,
 };
-use saltmarsh_types::{Height, ParticipantId, View, decode_payload};
+use saltmarsh_types::{Batch, Height, ParticipantId, View, decode_payload};
 
 use crate::fixture::*;
 
@@ -73,7 +73,7 @@ fn eligibility_follows_the_parent_block() {
     assert_eq!(selected.header.receipt_count, 4000);
 
     fixture.ledger.finalize_block(&selected.digest);
-    mempool.set_tip(&fixture.ledger, &selected.digest, View(1));
+    mempool.set_tip(&fixture.ledger, &selected.digest);
     assert_eq!(mempool.get_statistics(), MempoolStatistics::default());
 }
 
@@ -136,20 +136,152 @@ fn packs_oldest_first_without_starving_a_large_batch() {
 }
 
 #[test]
-fn every_eighth_view_prefers_a_large_batch() {
+fn large_batches_and_fair_shares_alternate_under_contention() {
     let fixture = Fixture::default();
     let mempool = fixture.create_mempool();
-    fixture.submit_sized_batch(&mempool, 0, 1);
-    fixture.submit_sized_batch(&mempool, 1, 4000);
-    let count_receipts = |view| {
-        fixture
-            .ledger
-            .build_block(&fixture.get_head(), View(view), 0, &mempool, usize::MAX)
-            .unwrap()
-            .header
-            .receipt_count
+    let large = [(); 3].map(|()| fixture.submit_sized_batch(&mempool, 1, 4000));
+    let small = [1, 0].map(|signer| fixture.submit_sized_batch(&mempool, signer, 1));
+    let build_batches = |view| {
+        let block =
+            fixture
+                .ledger
+                .build_block(&fixture.get_head(), View(view), 0, &mempool, usize::MAX);
+        decode_payload(&block.unwrap().payload).unwrap()
     };
-    assert_eq!([7, 8].map(count_receipts), [1, 4000]);
+    assert_eq!(build_batches(7), large[..1]);
+    assert_eq!(build_batches(8), small);
+}
+
+#[test]
+fn large_batch_does_not_wait_for_the_backlog_of_another_participant() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    for _ in 0..400 {
+        fixture.submit_sized_batch(&mempool, 0, 100);
+    }
+    let large = fixture.submit_sized_batch(&mempool, 1, 4000);
+    let first = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(
+        fixture.propose_block(&first.digest, &mempool).batches,
+        [large]
+    );
+}
+
+#[test]
+fn refuses_only_a_participant_whose_batch_has_waited_for_twelve_blocks() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let waiting = fixture.submit_sized_batch(&mempool, 0, 1);
+    let expected = SubmitError::Overloaded {
+        cause: RefusalCause::Saturated,
+        retry_after_ms: 400,
+    };
+    for _ in 0..13 {
+        assert_eq!(
+            mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
+            Ok(None)
+        );
+        fixture.finalize_batches(&[fixture.sign_sized_batch(1, 4000)]);
+        mempool.set_tip(&fixture.ledger, &fixture.get_head());
+    }
+    assert_eq!(
+        mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
+        Err(expected.clone())
+    );
+    assert_eq!(
+        mempool.check_submission(&fixture.sign_sized_batch(1, 1)),
+        Ok(None)
+    );
+    let batch = fixture.sign_sized_batch(0, 1);
+    assert_eq!(
+        receive_batch(&fixture, &mempool, &batch, Source::Peer),
+        Err(expected)
+    );
+    assert_eq!(
+        receive_batch(&fixture, &mempool, &batch, Source::PeerOfLeader),
+        Ok(Admission::Inserted)
+    );
+
+    fixture.finalize_batches(&[waiting]);
+    mempool.set_tip(&fixture.ledger, &fixture.get_head());
+    assert_eq!(
+        mempool.check_submission(&fixture.sign_sized_batch(0, 1)),
+        Ok(None)
+    );
+}
+
+fn receive_batch(
+    fixture: &Fixture,
+    mempool: &Mempool,
+    batch: &Batch,
+    source: Source,
+) -> Result<Admission, SubmitError> {
+    mempool
+        .receive_batches(from_ref(batch), source, fixture.now_ms)
+        .remove(0)
+        .result
+}
+
+#[test]
+fn keeps_the_cheapest_variant_that_a_peer_sends() {
+    let mut fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let large = fixture.submit_sized_batch(&mempool, 0, 4000);
+    let small = fixture.sign_conflicting_batch(large.key());
+    let is_needed = |batch: &Batch| mempool.needs_batch(&batch.key(), QueueSize::from_batch(batch));
+    assert_eq!([&large, &small].map(is_needed), [false, true]);
+    assert_eq!(
+        receive_batch(&fixture, &mempool, &small, Source::Peer),
+        Ok(Admission::Inserted)
+    );
+    assert_eq!(
+        receive_batch(&fixture, &mempool, &large, Source::Peer),
+        Ok(Admission::AlreadyPending)
+    );
+    assert_eq!(
+        mempool.submit_batch(&large, fixture.now_ms),
+        Ok(Admission::AlreadyPending)
+    );
+    assert_eq!(
+        mempool.get_statistics().eligible,
+        QueueSize::from_batch(&small)
+    );
+    assert_eq!(
+        fixture.propose_block(&fixture.get_head(), &mempool).batches,
+        [small]
+    );
+}
+
+#[test]
+fn keeps_the_batch_of_a_peer_whose_clock_is_ahead_without_counting_it_as_a_backlog() {
+    let mut fixture = Fixture::default();
+    let (mempool, parent) = (fixture.create_mempool(), fixture.get_head());
+    fixture.now_ms += 8000;
+    let batch = fixture.sign_sized_batch(0, 4000);
+    fixture.now_ms -= 8000;
+    assert_eq!(
+        receive_batch(&fixture, &mempool, &batch, Source::Peer),
+        Ok(Admission::Inserted)
+    );
+    assert!(!mempool.has_full_block(&fixture.ledger, &parent, usize::MAX));
+    fixture.now_ms += 3000;
+    assert_eq!(fixture.propose_block(&parent, &mempool).batches, [batch]);
+}
+
+#[test]
+fn next_block_is_due_at_once_if_an_old_batch_did_not_fit() {
+    for (age_ms, is_due) in [(49, false), (50, true)] {
+        let mut fixture = Fixture::default();
+        let mempool = fixture.create_mempool();
+        fixture.submit_sized_batch(&mempool, 0, 4000);
+        fixture.submit_sized_batch(&mempool, 1, 1);
+        fixture.now_ms += age_ms;
+        let block = fixture.propose_block(&fixture.get_head(), &mempool);
+        assert_eq!(
+            mempool.has_full_block(&fixture.ledger, &block.digest, usize::MAX),
+            is_due
+        );
+    }
 }
 
 #[test]
@@ -163,7 +295,7 @@ fn small_participant_bypasses_a_backlog() {
     let block = fixture.propose_block(&fixture.get_head(), &mempool);
     assert_eq!(
         block.batches,
-        [&backlog[..5], &[small], &backlog[5..39]].concat()
+        [&backlog[..1], &[small], &backlog[1..39]].concat()
     );
 }
 
@@ -248,5 +380,5 @@ fn small_participant_bypasses_a_backlog_of_bytes() {
         fixture
             .ledger
             .build_block(&fixture.get_head(), View(1), 0, &mempool, max_payload_bytes);
-    assert_eq!(decode_payload(&block.unwrap().payload).unwrap()[3], small);
+    assert_eq!(decode_payload(&block.unwrap().payload).unwrap()[1], small);
 }

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use mio::Token;
+use saltmarsh_types::TokenBucket;
 
 use super::handshake::{Failure, Origin, Stage};
 use super::hello::Hello;
@@ -15,7 +16,6 @@ use super::{Connector, LinkSession};
 use crate::config::LaneKind;
 use crate::key_list::KeyStatus;
 use crate::shared::ControlRequest;
-use crate::token_bucket::TokenBucket;
 use crate::{PeerId, RateLimit, socket};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -43,7 +43,7 @@ pub(super) struct Link {
     /// When the outgoing TLS handshake started, if there is one.
     pub handshake_started_at: Option<Instant>,
     /// For current keys and for retired ones, which therefore cannot exhaust the former's.
-    reconnect_buckets: [TokenBucket; 2],
+    reconnect_buckets: [TokenBucket<Instant>; 2],
     attempt_count: u32,
     next_dial_at: Instant,
     /// When the sync lane asked for a connection that it has not received yet.
@@ -58,7 +58,7 @@ impl Link {
             session: None,
             attempts: Vec::new(),
             handshake_started_at: None,
-            reconnect_buckets: [(); 2].map(|()| TokenBucket::new(RECONNECT_RATE, now)),
+            reconnect_buckets: [(); 2].map(|()| TokenBucket::new(RECONNECT_RATE)),
             attempt_count: 0,
             next_dial_at: now,
             requested_at: None,
@@ -78,7 +78,7 @@ impl Link {
         self.next_dial_at
     }
 
-    pub fn get_reconnect_bucket(&self, status: KeyStatus) -> &TokenBucket {
+    pub fn get_reconnect_bucket(&self, status: KeyStatus) -> &TokenBucket<Instant> {
         &self.reconnect_buckets[usize::from(status != KeyStatus::Current)]
     }
 
@@ -145,7 +145,8 @@ impl Connector {
         }
         let &(_, key_status) = self.key_list.get_keys(peer).first()?;
         let delays = [
-            link.get_reconnect_bucket(key_status).get_refill_time(now),
+            link.get_reconnect_bucket(key_status)
+                .get_refill_time(1, now),
             self.shared.get_suspension_end(peer, now),
             (lane == LaneKind::Consensus && link.attempt_count == 0).then(|| {
                 link.next_dial_at

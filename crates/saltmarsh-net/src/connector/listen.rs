@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use mio::Token;
 use rustls::server::Accepted;
+use saltmarsh_types::TokenBucket;
 
 use super::Connector;
 use super::handshake::{Failure, Origin, Stage};
 use super::hello::{Hello, decode_version};
 use crate::RateLimit;
 use crate::socket::check_ready;
-use crate::token_bucket::TokenBucket;
 
 const MAX_ACCEPTS_PER_ITERATION: usize = 32;
 /// Handshakes per source that cost a signature and do not authenticate. Further ones wait.
@@ -33,7 +33,7 @@ const MAX_POLL_GAP: Duration = Duration::from_secs(2);
 /// The unauthenticated connections from one IPv4 address or IPv6 /64 prefix.
 pub(super) struct Source {
     pub handshakes: BTreeSet<Token>,
-    pub bucket: TokenBucket,
+    pub bucket: TokenBucket<Instant>,
 }
 
 impl Source {
@@ -78,7 +78,7 @@ impl Connector {
             };
             let source = self.sources.entry(source_key).or_insert_with(|| Source {
                 handshakes: BTreeSet::new(),
-                bucket: TokenBucket::new(UNAUTHENTICATED_RATE, now),
+                bucket: TokenBucket::new(UNAUTHENTICATED_RATE),
             });
             source.handshakes.insert(token);
             self.incoming_count += 1;

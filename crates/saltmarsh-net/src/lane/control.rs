@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use mio::Token;
+use saltmarsh_types::TokenBucket;
 
 use super::{CloseReason, Lane};
 use crate::config::LaneKind;
@@ -11,7 +12,6 @@ use crate::control::Control;
 use crate::key::generate_random_u64;
 use crate::key_list::KeyStatus;
 use crate::shared::{Command, ControlRequest};
-use crate::token_bucket::TokenBucket;
 use crate::{PeerId, RateLimit};
 
 /// The time between probes starts at `probe_interval` divided by 2 to this power, and doubles.
@@ -52,7 +52,7 @@ pub(crate) struct ProbeState {
     /// The nonce and send time of the unanswered probe.
     outstanding: Option<(u64, Instant)>,
     /// Limits the peer's requests.
-    request_bucket: TokenBucket,
+    request_bucket: TokenBucket<Instant>,
 }
 
 impl ProbeState {
@@ -61,7 +61,7 @@ impl ProbeState {
             due_at: now,
             sent_count: 0,
             outstanding: None,
-            request_bucket: TokenBucket::new(REQUEST_RATE, now),
+            request_bucket: TokenBucket::new(REQUEST_RATE),
         }
     }
 }

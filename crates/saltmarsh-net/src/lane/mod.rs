@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::Poll;
+use saltmarsh_types::TokenBucket;
 
 pub use self::control::PeerDetails;
 pub(crate) use self::control::{PeerMonitor, ProbeState};
@@ -24,7 +25,6 @@ use crate::connection::{Connection, Receiver, SendQueue};
 use crate::frame::{MessageArena, encode_frame};
 use crate::key_list::{KeyList, KeyStatus};
 use crate::shared::Command;
-use crate::token_bucket::TokenBucket;
 use crate::{PeerId, Transport, TransportConfig, Waker};
 
 const READ_BUFFER_BYTES: usize = 64 * 1024;
@@ -116,12 +116,10 @@ impl Lane {
             receiver: Receiver {
                 buffer: vec![0; READ_BUFFER_BYTES].into(),
                 arena: (kind == LaneKind::Consensus).then(MessageArena::default),
-                shared_byte_bucket: TokenBucket::new(limits.shared_byte_rate, now),
+                shared_byte_bucket: TokenBucket::new(limits.shared_byte_rate),
             },
             throttled_until: now,
-            pacer: limits
-                .send_bytes_per_second
-                .map(|rate| Pacer::new(rate, now)),
+            pacer: limits.send_bytes_per_second.map(Pacer::new),
             is_corked: false,
             key_list: Arc::default(),
             key_list_version: 0,
@@ -207,6 +205,12 @@ impl Lane {
     /// Returns the kernel's minimum round-trip time of the connection to `peer`.
     pub fn get_round_trip(&self, peer: PeerId) -> Option<Duration> {
         self.connections.get(&peer)?.round_trip
+    }
+
+    /// Returns [`PeerDetails::min_round_trip`], which includes the path behind a TCP proxy.
+    pub fn get_probe_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        let monitors = self.transport.shared.peer_monitors.lock();
+        monitors.get(&peer)?.details.min_round_trip
     }
 
     /// Returns the protocol version negotiated on the connection to `peer`.

@@ -2,9 +2,10 @@
 
 use std::time::Instant;
 
+use saltmarsh_types::TokenBucket;
+
 use super::Lane;
 use crate::connection::Connection;
-use crate::token_bucket::TokenBucket;
 use crate::{PeerId, RateLimit};
 
 /// One TLS record, which occupies a link of 100 Mbit/s for 1.3 ms.
@@ -15,21 +16,21 @@ const MAX_WRITES_PER_SECOND: u64 = 500;
 const MAX_UNPACED_BYTES: usize = 256;
 
 pub(super) struct Pacer {
-    bucket: TokenBucket,
+    bucket: TokenBucket<Instant>,
     write_bytes: usize,
     /// The peers with queued data. The first one whose socket is not full is written to.
     peers: Vec<PeerId>,
 }
 
 impl Pacer {
-    pub fn new(bytes_per_second: u64, now: Instant) -> Self {
+    pub fn new(bytes_per_second: u64) -> Self {
         let write_bytes = MIN_WRITE_BYTES.max(bytes_per_second / MAX_WRITES_PER_SECOND);
         let limit = RateLimit {
             per_second: bytes_per_second,
             burst: write_bytes,
         };
         Self {
-            bucket: TokenBucket::new(limit, now),
+            bucket: TokenBucket::new(limit),
             write_bytes: write_bytes as usize,
             peers: Vec::new(),
         }
@@ -61,7 +62,7 @@ impl Lane {
             self.pacer
                 .as_ref()?
                 .bucket
-                .get_refill_time(now)
+                .get_refill_time(1, now)
                 .unwrap_or(now),
         )
     }

@@ -2,8 +2,8 @@
 
 use rand::seq::IndexedRandom;
 use saltmarsh_consensus::{Body, Message, VoteMessage};
-use saltmarsh_engine::RelayMessage;
 use saltmarsh_engine::sync::{RangeRequest, Request, SyncMessage};
+use saltmarsh_engine::{Offer, RelayMessage};
 use saltmarsh_net::{Lane, PeerId};
 use saltmarsh_node::HookContext;
 use saltmarsh_types::{Bitmap, Certificate, Encode, ExecutedBlock, Height, SignedVote, Vote};
@@ -14,8 +14,9 @@ use crate::workload::Behavior;
 const JUNK_VOTES_PER_TICK: usize = 2;
 const TICKS_PER_SYNC_RETRY: u64 = 200;
 const TICKS_PER_JUNK_CERTIFICATE: u64 = 10;
-/// Ten complaints per second are twice what a receiver admits.
-const TICKS_PER_COMPLAINT: u64 = 10;
+/// Ten such offers per second are twice what a leader admits.
+const OFFER_COUNT: usize = 108;
+const TICKS_PER_BATCH_FLOOD: u64 = 10;
 
 impl Adversary {
     /// The junk votes copy a peer's latest vote, so no receiver discards them as obsolete.
@@ -66,8 +67,7 @@ impl Adversary {
         }
     }
 
-    /// Complains about a valid batch and demands it. Each peer verifies both messages, and demands
-    /// the batch from the leaders (L7).
+    /// Asks each peer to relay a valid batch, and offers it batches that do not exist.
     pub fn flood_batch_lane(&mut self, lane: &mut Lane) {
         let Some(block) = self
             .get_flooded_block()
@@ -79,11 +79,14 @@ impl Adversary {
         let Some(batch) = self.pending_batch.take().or(final_batch) else {
             return;
         };
-        self.batch_flood_tick = self.tick_count + TICKS_PER_COMPLAINT;
-        for message in [
-            RelayMessage::Complaint(batch.clone()),
-            RelayMessage::Demand(batch),
-        ] {
+        self.batch_flood_tick = self.tick_count + TICKS_PER_BATCH_FLOOD;
+        let offers = (0..OFFER_COUNT).map(|_| {
+            let mut offer = Offer::from_batch(&batch);
+            offer.key.participant.0 = rand::random::<u16>().into();
+            offer
+        });
+        let offers = RelayMessage::Offers(offers.collect());
+        for message in [RelayMessage::ToRelay(vec![batch]), offers] {
             self.count_actions(Behavior::RequestFlood, lane.get_peers_by_distance().len());
             lane.broadcast(&message.to_bytes());
         }

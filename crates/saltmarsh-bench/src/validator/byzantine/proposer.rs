@@ -2,16 +2,14 @@
 //!
 //! The state machine asks for a block in every step in which one is due, and proposes the answer.
 
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use saltmarsh_consensus::{
     Application, Backlog, BuildRequest, Consensus, MIN_FULL_BUDGET_BYTES, Now, TermLayout,
     Timeouts, UnsyncedEffects, Verdict,
 };
 use saltmarsh_engine::LedgerApplication;
-use saltmarsh_ledger::{BACKLOG_SLACK, DEMAND_SLACK};
-use saltmarsh_types::{Batch, BatchKey, Block, Digest, View, decode_payload};
+use saltmarsh_types::{Block, Digest, View};
 
 use super::{Adversary, TICK_INTERVAL};
 use crate::workload::Behavior;
@@ -20,9 +18,11 @@ use crate::workload::Behavior;
 const DEADLINE_MARGIN: Duration = TICK_INTERVAL.saturating_mul(3);
 /// The shards for half of the validators are 1.5 payloads, at 100 Mbit/s.
 const SENDING_TIME_PER_BYTE: Duration = Duration::from_nanos(120);
-/// A block lacks every batch that arrives while it is held. L7 tolerates this long, because sending a
-/// full block takes the rest of its slack.
-const HOLD_DURATION: Duration = DEMAND_SLACK;
+/// A block lacks every batch that arrives while it is held. The service rule tolerates this long,
+/// because sending a full block takes the rest of its T / 4.
+const HOLD_DURATION: Duration = Duration::from_millis(100);
+/// The service rule tolerates this time, T / 2, after a block that leaves a backlog.
+const MAX_SERVICE_LAG: Duration = Duration::from_millis(300);
 /// A block that ends its term does the most harm if it is also late.
 const LATE_BEHAVIORS: [Behavior; 3] = [
     Behavior::SlowLeader,
@@ -34,11 +34,6 @@ const LATE_BEHAVIORS: [Behavior; 3] = [
 pub struct ProposerState {
     /// A block that is built, but not yet proposed.
     delayed_block: Option<Block>,
-    /// The batches of `delayed_block`, and those of the term's earlier blocks.
-    delayed_batches: BTreeSet<BatchKey>,
-    proposed_batches: BTreeSet<BatchKey>,
-    /// The demands that have arrived since `delayed_block` was built.
-    demands: Vec<(Instant, BatchKey)>,
     /// The latest view whose proposal was omitted.
     silent_view: Option<View>,
     /// The latest own proposal's view, and the time by which that of the next view must follow.
@@ -48,26 +43,9 @@ pub struct ProposerState {
 }
 
 impl ProposerState {
-    pub fn record_demand(&mut self, batch: BatchKey) {
-        if self.delayed_block.is_some() {
-            self.demands.push((Instant::now(), batch));
-        }
-    }
-
-    /// Returns the delayed block for `request`, unless it omits a demanded batch (L7).
     fn take_delayed_block(&mut self, request: &BuildRequest) -> Option<Block> {
-        // A demand reaches the mempool only after it is recorded here.
-        let demands = self
-            .demands
-            .extract_if(.., |entry| entry.0.elapsed() >= TICK_INTERVAL);
-        let omitted_count = demands
-            .filter(|(_, key)| {
-                !self.delayed_batches.contains(key) && !self.proposed_batches.contains(key)
-            })
-            .count();
         self.delayed_block.take().filter(|block| {
-            omitted_count == 0
-                && (block.header.view, block.header.parent) == (request.view, request.parent)
+            (block.header.view, block.header.parent) == (request.view, request.parent)
         })
     }
 }
@@ -228,10 +206,8 @@ impl Application for FaultyApplication<'_, '_> {
             Some(block) => block,
             None => {
                 let block = self.build_contents(request)?;
-                let batches = decode_payload(&block.payload).ok()?;
                 let queued = self.honest.mempool.get_statistics().eligible;
                 let state = &mut self.adversary.proposer;
-                state.delayed_batches = batches.iter().map(Batch::key).collect();
                 state.has_backlog = queued.transfer_count > block.header.receipt_count as usize;
                 block
             }
@@ -242,15 +218,10 @@ impl Application for FaultyApplication<'_, '_> {
         }
         self.adversary.take_action(Behavior::SlowLeader);
         let state = &mut self.adversary.proposer;
-        if self.layout.get_index(request.view) == 0 {
-            state.proposed_batches.clear();
-        }
-        state.proposed_batches.append(&mut state.delayed_batches);
         let deadline = self.now
             + self.timeouts.get_interval_after(&block.header)
             + self.timeouts.get_proposal_timeout();
-        // L7 limits the time after a block that leaves a backlog.
-        let backlog_deadline = self.now + BACKLOG_SLACK + DEADLINE_MARGIN;
+        let backlog_deadline = self.now + MAX_SERVICE_LAG - DEADLINE_MARGIN;
         let deadline = if state.has_backlog {
             deadline.min(backlog_deadline)
         } else {

@@ -170,7 +170,7 @@ impl StatusRequest {
     /// A batch leaves the mempool just before the snapshot that contains it is published.
     fn is_pending(self, reader: &ChainReader) -> bool {
         let services = &reader.context.node().services;
-        services.mempool.contains_submission(&self.key)
+        services.mempool.contains_batch(&self.key)
             || matches!(
                 services.ledger.find_batch(&self.key).status,
                 ExecutionStatus::Executed(_)

@@ -1,12 +1,11 @@
 //! Checks access tokens and request rates.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use saltmarsh_api::ErrorCode;
 use saltmarsh_crypto::Digest;
-use saltmarsh_engine::rate_limiter::RateLimiter;
+use saltmarsh_types::{RateLimit, TokenBucket};
 
 use super::owner::Owner;
 use crate::access::{AccessScope, AccessTokens};
@@ -30,7 +29,7 @@ pub struct Authenticator {
     /// Set without `api.access_tokens_file`, in which case the API listens only on loopback.
     has_anonymous_monitoring: bool,
     /// One entry per valid credential that was used.
-    limiters: Mutex<BTreeMap<Credential, RateLimiter>>,
+    limiters: Mutex<BTreeMap<Credential, TokenBucket>>,
     max_requests_per_s: u32,
 }
 
@@ -80,8 +79,15 @@ impl Authenticator {
     pub fn check_rate(&self, credential: Credential) -> ApiResult<()> {
         let now = read_clocks().monotonic;
         let mut limiters = self.limiters.lock();
-        let limiter = limiters.entry(credential).or_default();
-        if let Some(delay) = limiter.get_delay(now) {
+        let limit = RateLimit::new(
+            self.max_requests_per_s.into(),
+            self.max_requests_per_s.into(),
+        );
+        let limiter = limiters
+            .entry(credential)
+            .or_insert(TokenBucket::new(limit));
+        if let Some(refill_at) = limiter.get_refill_time(1, now) {
+            let delay = refill_at - now;
             let message = format!(
                 "the limit is {} requests per second",
                 self.max_requests_per_s
@@ -89,7 +95,7 @@ impl Authenticator {
             return Err(ApiError::new(ErrorCode::RateLimited, message)
                 .with_retry_after_ms(delay.as_millis() as u64 + 1));
         }
-        limiter.add_cost(now, Duration::from_secs(1) / self.max_requests_per_s);
+        limiter.consume_tokens(1, now);
         Ok(())
     }
 }

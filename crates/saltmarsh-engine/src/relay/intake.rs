@@ -1,0 +1,186 @@
+//! Takes peers' batches and offers, and bounds what each peer can make this validator spend.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use saltmarsh_ledger::{Admission, BatchError, PeerAdmission, Source, SubmitError};
+use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
+
+use super::Step;
+use super::message::{Offer, RelayMessage, count_bytes};
+
+/// The batches that are verified together, between two checks of their sender's limits.
+const VERIFICATION_CHUNK_LENGTH: usize = 16;
+/// Verification time is about proportional to size. Deriving a validator set takes as long as this many bytes.
+const VALIDATOR_SET_COST_BYTES: usize = 70_000;
+/// A batch with less than this fraction of `batch_ttl_ms` left may never execute.
+const EXPIRY_MARGIN_DIVISOR: u64 = 16;
+/// A validator that does not lead answers only the offers that race with the start of its term.
+const NON_LEADER_OFFER_COST: usize = 16;
+
+#[derive(Default)]
+struct PeerUsage {
+    bytes: TokenBucket,
+    /// The bytes whose verification added no batch with time left to execute.
+    wasted_bytes: TokenBucket,
+    offers: TokenBucket,
+    /// What the peer was granted and has not sent.
+    granted_bytes: usize,
+    /// When the peer last sent a batch, or got a grant while it owed nothing.
+    grant_progress_at: Duration,
+}
+
+impl PeerUsage {
+    /// A leader takes more than the guaranteed rate from a peer that wastes little. A participant can
+    /// make an honest peer waste verification, so waste does not stop the guaranteed rate.
+    fn is_admitted(&self, step: &Step) -> bool {
+        self.bytes.has_token(step.now) || (step.is_leader && self.wasted_bytes.has_token(step.now))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Intake {
+    peers: BTreeMap<ValidatorId, PeerUsage>,
+    /// The bytes that were granted, or received without a grant.
+    inbound_bytes: TokenBucket,
+}
+
+impl Intake {
+    /// Charges `peer` for a message of `size_bytes`, and returns whether to decode it.
+    pub fn admit_message(&mut self, step: &Step, peer: ValidatorId, size_bytes: usize) -> bool {
+        let usage = self.peers.entry(peer).or_default();
+        usage
+            .bytes
+            .set_limit(step.limits.received_bytes(), step.now);
+        usage
+            .wasted_bytes
+            .set_limit(step.limits.received_bytes(), step.now);
+        usage.bytes.try_consume_tokens(size_bytes, step.now) || usage.is_admitted(step)
+    }
+
+    pub fn charge_waste(&mut self, step: &Step, peer: ValidatorId, size_bytes: usize) {
+        self.peers
+            .entry(peer)
+            .or_default()
+            .wasted_bytes
+            .consume_tokens(size_bytes, step.now);
+    }
+
+    /// Verifies `batches` into the mempool, and returns those that it inserted.
+    pub fn insert_batches<'a>(
+        &mut self,
+        step: &mut Step,
+        peer: ValidatorId,
+        batches: &'a [Batch],
+    ) -> Vec<&'a Batch> {
+        let (usage, size_bytes) = (self.peers.entry(peer).or_default(), count_bytes(batches));
+        let inbound_bytes = self
+            .inbound_bytes
+            .set_limit(step.limits.total_grants(), step.now);
+        inbound_bytes.try_consume_tokens(size_bytes.saturating_sub(usage.granted_bytes), step.now);
+        usage.granted_bytes = usage.granted_bytes.saturating_sub(size_bytes);
+        usage.grant_progress_at = step.now;
+
+        let source = if step.is_leader {
+            Source::PeerOfLeader
+        } else {
+            Source::Peer
+        };
+        let (mut inserted, mut invalid_count) = (Vec::new(), 0);
+        for chunk in batches.chunks(VERIFICATION_CHUNK_LENGTH) {
+            for (batch, admission) in
+                chunk
+                    .iter()
+                    .zip(step.mempool.receive_batches(chunk, source, step.now_ms))
+            {
+                let is_inserted = admission.result == Ok(Admission::Inserted);
+                inserted.extend(is_inserted.then_some(batch));
+                invalid_count += usize::from(matches!(
+                    admission.result,
+                    Err(SubmitError::Invalid(
+                        BatchError::InvalidSignature(_) | BatchError::InvalidPossessionProof(_)
+                    ))
+                ));
+                if !was_verified(&admission) {
+                    continue;
+                }
+                step.output.verification_count += 1;
+                let extra_bytes = VALIDATOR_SET_COST_BYTES
+                    * usize::from(batch.key().participant == ParticipantId::GOVERNANCE);
+                usage.bytes.consume_tokens(extra_bytes, step.now);
+                if !is_inserted || is_expiring(step, batch) {
+                    usage
+                        .wasted_bytes
+                        .consume_tokens(batch.encoding().len() + extra_bytes, step.now);
+                }
+            }
+            if !usage.wasted_bytes.has_token(step.now) && !usage.bytes.has_token(step.now) {
+                break;
+            }
+        }
+        if invalid_count > 0 {
+            step.output
+                .invalid_signature_counts
+                .push((peer, invalid_count));
+        }
+        inserted
+    }
+
+    /// Requests the offered batches that the mempool needs, from every peer that offers them, so that no
+    /// faulty peer can delay one by offering it first.
+    pub fn handle_offers(&mut self, step: &mut Step, peer: ValidatorId, offers: &[Offer]) {
+        let (usage, now, limits) = (self.peers.entry(peer).or_default(), step.now, step.limits);
+        let cost = offers.len()
+            * if step.is_leader {
+                1
+            } else {
+                NON_LEADER_OFFER_COST
+            };
+        if !usage
+            .offers
+            .set_limit(limits.received_offers(), now)
+            .try_consume_tokens(cost, now)
+        {
+            return;
+        }
+        if usage.granted_bytes == 0 || now >= usage.grant_progress_at + limits.retention() {
+            (usage.granted_bytes, usage.grant_progress_at) = (0, now);
+        }
+        let inbound_bytes = self.inbound_bytes.set_limit(limits.total_grants(), now);
+        let (mut granted, mut paced) = (Vec::new(), Vec::new());
+        for Offer { key, size } in offers
+            .iter()
+            .filter(|offer| step.mempool.needs_batch(&offer.key, offer.size))
+        {
+            if step.is_leader
+                && (usage.granted_bytes + size.size_bytes) as u64 <= limits.own_grants().burst
+                && inbound_bytes.try_consume_tokens(size.size_bytes, now)
+            {
+                usage.granted_bytes += size.size_bytes;
+                granted.push(*key);
+            } else {
+                paced.push(*key);
+            }
+        }
+        if !granted.is_empty() || !paced.is_empty() {
+            step.send_message(peer, RelayMessage::Request { granted, paced });
+        }
+    }
+}
+
+/// The checks of time precede verification, and honest peers' batches often fail them.
+fn was_verified(admission: &PeerAdmission) -> bool {
+    admission.needed_verification
+        && !matches!(
+            admission.result,
+            Err(SubmitError::Invalid(
+                BatchError::Expired { .. } | BatchError::NotYetValid { .. }
+            ))
+        )
+}
+
+fn is_expiring(step: &Step, batch: &Batch) -> bool {
+    let parameters = step.validators.parameters();
+    *parameters.get_validity_range(&batch.key().id).end()
+        < step.now_ms + parameters.batch_ttl_ms / EXPIRY_MARGIN_DIVISOR
+}

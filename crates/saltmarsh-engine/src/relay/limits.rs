@@ -1,0 +1,161 @@
+//! Every rate and window of the relay, derived from the timeout T and the capacity C, which is
+//! `max_payload_bytes_per_s`. The comments give the values for T = 600 ms, C = 10 MB/s and n = 151.
+
+use std::time::Duration;
+
+use saltmarsh_ledger::COST_PER_TRANSFER;
+use saltmarsh_types::{MAX_TRANSFERS, RateLimit, ValidatorSet};
+
+use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct RelayLimits {
+    /// T, as consensus has currently raised it.
+    pub timeout: Duration,
+    capacity: u64,
+    validator_count: u64,
+}
+
+impl RelayLimits {
+    pub fn new(validators: &ValidatorSet, timeout: Duration) -> Self {
+        let parameters = validators.parameters();
+        Self {
+            timeout: timeout.max(Duration::from_millis(parameters.view_timeout_ms)),
+            capacity: parameters.max_payload_bytes_per_s,
+            validator_count: validators.validator_count() as u64,
+        }
+    }
+
+    pub fn scale_timeout(self, factor: u32) -> Self {
+        Self {
+            timeout: self.timeout * factor,
+            ..self
+        }
+    }
+
+    /// The time between offers: 100 ms.
+    pub fn offer_interval(self) -> Duration {
+        self.timeout / 6
+    }
+
+    /// The least time between two messages that share batches with a peer: 50 ms.
+    pub fn sharing_interval(self) -> Duration {
+        self.timeout / 12
+    }
+
+    /// The time that a leader has to take a batch, and to build and send a block: 150 ms.
+    pub fn processing_time(self) -> Duration {
+        self.timeout / 4
+    }
+
+    /// A leader gains no more by answering probes late: 200 ms.
+    pub fn max_round_trip(self) -> Duration {
+        self.timeout / 3
+    }
+
+    /// How far a leader may fall behind [`Self::service_rate`], as it waits for its window: 300 ms.
+    pub fn max_service_lag(self) -> Duration {
+        self.timeout / 2
+    }
+
+    /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
+    pub fn retention(self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// How long a term that ended with a verdict raises the tolerance for other leaders: 77 s.
+    pub fn backoff_retention(self) -> Duration {
+        self.timeout * 128
+    }
+
+    /// The cost per second that a leader with a backlog must serve: 1.67 MB/s.
+    pub fn service_rate(self) -> RateLimit {
+        let block_cost = (MAX_TRANSFERS * COST_PER_TRANSFER) as f64;
+        let window_rate = block_cost / (self.timeout / 4).as_secs_f64();
+        RateLimit::new((self.capacity / 6).min(window_rate as u64), 0)
+    }
+
+    fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
+        let burst = bytes_per_s as f64 * self.timeout.as_secs_f64() * burst_timeouts;
+        RateLimit::new(bytes_per_s, burst as u64)
+    }
+
+    /// One validator's share of the leader's capacity: 66 KB/s. A batch above its burst of 40 KB is large.
+    pub fn equal_share(self) -> RateLimit {
+        let limit = self.build_limit(self.capacity / self.validator_count, 1.0);
+        RateLimit::new(limit.per_second, limit.burst.min(MESSAGE_BYTES as u64))
+    }
+
+    /// What a validator with `fraction` of the chain's bytes forwards unasked. The sum is C.
+    pub fn get_forwarding_limit(self, fraction: f64) -> RateLimit {
+        let proportional_rate = (self.capacity as f64 * fraction) as u64;
+        let limit = self.build_limit(
+            (7 * proportional_rate + self.equal_share().per_second) / 8,
+            0.125,
+        );
+        RateLimit::new(limit.per_second, limit.burst.max(self.equal_share().burst))
+    }
+
+    /// The cost of the forwarded batches that wait for a block, beyond which a validator only offers more.
+    pub fn get_forwarding_window(self, forwarding_limit: RateLimit) -> usize {
+        self.build_limit(forwarding_limit.per_second, 1.0)
+            .burst
+            .max(self.equal_share().burst) as usize
+    }
+
+    /// The chain's bytes over which that fraction is averaged: 3 MB.
+    pub fn averaging_bytes(self) -> f64 {
+        self.build_limit(self.capacity, 0.5).burst as f64
+    }
+
+    /// A leader grants requests while it receives less than this: 5 MB/s.
+    pub fn total_grants(self) -> RateLimit {
+        self.build_limit(self.capacity / 2, 0.25)
+    }
+
+    /// The granted bytes that one validator sends: 625 KB/s.
+    pub fn own_grants(self) -> RateLimit {
+        self.build_limit(self.capacity / 16, 1.0)
+    }
+
+    /// The batches in one offer: 27. All validators' offers together take at most C / 10.
+    pub fn offer_count(self) -> usize {
+        let bytes =
+            self.equal_share().per_second as f64 / 10.0 * self.offer_interval().as_secs_f64();
+        (bytes as usize / OFFER_BYTES).clamp(1, MAX_OFFER_COUNT)
+    }
+
+    /// The offered batches of one peer that a leader answers: twice what an honest peer offers.
+    pub fn received_offers(self) -> RateLimit {
+        let count_per_s = 2.0 * self.offer_count() as f64 / self.offer_interval().as_secs_f64();
+        self.build_limit(count_per_s.ceil() as u64, 4.0)
+    }
+
+    /// The bytes of one peer that every validator processes: 66 KB/s.
+    pub fn received_bytes(self) -> RateLimit {
+        let share = self.build_limit(self.equal_share().per_second, 1.0);
+        RateLimit::new(share.per_second, share.burst + MESSAGE_BYTES as u64)
+    }
+
+    /// The batches that the whole network shares: 1 MB/s.
+    pub fn sharing_budget(self) -> RateLimit {
+        self.build_limit(self.capacity / 10, 1.0)
+    }
+
+    /// The batches that one of `group_count` relays passes on: 80 KB/s.
+    pub fn get_relaying_limit(self, group_count: usize) -> RateLimit {
+        let rate = self.sharing_budget().per_second * group_count as u64 / self.validator_count;
+        RateLimit::new(rate, MESSAGE_BYTES as u64)
+    }
+
+    /// The own batches that a validator sends to `copy_count` peers each: 250 KB/s for 12.
+    pub fn get_own_sharing_limit(self, copy_count: usize) -> RateLimit {
+        let rate = 3 * self.sharing_budget().per_second / copy_count as u64;
+        RateLimit::new(rate, MESSAGE_BYTES as u64)
+    }
+
+    /// The peak rate of sharing, whose bursts delay a vote by 3 ms at most: 5 MB/s.
+    pub fn sharing_peak(self) -> RateLimit {
+        self.build_limit(self.capacity / 2, 0.01)
+    }
+}

@@ -1,0 +1,181 @@
+//! The messages of the batch lane.
+
+use saltmarsh_ledger::QueueSize;
+use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
+use saltmarsh_types::{
+    Batch, BatchKey, Decode, DecodeError, Encode, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, Reader,
+};
+
+/// Every batch of a message starts within this many bytes.
+pub(super) const MESSAGE_BYTES: usize = 128 << 10;
+pub(super) const MAX_OFFER_COUNT: usize = 256;
+/// The usual size of an encoded [`Offer`].
+pub(super) const OFFER_BYTES: usize = 24;
+
+// Release 0.2.0 used the tags 0 to 2 for other messages.
+const FORWARDED_TAG: u8 = 3;
+const TO_RELAY_TAG: u8 = 4;
+const SHARED_TAG: u8 = 5;
+const OFFERS_TAG: u8 = 6;
+const REQUEST_TAG: u8 = 7;
+
+/// A batch that its sender holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Offer {
+    pub key: BatchKey,
+    pub size: QueueSize,
+}
+
+impl Offer {
+    pub fn from_batch(batch: &Batch) -> Self {
+        Self {
+            key: batch.key(),
+            size: QueueSize::from_batch(batch),
+        }
+    }
+}
+
+impl Encode for Offer {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.key.encode(output);
+        write_varint(output, self.size.transfer_count as u64);
+        write_varint(output, self.size.size_bytes as u64);
+    }
+}
+
+impl Decode for Offer {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            key: reader.read()?,
+            size: QueueSize {
+                transfer_count: reader.read_count("transfer_count", MAX_TRANSFERS)?,
+                size_bytes: reader.read_count("size_bytes", MAX_PAYLOAD_BYTES)?,
+            },
+        })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RelayMessage {
+    /// To a leader.
+    Forwarded(Vec<Batch>),
+    /// From an ingress validator to a relay, which passes the batches to its group.
+    ToRelay(Vec<Batch>),
+    /// To any validator.
+    Shared(Vec<Batch>),
+    /// To a leader, which requests the batches that it lacks.
+    Offers(Vec<Offer>),
+    /// From a leader, which has the bandwidth to receive `granted` at once.
+    Request {
+        granted: Vec<BatchKey>,
+        paced: Vec<BatchKey>,
+    },
+}
+
+impl RelayMessage {
+    /// The message type's name in metrics.
+    pub fn name(&self) -> &'static str {
+        Self::get_name(self.tag())
+    }
+
+    /// Returns the name of the message that starts with `tag`.
+    pub fn get_name(tag: u8) -> &'static str {
+        match tag {
+            TO_RELAY_TAG | SHARED_TAG => "shared_batches",
+            OFFERS_TAG => "batch_offers",
+            REQUEST_TAG => "batch_request",
+            _ => "batches",
+        }
+    }
+
+    fn tag(&self) -> u8 {
+        match self {
+            Self::Forwarded(_) => FORWARDED_TAG,
+            Self::ToRelay(_) => TO_RELAY_TAG,
+            Self::Shared(_) => SHARED_TAG,
+            Self::Offers(_) => OFFERS_TAG,
+            Self::Request { .. } => REQUEST_TAG,
+        }
+    }
+
+    pub fn batches(&self) -> &[Batch] {
+        match self {
+            Self::Forwarded(batches) | Self::ToRelay(batches) | Self::Shared(batches) => batches,
+            Self::Offers(_) | Self::Request { .. } => &[],
+        }
+    }
+}
+
+impl Encode for RelayMessage {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(self.tag());
+        match self {
+            Self::Forwarded(batches) | Self::ToRelay(batches) | Self::Shared(batches) => {
+                write_varint(output, batches.len() as u64);
+                for batch in batches {
+                    write_bytes(output, batch.encoding());
+                }
+            }
+            Self::Offers(offers) => write_list(output, offers),
+            Self::Request { granted, paced } => {
+                write_list(output, granted);
+                write_list(output, paced);
+            }
+        }
+    }
+}
+
+impl Decode for RelayMessage {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read()? {
+            FORWARDED_TAG => Self::Forwarded(read_batches(reader)?),
+            TO_RELAY_TAG => Self::ToRelay(read_batches(reader)?),
+            SHARED_TAG => Self::Shared(read_batches(reader)?),
+            OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
+            REQUEST_TAG => Self::Request {
+                granted: reader.read_list("granted_count", MAX_OFFER_COUNT)?,
+                paced: reader.read_list("paced_count", MAX_OFFER_COUNT)?,
+            },
+            tag => return Err(DecodeError::unsupported("relay message type", tag)),
+        })
+    }
+}
+
+fn read_batches(reader: &mut Reader) -> Result<Vec<Batch>, DecodeError> {
+    let (mut batches, mut offset) = (Vec::new(), 0);
+    for _ in 0..reader.read_count("batch_count", MESSAGE_BYTES)? {
+        if offset > MESSAGE_BYTES {
+            return Err(DecodeError::LimitExceeded {
+                field: "batch offset",
+                value: offset as u64,
+                limit: MESSAGE_BYTES as u64,
+            });
+        }
+        let encoding = reader.read_bytes("batch length", MAX_PAYLOAD_BYTES)?;
+        offset += encoding.len();
+        // The copy prevents one held batch from retaining the whole message's allocation.
+        batches.push(Batch::from_slice(&encoding)?);
+    }
+    Ok(batches)
+}
+
+/// Splits `batches` into the contents of valid messages.
+pub(super) fn split_batches(batches: Vec<Batch>) -> Vec<Vec<Batch>> {
+    let (mut messages, mut offset) = (Vec::<Vec<_>>::new(), 0);
+    for batch in batches {
+        let size_bytes = batch.encoding().len();
+        match messages.last_mut().filter(|_| offset <= MESSAGE_BYTES) {
+            Some(message) => message.push(batch),
+            None => {
+                messages.push(vec![batch]);
+                offset = 0;
+            }
+        }
+        offset += size_bytes;
+    }
+    messages
+}
+
+pub(super) fn count_bytes(batches: &[Batch]) -> usize {
+    batches.iter().map(|batch| batch.encoding().len()).sum()
+}

@@ -1,0 +1,41 @@
+//! A validated block with the state after it, which any thread can examine.
+
+use std::sync::Arc;
+
+use saltmarsh_types::{Digest, ExecutedBlock};
+
+use crate::admission::{check_admission, is_governance};
+use crate::state::BlockState;
+use crate::{BatchError, Ledger, VerifiedBatch};
+
+pub struct ObservedBlock {
+    block: Arc<ExecutedBlock>,
+    state: Arc<BlockState>,
+}
+
+impl ObservedBlock {
+    /// Returns `None` if `ledger` does not hold the block with `digest`.
+    pub fn new(ledger: &Ledger, digest: &Digest) -> Option<Self> {
+        Some(Self {
+            block: ledger.get_block(digest)?.clone(),
+            state: ledger.get_state(digest)?.clone(),
+        })
+    }
+
+    pub fn block(&self) -> &ExecutedBlock {
+        &self.block
+    }
+
+    /// Whether the block's chain lacks `verified`, although it was valid in the block, or would have
+    /// been with the timestamp `now_ms`. A governance batch may wait for its epoch.
+    pub fn omits_batch(&self, verified: &VerifiedBatch, now_ms: u64) -> bool {
+        let (state, batch) = (&self.state, verified.batch());
+        !is_governance(batch)
+            && verified.has_current_key(state)
+            && match check_admission(state, batch, state.header.timestamp_ms) {
+                Ok(()) => true,
+                Err(BatchError::NotYetValid { .. }) => batch.key().id.timestamp_ms() <= now_ms,
+                Err(_) => false,
+            }
+    }
+}
