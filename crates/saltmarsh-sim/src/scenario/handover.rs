@@ -1,5 +1,5 @@
-//! Attacks on the change of leader: faulty terms that succeed, so that nobody is demoted for them,
-//! and that leave some honest validators behind for the next term.
+//! Attacks on the change of leader: faulty terms that end as late as possible, or that leave some
+//! honest validators behind for the next term.
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ impl HandoverTactic {
 pub(super) const EMPTY_TERM: LeaderTactic = LeaderTactic {
     is_late: true,
     content: Content::Empty,
-    release_delay: Some(Duration::from_millis(450)),
+    release_delay: Some(Duration::from_millis(600)),
     handover: HandoverTactic {
         last_index: 0,
         relay_time: Duration::from_millis(120),
@@ -65,8 +65,9 @@ pub(super) const STARVE_VOTERS: LeaderTactic = LeaderTactic {
     ..LeaderTactic::CORRECT
 };
 
-/// The next leader and a few others get none of a flood of blocks.
+/// A few honest validators, one of which may lead next, get none of a flood of blocks.
 pub(super) const FLOOD_BLOCKS: LeaderTactic = LeaderTactic {
+    content: Content::HalfFull,
     handover: HandoverTactic {
         last_index: 100,
         is_flooding: true,
@@ -75,7 +76,7 @@ pub(super) const FLOOD_BLOCKS: LeaderTactic = LeaderTactic {
     ..STARVE_VOTERS
 };
 
-/// One honest validator enters the next term long before its leader.
+/// One honest validator enters the next term long before the others.
 pub(super) const HIDE_NOTARIZATION: LeaderTactic = LeaderTactic {
     handover: HandoverTactic {
         hides_last_notarization: true,

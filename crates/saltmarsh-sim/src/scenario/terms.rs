@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Term, TermLayout};
+use saltmarsh_consensus::{LeaderState, Term, TermLayout};
 use saltmarsh_types::Height;
 
 use crate::checker::is_last_of_term;
@@ -15,7 +15,8 @@ pub struct TermSummary {
     pub term: Term,
     /// From the first honest validator's entry into this term until its entry into a later one.
     pub period: Range<Duration>,
-    /// The leader according to most honest validators, unless none of them had one.
+    /// The proposer of its final blocks. Without one, a faulty validator that won the lottery at any
+    /// honest one, which suffices to make the term fail, or else the leader of most honest ones.
     pub leader: Option<NodeIndex>,
     /// A term that ends before the onset has no faulty leader.
     pub is_leader_faulty: bool,
@@ -64,24 +65,36 @@ impl TermLog {
             cluster.chain(),
             TermLayout::new(cluster.test_network().validators()),
         );
-        // Whether each term's highest final block is its last.
-        let outcomes: BTreeMap<_, _> = (0..=chain.get_height().0)
+        let highest_headers: BTreeMap<_, _> = (0..=chain.get_height().0)
             .map(|height| &chain.get_block(Height(height)).header)
-            .map(|header| (layout.get_term(header.view), is_last_of_term(header)))
+            .map(|header| (layout.get_term(header.view), header))
             .collect();
         let mut end_time = cluster.get_time();
         let mut summaries = Vec::new();
         for (&term, observed) in self.0.iter().rev() {
-            let (leader, start_time) = (observed.find_leader(), observed.started_at.min(end_time));
+            let (header, start_time) = (
+                highest_headers.get(&term).copied(),
+                observed.started_at.min(end_time),
+            );
+            let proposer = header
+                .and_then(LeaderState::from_header)
+                .map(|state| cluster.find_nodes(state.leader)[0]);
+            let faulty_winner = observed
+                .leaders
+                .values()
+                .copied()
+                .find(|&node| cluster.checker.is_byzantine(node));
+            let leader = proposer.or(faulty_winner).or(observed.find_leader());
             // The last block of the previous term may yet become final.
-            let is_decided = summaries.len() > 1 || outcomes.range(term.next()..).next().is_some();
+            let is_decided =
+                summaries.len() > 1 || highest_headers.range(term.next()..).next().is_some();
             summaries.push(TermSummary {
                 term,
                 period: start_time..end_time,
                 leader,
                 is_leader_faulty: end_time > onset_time
                     && leader.is_some_and(|node| cluster.checker.is_byzantine(node)),
-                has_failed: is_decided && outcomes.get(&term) != Some(&true),
+                has_failed: is_decided && !header.is_some_and(is_last_of_term),
             });
             end_time = start_time;
         }
