@@ -42,26 +42,34 @@ tests:
           - { labels: '{alertname="SaltmarshApiCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="SaltmarshPeerClockOffset", peer="2"}', value: 1 }
 
-  # Every third term of 2 s times out, one leader censors after 20 minutes, and validator 7 is demoted.
+  # From minute 20, validator 7 loses three terms, one of them by censorship, and validator 8 loses two.
   - interval: 15s
     input_series:
-      - { series: saltmarsh_term, values: 0+7.5x100 }
-      - { series: saltmarsh_view_timeouts_total, values: 0+2.5x100 }
-      - { series: saltmarsh_leader_alert_level, values: 0+0x8 5+0x92 }
-      - { series: 'saltmarsh_abandoned_terms_total{cause="censorship"}', values: 0+0x80 1+0x20 }
-      - { series: 'saltmarsh_abandoned_terms_total{cause="proposal_timeout"}', values: 0+2.5x100 }
-      - { series: 'saltmarsh_peer_offenses{peer="7"}', values: 3+0x100 }
-      - { series: 'saltmarsh_peer_demoted_turns{peer="7"}', values: 8+0x100 }
-      - { series: 'saltmarsh_peer_offenses{peer="8"}', values: 1+0x100 }
-      - { series: 'saltmarsh_peer_demoted_turns{peer="8"}', values: 2+0x100 }
+      - { series: saltmarsh_suspicions_total, values: 0+0x80 1+1x4 5+0x20 }
+      - { series: saltmarsh_failed_terms_total, values: 0+0x80 1+1x4 5+0x20 }
+      - { series: 'saltmarsh_abandoned_terms_total{cause="censorship"}', values: 0+0x80 1+0x25 }
+      - { series: 'saltmarsh_abandoned_terms_total{cause="proposal_timeout"}', values: 0+0x81 1+1x3 4+0x20 }
+      - { series: 'saltmarsh_peer_failed_terms_total{peer="7"}', values: 0+0x80 1 2 3+0x23 }
+      - { series: 'saltmarsh_peer_failed_terms_total{peer="8"}', values: 0+0x83 1 2+0x21 }
     promql_expr_test:
       - expr: *firing_by_peer
-        eval_time: 4m
+        eval_time: 19m
         exp_samples: []
       - expr: *firing_by_peer
         eval_time: 24m
         exp_samples:
-          - { labels: '{alertname="SaltmarshFrequentViewTimeouts"}', value: 1 }
-          - { labels: '{alertname="SaltmarshLeaderAlertLevelHigh"}', value: 1 }
           - { labels: '{alertname="SaltmarshLeaderFailsRepeatedly", peer="7"}', value: 1 }
           - { labels: '{alertname="SaltmarshLeaderMisbehaves"}', value: 1 }
+          - { labels: '{alertname="SaltmarshTermsFailFrequently"}', value: 1 }
+
+  # This validator suspects the leader every 15 s, but no term fails.
+  - interval: 15s
+    input_series:
+      - { series: saltmarsh_suspicions_total, values: 0+1x100 }
+      - { series: saltmarsh_failed_terms_total, values: 0+0x100 }
+      - { series: 'saltmarsh_peer_failed_terms_total{peer="7"}', values: 0+0x100 }
+    promql_expr_test:
+      - expr: *firing_by_peer
+        eval_time: 24m
+        exp_samples:
+          - { labels: '{alertname="SaltmarshFrequentSuspicions"}', value: 1 }

@@ -1,5 +1,5 @@
 # Example Prometheus alert rules for validators in a scrape job named "saltmarsh".
-# The thresholds assume a block interval of at most 400 ms and a scrape interval of 15 s.
+# The thresholds assume a block interval of at most 400 ms, terms of 60 s and a scrape interval of 15 s.
 groups:
   - name: saltmarsh
     rules:
@@ -83,13 +83,13 @@ groups:
         annotations:
           summary: "WAL writes take {{ $value | humanizeDuration }} per block at p99."
 
-      - alert: SaltmarshFrequentViewTimeouts
-        expr: rate(saltmarsh_view_timeouts_total[10m]) > 0.05 * deriv(saltmarsh_term[10m]) > 0
+      - alert: SaltmarshFrequentSuspicions
+        expr: increase(saltmarsh_suspicions_total[10m]) - increase(saltmarsh_failed_terms_total[10m]) > 30
         for: 10m
         labels:
           severity: warning
         annotations:
-          summary: "More than 5% of the leaders' terms time out."
+          summary: "This validator often suspects leaders that the majority finds timely. Check its own links, CPU and disk."
 
       - alert: SaltmarshLeaderMisbehaves
         expr: increase(saltmarsh_abandoned_terms_total{cause=~"equivocation|invalid_block|censorship"}[15m]) > 0
@@ -99,20 +99,18 @@ groups:
           summary: "This validator voted to end a term because of {{ $labels.cause }}. The status page and the log name the leader."
 
       - alert: SaltmarshLeaderFailsRepeatedly
-        expr: saltmarsh_peer_offenses >= 3 and saltmarsh_peer_demoted_turns > 0
-        for: 5m
+        expr: increase(saltmarsh_peer_failed_terms_total[12h]) >= 3
         labels:
           severity: warning
         annotations:
-          summary: "Validator {{ $labels.peer }} is demoted after {{ $value }} failed terms. The status page has the cause."
+          summary: "Validator {{ $labels.peer }} lost three or more terms within 12 hours. The status page has the causes."
 
-      - alert: SaltmarshLeaderAlertLevelHigh
-        expr: avg_over_time(saltmarsh_leader_alert_level[10m]) > 3
-        for: 10m
+      - alert: SaltmarshTermsFailFrequently
+        expr: increase(saltmarsh_failed_terms_total[30m]) >= 5
         labels:
           severity: warning
         annotations:
-          summary: "Leaders keep failing, which suggests an attack or a failing network."
+          summary: "Five or more terms failed within 30 minutes, which suggests an attack or a failing network."
 
       - alert: SaltmarshDiskSpaceLow
         expr: saltmarsh_disk_free_bytes < 10e9

@@ -71,7 +71,7 @@ async function submitToken(token) {
 }
 
 function renameValidators(getName) {
-  return page.route("**/v1/status/validators", async (route) => {
+  return page.route("**/v1/status/validators*", async (route) => {
     const response = await route.fetch();
     const json = await response.json();
     for (const validator of json.validators ?? []) validator.name = getName(validator.id);
@@ -175,15 +175,24 @@ test("counts the failed terms of 40 s at 20 blocks per second", async () => {
   assert.equal(await page.locator("#receipt-chart rect.after-failure").count(), 1);
 });
 
-test("shows the leader, and why a killed validator is demoted", async () => {
+test("states who failed, when and why, and who leads now", async () => {
   await submitToken("operator");
-  await waitForText("#voting", "4 of 4");
-  await waitForText("#leader", /^validator-\d$/);
-  await killValidators(3);
-  const row = page.locator("#validators tr", { hasText: "validator-3" });
-  await row.getByText(/^\d offenses?, [1-9]\d* turns? left$/).waitFor();
-  await row.getByText(/^leader not live, term \d+$/).waitFor();
-  await waitForText("#demoted", /^1$/);
+  // The page is that of validator 0, which cannot show its own failure before it has restarted.
+  let leader;
+  do {
+    await waitForText("section:not(.stale) #voting", "4 of 4");
+    await waitForText("#leader", /^validator-\d$/);
+    leader = Number((await page.locator("#leader").textContent()).at(-1));
+    await killValidators(leader);
+    if (leader === 0) {
+      await waitForText("#readiness", "unreachable");
+      startValidators(0);
+      await waitForText("#failures", "validator-0 (this validator) lost term");
+    }
+  } while (leader === 0);
+  const failure = `validator-${leader} lost term \\d+ because it was disconnected, silent or behind`;
+  const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\. validator-[^${leader}] leads now\\.$`;
+  await waitForText("#failures li:first-child", new RegExp(sentences));
 });
 
 test("shows whole names and addresses on a phone, and keeps a selection", async () => {
@@ -193,7 +202,7 @@ test("shows whole names and addresses on a phone, and keeps a selection", async 
   await waitForText("#voting", "4 of 4");
   const cell = page.locator("#validators td", { hasText: url });
   await cell.selectText();
-  for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status/validators");
+  for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status/validators*");
   assert.equal(await page.evaluate(() => getSelection().toString()), url);
   const clippedTexts = await page
     .locator("#validators td")
@@ -244,11 +253,28 @@ test("reports a quorum at risk, a stall, an outage and the recovery", async () =
   await waitForText("#voting-detail", "2 of 4 connected, 3 needed");
   await waitForText("#notice", "Not voting: validator-2, validator-3.");
   await waitForText("#throughput-detail", "no block for");
+  await waitForText("section:has(#latency).stale .age", "From before the stall");
+  await waitForText("section:not(.stale) #throughput", /^0$/);
   await killValidators(0);
   await waitForText("#notice", /^The validator does not answer.$/);
   startValidators(0);
   await waitForText("#readiness", "recovering");
-  await waitForText("section:has(#voting) .age", "Last updated");
+  await waitForText("section:has(#height) .age", "Last updated");
+  await page.reload();
+  await waitForText("#notice", "Not voting: validator-0, validator-2, validator-3.");
+  await waitForText("section:not(.stale) #legend", "2 disconnected");
+  await waitForText("section:has(#height) .age", "Not available");
   startValidators(2, 3);
   await waitForText("section:not(.stale) #voting", "4 of 4");
+});
+
+test("names a connected validator that has restarted during a stall", async () => {
+  await submitToken("operator");
+  await waitForText("#voting", "4 of 4");
+  await page.locator("#blocks tr").nth(5).waitFor();
+  await killValidators(1, 2, 3);
+  await waitForText("#legend", "3 disconnected");
+  startValidators(1);
+  await waitForText("#legend", "1 not voting");
+  await waitForText("#notice", "Not voting: validator-1, validator-2, validator-3.");
 });

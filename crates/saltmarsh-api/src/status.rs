@@ -60,19 +60,6 @@ pub struct UpcomingLeader {
     pub validator: ValidatorId,
 }
 
-/// The current term, as the responding validator sees it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct Leadership {
-    /// In protocol version 1, each view is a term.
-    pub term: u64,
-    pub leader: ValidatorId,
-    /// The leader of the next term, whether or not it is live.
-    pub next_leader: ValidatorId,
-    /// From 0 to 5. Failed terms raise it, and terms last longer while it is high.
-    pub alert_level: u8,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct StatusResponse {
@@ -95,9 +82,12 @@ pub struct StatusResponse {
     /// The validator holds every payload from this height to `finalized_height`.
     pub first_available_height: Height,
     pub catch_up: Option<CatchUpProgress>,
-    /// Absent while the validator takes no part in consensus.
-    pub leadership: Option<Leadership>,
-    /// The current leader and the next live one, each with the first view of its term.
+    /// Absent while the validator takes no part in consensus. In protocol version 1, each view is a
+    /// term.
+    pub term: Option<u64>,
+    /// The leader of `term`, once this validator knows it.
+    pub leader: Option<ValidatorId>,
+    /// Only `leader`, with the first view of its term. No later leader is known in advance.
     pub upcoming_leaders: Vec<UpcomingLeader>,
     pub validator_count: u32,
     pub connected_peers: Vec<ValidatorId>,
@@ -167,27 +157,24 @@ pub struct MemberParticipation {
     pub protocol_versions: Option<VersionRange>,
     /// The member's clock minus that of the responding validator.
     pub clock_offset_ms: Option<i64>,
-    /// Present if the chain records a failed term of the member that it has not made up for.
-    pub demotion: Option<Demotion>,
-    /// The member's latest term that the responding process voted to end.
-    pub abandoned_term: Option<AbandonedTerm>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct Demotion {
-    /// The member's failed terms, less its successful ones since.
-    pub offense_count: u8,
-    /// How many more turns to lead it misses. At 0 it leads again.
-    pub remaining_turns: u8,
-}
+/// Largest number of terms in [`ParticipationResponse::failed_terms`].
+pub const MAX_FAILED_TERMS: usize = 32;
 
+/// A term that a quorum ended before its last block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct AbandonedTerm {
+pub struct FailedTerm {
     pub term: u64,
-    /// One of the causes that the monitoring guide lists, such as `proposal_timeout`.
-    pub cause: String,
+    pub leader: Option<ValidatorId>,
+    /// The Unix time at which the responding validator left the term. If it missed the failure,
+    /// this is the timestamp of the next block.
+    pub ended_at_ms: u64,
+    /// One of the causes that the monitoring guide lists, such as `proposal_timeout`, if known.
+    pub cause: Option<String>,
+    /// A sentence that names the leader and the cause. Its wording may change.
+    pub description: String,
 }
 
 /// The protocol versions that a validator supports, inclusive.
@@ -198,9 +185,21 @@ pub struct VersionRange {
     pub max: u16,
 }
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct ParticipationQuery {
+    pub min_height: Option<Height>,
+    /// Without `min_height`, also answers during recovery and catch-up. The stored validator set may
+    /// then be outdated.
+    pub allow_unconfirmed: Option<bool>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ParticipationResponse {
+    /// The responding validator.
+    pub validator: Option<ValidatorId>,
     pub quorum: u32,
     /// The protocol version of the current epoch.
     #[serde(default)]
@@ -208,7 +207,14 @@ pub struct ParticipationResponse {
     /// A larger `clock_offset_ms` can stop block time.
     #[serde(default)]
     pub max_clock_skew_ms: u64,
-    pub leadership: Option<Leadership>,
+    pub term: Option<u64>,
+    /// The leader of `term`, once the responding validator knows it.
+    pub leader: Option<ValidatorId>,
+    /// At most 32 that the responding process has learned of, the latest first.
+    #[serde(default)]
+    pub failed_terms: Vec<FailedTerm>,
     pub validators: Vec<MemberParticipation>,
-    pub finalized_height: Height,
+    /// Absent, like `term` and `leader`, only in a response that needs `allow_unconfirmed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalized_height: Option<Height>,
 }

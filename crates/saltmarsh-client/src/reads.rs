@@ -95,7 +95,7 @@ impl Client {
     pub async fn get_participation(&self) -> Result<ParticipationResponse, ClientError> {
         let request = Request::new(paths::PARTICIPATION, &[], self.build_read_query());
         self.read_json(request, |body: &ParticipationResponse| {
-            body.finalized_height
+            body.finalized_height.unwrap_or_default()
         })
         .await
     }

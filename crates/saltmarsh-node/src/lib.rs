@@ -16,6 +16,7 @@ mod participation;
 mod readiness;
 mod runtime;
 mod state;
+mod term_history;
 
 pub use access::{AccessScope, AccessTokens};
 pub use api::build_openapi_document;

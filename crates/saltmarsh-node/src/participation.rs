@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use saltmarsh_api::{AbandonedTerm, MemberParticipation, VersionRange};
+use saltmarsh_api::{MemberParticipation, VersionRange};
+use saltmarsh_consensus::PeerSummary;
 use saltmarsh_engine::Activity;
 use saltmarsh_net::{PeerDetails, PeerId};
 use saltmarsh_types::{ProtocolVersion, ValidatorSet, View};
@@ -29,8 +30,24 @@ impl RecentViews {
         }
     }
 
-    /// Whether a peer whose latest vote is in `vote_view` counts as voting.
-    pub fn is_recent(&self, vote_view: View) -> bool {
+    /// Whether `peer` has a recent vote. While no view ends, votes show nothing, so it must also be
+    /// live (L4); directly after a start, that is sufficient.
+    pub fn is_voting(&self, now: Instant, peer: PeerSummary) -> bool {
+        let is_stalled = self
+            .0
+            .back()
+            .is_none_or(|&(entered_at, _)| now - entered_at > RECENT_VIEW_DURATION);
+        if peer
+            .latest_vote_view
+            .is_some_and(|view| self.is_recent(view))
+        {
+            peer.is_live || !is_stalled
+        } else {
+            peer.is_live && self.0.len() < MIN_RECENT_VIEW_COUNT
+        }
+    }
+
+    fn is_recent(&self, vote_view: View) -> bool {
         self.0.iter().any(|&(_, view)| view <= vote_view)
     }
 }
@@ -56,7 +73,6 @@ pub(crate) fn list_participation(
         let is_own = member.id == node.own_id;
         let is_connected = is_own || positions.contains_key(&member.id);
         let has_recent_vote = status.recent_voters.get(&member.id) == Some(&true);
-        let abandoned_term = status.abandoned_terms.get(&member.id);
         MemberParticipation {
             id: member.id,
             name: member.name.clone(),
@@ -73,11 +89,6 @@ pub(crate) fn list_participation(
                 max: *details.consensus_versions.end(),
             }),
             clock_offset_ms: details.and_then(|details| details.clock_offset_ms),
-            demotion: None,
-            abandoned_term: abandoned_term.map(|abandoned| AbandonedTerm {
-                term: abandoned.term.0,
-                cause: abandoned.cause.name().to_owned(),
-            }),
         }
     });
     members.collect()
@@ -96,5 +107,28 @@ mod tests {
         assert!(views.is_recent(View(10_007)) && !views.is_recent(View(10_006)));
         views.record_view(get_time(60_000), View(20_039));
         assert!(views.is_recent(View(20_035)) && !views.is_recent(View(20_034)));
+    }
+
+    #[test]
+    fn liveness_decides_after_a_start_and_is_required_during_a_stall() {
+        let (start, mut views) = (Instant::now(), RecentViews::default());
+        let peers = [
+            (true, Some(View(5))),
+            (false, Some(View(5))),
+            (true, None),
+            (false, None),
+        ]
+        .map(|(is_live, latest_vote_view)| PeerSummary {
+            is_connected: true,
+            is_live,
+            latest_vote_view,
+        });
+        let list_states = |views: &RecentViews, now| peers.map(|peer| views.is_voting(now, peer));
+        let stalled_at = start + 2 * RECENT_VIEW_DURATION;
+        views.record_view(start, View(1));
+        assert_eq!(list_states(&views, stalled_at), [true, false, true, false]);
+        (2..=5).for_each(|view| views.record_view(start, View(view)));
+        assert_eq!(list_states(&views, start), [true, true, false, false]);
+        assert_eq!(list_states(&views, stalled_at), [true, false, false, false]);
     }
 }

@@ -7,8 +7,8 @@ use std::sync::mpsc::{Sender, SyncSender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltmarsh_api::{CatchUpProgress, Leadership, RecentBlock};
-use saltmarsh_consensus::{AbandonedTerm, Counters};
+use saltmarsh_api::{CatchUpProgress, RecentBlock, UpcomingLeader};
+use saltmarsh_consensus::Counters;
 use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
 use saltmarsh_types::{ValidatorId, View};
@@ -20,6 +20,7 @@ use crate::error::{IoContext, Result};
 #[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
 use crate::metrics::Metrics;
+use crate::term_history::TermHistory;
 
 /// Work that another thread has the consensus thread do before its next step.
 pub(crate) type ValidatorCommand =
@@ -32,12 +33,11 @@ pub(crate) struct ConsensusStatus {
     pub view: Option<View>,
     pub counters: Counters,
     pub wal_size_bytes: u64,
-    pub leadership: Option<Leadership>,
-    /// For each leader, its latest term that this process voted to end.
-    pub abandoned_terms: BTreeMap<ValidatorId, AbandonedTerm>,
-    /// The current leader and the next live one, each with the first view of its term.
-    pub upcoming_leaders: Vec<(View, ValidatorId)>,
-    /// Every member, and whether it has a recent vote.
+    pub term: Option<u64>,
+    /// The leader of `term`, with its first view.
+    pub leader: Option<UpcomingLeader>,
+    pub term_history: TermHistory,
+    /// Every member, and whether it votes.
     pub recent_voters: BTreeMap<ValidatorId, bool>,
     /// The monotonic time at which the latest snapshot was published.
     pub published_at: Duration,
@@ -50,9 +50,9 @@ impl Default for ConsensusStatus {
             view: None,
             counters: Counters::default(),
             wal_size_bytes: 0,
-            leadership: None,
-            abandoned_terms: BTreeMap::new(),
-            upcoming_leaders: Vec::new(),
+            term: None,
+            leader: None,
+            term_history: TermHistory::default(),
             recent_voters: BTreeMap::new(),
             published_at: Duration::ZERO,
         }
@@ -87,6 +87,8 @@ pub(crate) struct NodeState {
     /// [`Services::has_connected_quorum`] changes.
     pub snapshot: watch::Sender<Option<Arc<ChainSnapshot>>>,
     pub free_bytes: AtomicU64,
+    /// Makes the consensus thread hand over its term, and then stop the node.
+    pub is_resigning: AtomicBool,
     pub is_stopping: AtomicBool,
     pub api_stop: Notify,
     /// The first message stops the node and becomes its result.

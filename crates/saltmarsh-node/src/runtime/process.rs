@@ -1,6 +1,8 @@
 //! What a validator that owns its process sets up: signals, the panic hook and resource limits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 use std::{panic, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,8 +16,12 @@ use crate::error::{IoContext, Result};
 use crate::hooks::NodeHooks;
 use crate::logging::finish_logging;
 
+/// A leader stops this long after a signal even if it has no successor.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Runs a validator until SIGTERM or SIGINT, a storage error, or a panic on any thread. SIGHUP,
-/// which a closed terminal or a log rotation sends, has no effect.
+/// which a closed terminal or a log rotation sends, has no effect. After a signal, a leader first
+/// ends its term with a last block.
 ///
 /// After an error, the caller prints it and exits with [`crate::NodeError::get_exit_code`].
 pub fn run_node(config: NodeConfig, #[cfg(feature = "hooks")] hooks: impl NodeHooks) -> Result<()> {
@@ -42,6 +48,9 @@ pub fn run_node(config: NodeConfig, #[cfg(feature = "hooks")] hooks: impl NodeHo
     let wait_for_signal = move || {
         if let Some(signal) = signals.forever().find(|&signal| signal != SIGHUP) {
             tracing::info!(signal, "shutting down");
+            state.is_resigning.store(true, Ordering::Release);
+            state.consensus_waker.wake();
+            thread::sleep(HANDOVER_TIMEOUT);
             state.request_stop(Ok(()));
         }
     };

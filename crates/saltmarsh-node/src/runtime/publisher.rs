@@ -5,15 +5,16 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use saltmarsh_api::{Leadership, MAX_RECENT_BLOCKS, RecentBlock};
-use saltmarsh_consensus::{Body, LeaderState, Message, TermLayout};
+use saltmarsh_api::{MAX_RECENT_BLOCKS, RecentBlock, UpcomingLeader};
+use saltmarsh_consensus::{Body, LeaderState, Leadership, Message, TermLayout};
 use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
-use saltmarsh_types::{Header, HeaderVersion, Height, View, VoteKind};
+use saltmarsh_types::{Header, HeaderVersion, Height, ValidatorId, View, VoteKind};
 
 use crate::chain::{ChainSnapshot, FinalizationWindow};
 use crate::clock::read_clocks;
 use crate::participation::RecentViews;
 use crate::state::{ConsensusStatus, NodeState};
+use crate::term_history::{FailureSource, TermFailure};
 
 /// The parts of a step. Each is recorded as its sum between two finalizations.
 const STEP_STAGES: [&str; 3] = ["compute", "commit", "send"];
@@ -24,6 +25,31 @@ const MAX_AGE_AFTER_CATCH_UP_MS: u64 = 500;
 /// The peers' votes are also published while the view does not change.
 const PEER_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 
+/// What the header of a final block shows of its term.
+struct BlockTerm {
+    height: Height,
+    term: u64,
+    /// The term's leader, unless the block is the last of the term.
+    continuing_leader: Option<ValidatorId>,
+}
+
+impl BlockTerm {
+    /// `layout` is that of the current epoch, which may be later than that of `header`.
+    fn new(layout: TermLayout, header: &Header) -> Self {
+        let state = LeaderState::from_header(header).filter(|state| {
+            !state.is_last && !header.is_epoch_boundary() && !layout.is_last_index(header.view)
+        });
+        Self {
+            height: header.height,
+            term: match header.version {
+                HeaderVersion::V1 => header.view.0,
+                _ => layout.get_term(header.view).0,
+            },
+            continuing_leader: state.map(|state| state.leader),
+        }
+    }
+}
+
 pub(super) struct Publisher<'a> {
     node: &'a NodeState,
     finalizations: FinalizationWindow,
@@ -31,8 +57,7 @@ pub(super) struct Publisher<'a> {
     has_connected_quorum: bool,
     peers_published_at: Instant,
     recent_views: RecentViews,
-    /// The height that follows the latest recorded block, and its term if no term fails.
-    expected_block: Option<(Height, u64)>,
+    latest_block: BlockTerm,
     /// The Unix time at which each recent vote of this validator was first sent.
     vote_times_ms: BTreeMap<(View, VoteKind), u64>,
     step_durations: [Duration; 3],
@@ -40,6 +65,7 @@ pub(super) struct Publisher<'a> {
 
 impl<'a> Publisher<'a> {
     pub fn new(node: &'a NodeState) -> Self {
+        let state = node.services.ledger.get_state();
         Self {
             node,
             finalizations: FinalizationWindow::default(),
@@ -47,7 +73,7 @@ impl<'a> Publisher<'a> {
             has_connected_quorum: false,
             peers_published_at: Instant::now(),
             recent_views: RecentViews::default(),
-            expected_block: None,
+            latest_block: BlockTerm::new(TermLayout::new(state.validator_set()), state.header()),
             vote_times_ms: BTreeMap::new(),
             step_durations: Default::default(),
         }
@@ -133,13 +159,7 @@ impl<'a> Publisher<'a> {
             self.publish_members(validator, &mut status);
             status.wal_size_bytes = validator.get_wal_size_bytes();
         }
-        for &(leader, abandoned) in &output.abandoned_terms {
-            self.node.metrics.record_abandoned_term(abandoned.cause);
-            status.abandoned_terms.insert(leader, abandoned);
-        }
-        if let Some(leaders) = &output.forward_targets {
-            status.upcoming_leaders.clone_from(leaders);
-        }
+        self.publish_terms(validator, output, &mut status);
         let previous_activity = mem::replace(&mut status.activity, activity);
         drop(status);
         if previous_activity != activity {
@@ -152,42 +172,70 @@ impl<'a> Publisher<'a> {
     }
 
     fn publish_members(&mut self, validator: &Validator, status: &mut ConsensusStatus) {
+        let now = Instant::now();
         if let Some(view) = status.view {
-            self.recent_views.record_view(Instant::now(), view);
+            self.recent_views.record_view(now, view);
         }
-        let is_recent = |view| self.recent_views.is_recent(view);
-        status.recent_voters = (validator.list_peers().into_iter())
-            .map(|(id, peer)| (id, peer.latest_vote_view.is_some_and(is_recent)))
+        let peers = validator.list_peers().into_iter();
+        status.recent_voters = peers
+            .map(|(id, peer)| (id, self.recent_views.is_voting(now, peer)))
             .collect();
-        let current = (validator.get_consensus()).map(|consensus| consensus.get_leadership());
-        status.leadership = current.and_then(|current| {
-            let leader = validator.validators().get_member(current.leader?)?.id;
-            Some(Leadership {
-                term: current.term.0,
+    }
+
+    fn publish_terms(
+        &self,
+        validator: &Validator,
+        output: &StepOutput,
+        status: &mut ConsensusStatus,
+    ) {
+        (status.term, status.leader) = (None, None);
+        if let Some(consensus) = validator.get_consensus() {
+            let Leadership { term, leader } = consensus.get_leadership();
+            status.term = Some(term.0);
+            status.leader = leader.map(|index| UpcomingLeader {
+                view: consensus.layout().get_first_view(term),
+                validator: validator.validators().members()[index.as_usize()].id,
+            });
+        }
+        for &(leader, ended) in output
+            .ended_terms
+            .iter()
+            .filter(|(_, ended)| ended.has_failed)
+        {
+            self.node.metrics.count_failed_terms(leader, 1);
+            status.term_history.record_failure(TermFailure {
+                term: ended.term.0,
                 leader,
-                next_leader: leader,
-                alert_level: 0,
-            })
-        });
-        // Terms are numbered anew when protocol version 2 starts.
-        (status.abandoned_terms)
-            .retain(|_, abandoned| current.is_none_or(|current| abandoned.term <= current.term));
+                ended_at_ms: read_clocks().unix_ms,
+                source: FailureSource::Nullification(ended.cause),
+            });
+        }
+        for (_, abandoned) in &output.abandoned_terms {
+            self.node.metrics.record_abandoned_term(abandoned.cause);
+        }
     }
 
     /// Returns the term of `header`, and the number of terms that failed directly before it.
-    /// `layout` is that of the current epoch, which may be later than the header's.
     fn record_term(&mut self, layout: TermLayout, header: &Header) -> (u64, u64) {
-        let term = match header.version {
-            HeaderVersion::V1 => header.view.0,
-            _ => layout.get_term(header.view).0,
-        };
-        let is_last = LeaderState::from_header(header).is_none_or(|state| state.is_last)
-            || header.is_epoch_boundary()
-            || layout.is_last_index(header.view);
-        let expected_term = (self.expected_block)
-            .replace((header.height.next(), term + u64::from(is_last)))
-            .filter(|&(height, _)| height == header.height)
-            .map_or(term, |(_, expected_term)| expected_term);
+        let parent = mem::replace(&mut self.latest_block, BlockTerm::new(layout, header));
+        let term = self.latest_block.term;
+        // Terms after the genesis block fail only because validators start at different times.
+        if parent.height.next() != header.height || parent.height == Height(0) {
+            return (term, 0);
+        }
+        if parent.continuing_leader.is_some() && term > parent.term {
+            self.node
+                .status
+                .lock()
+                .term_history
+                .record_failure(TermFailure {
+                    term: parent.term,
+                    leader: parent.continuing_leader,
+                    ended_at_ms: header.timestamp_ms,
+                    source: FailureSource::Chain,
+                });
+        }
+        let expected_term = parent.term + u64::from(parent.continuing_leader.is_none());
         (term, term.saturating_sub(expected_term))
     }
 

@@ -1,9 +1,43 @@
 //! The example alert rules, and the data of the status page.
 
-use saltmarsh_api::{ParticipationResponse, Readiness, RecentBlocksResponse, paths};
+use saltmarsh_api::{ErrorCode, ParticipationResponse, Readiness, RecentBlocksResponse, paths};
+use saltmarsh_node::read_clocks;
+use saltmarsh_types::ValidatorId;
 
 use crate::access::{build_operator, start_protected_validator};
 use crate::support::*;
+
+async fn get_participation(endpoint: &Endpoint) -> ParticipationResponse {
+    fetch_json(endpoint.build_get(paths::PARTICIPATION, &[])).await
+}
+
+/// `series` has its labels, and no prefix.
+async fn get_metric(endpoint: &Endpoint, series: &str) -> f64 {
+    let bytes = fetch_bytes(endpoint.build_get(paths::METRICS, &[])).await;
+    let prefix = format!("saltmarsh_{series} ");
+    let mut lines = str::from_utf8(&bytes).unwrap().lines();
+    lines
+        .find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+        .expect(series)
+}
+
+/// Starts four validators. Returns a term that ends only if its leader stops, and that leader.
+async fn start_long_term() -> (TestCluster, u64, usize) {
+    let cluster = TestCluster::start(4, |spec| {
+        spec.parameters.term_duration_ms = 60_000;
+        spec.parameters.view_timeout_ms = 5000;
+    })
+    .await;
+    for index in 0..4 {
+        cluster.get_endpoint(index).wait_for_height(3).await;
+    }
+    let response = get_participation(&cluster.get_endpoint(0)).await;
+    (
+        cluster,
+        response.term.unwrap(),
+        response.leader.unwrap().0 as usize,
+    )
+}
 
 #[tokio::test]
 async fn alert_rules_name_only_exported_metrics() {
@@ -47,52 +81,88 @@ async fn participation_shows_a_stopped_validator() {
 }
 
 #[tokio::test]
-async fn status_and_metrics_show_a_demoted_leader_and_the_cause() {
-    let mut cluster = TestCluster::start(4, |_| {}).await;
-    let endpoint = cluster.get_endpoint(0);
-    endpoint.wait_for_metric("saltmarsh_voting_peers 3").await;
-    cluster.stop_validator(2);
-    wait_until(
-        "validator 2 is demoted because it is not live",
-        async || {
-            let response: ParticipationResponse =
-                fetch_json(endpoint.build_get(paths::PARTICIPATION, &[])).await;
-            let (member, leadership) = (&response.validators[2], response.leadership.unwrap());
-            let abandoned = member.abandoned_term.as_ref();
-            member
-                .demotion
-                .is_some_and(|demotion| demotion.remaining_turns > 0)
-                && abandoned.is_some_and(|abandoned| {
-                    abandoned.cause == "leader_not_live" && abandoned.term < leadership.term
-                })
-        },
-    )
-    .await;
-    let metrics =
-        String::from_utf8(fetch_bytes(endpoint.build_get(paths::METRICS, &[])).await).unwrap();
-    for series in [
-        "saltmarsh_term ",
-        r#"saltmarsh_abandoned_terms_total{cause="leader_not_live"} "#,
-        r#"saltmarsh_peer_offenses{peer="2"} "#,
-        r#"saltmarsh_peer_abandoned_term{peer="2","#,
-    ] {
-        let line = metrics.lines().find(|line| line.starts_with(series));
-        let value = line.and_then(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
-        assert!(value > Some(0.0), "{series} is {value:?}");
-    }
-    wait_until("the blocks show failed and successful terms", async || {
+async fn status_and_metrics_show_a_failed_term_and_its_cause() {
+    let (mut cluster, term, leader) = start_long_term().await;
+    let endpoint = cluster.get_endpoint((leader + 1) % 4);
+    let started_at_ms = read_clocks().unix_ms;
+    cluster.stop_validator(leader);
+    wait_until("a block of a later term is final", async || {
         let RecentBlocksResponse { blocks, .. } =
             fetch_json(endpoint.build_get(paths::RECENT_BLOCKS, &[])).await;
-        let mut has_term_change = [false; 2];
-        for pair in blocks.windows(2) {
-            let (ended_count, failed_count) =
-                (pair[1].term - pair[0].term, pair[1].failed_term_count);
-            assert!(failed_count <= ended_count && ended_count <= failed_count + 1);
-            has_term_change[usize::from(failed_count > 0)] |= ended_count > 0;
-        }
-        has_term_change == [true; 2]
+        let next_block = blocks.iter().find(|block| block.term > term);
+        next_block
+            .inspect(|block| assert_eq!(block.failed_term_count, block.term - term))
+            .is_some()
     })
     .await;
+    let failed_terms = get_participation(&endpoint).await.failed_terms;
+    let failed = failed_terms
+        .iter()
+        .find(|failed| failed.term == term)
+        .unwrap();
+    assert_eq!(failed.leader, Some(ValidatorId(leader as u32)));
+    assert_eq!(failed.cause.as_deref(), Some("leader_not_live"));
+    assert!((started_at_ms..=read_clocks().unix_ms).contains(&failed.ended_at_ms));
+    for series in [
+        "term",
+        "failed_terms_total",
+        r#"abandoned_terms_total{cause="leader_not_live"}"#,
+        &format!(r#"peer_failed_terms_total{{peer="{leader}"}}"#),
+    ] {
+        assert!(get_metric(&endpoint, series).await > 0.0, "{series} is 0");
+    }
+}
+
+#[tokio::test]
+async fn terms_that_end_with_their_last_block_are_no_failures() {
+    let cluster = TestCluster::start(1, |spec| spec.parameters.view_timeout_ms = 5000).await;
+    let endpoint = cluster.get_endpoint(0);
+    wait_until("three terms have ended", async || {
+        get_participation(&endpoint).await.term > Some(4)
+    })
+    .await;
+    assert_eq!(get_participation(&endpoint).await.failed_terms, []);
+    let RecentBlocksResponse { blocks, .. } =
+        fetch_json(endpoint.build_get(paths::RECENT_BLOCKS, &[])).await;
+    assert!(blocks.iter().all(|block| block.failed_term_count == 0));
+}
+
+#[tokio::test]
+async fn suspicion_without_a_majority_is_no_failure() {
+    let (mut cluster, term, leader) = start_long_term().await;
+    let endpoint = cluster.get_endpoint((leader + 1) % 4);
+    let suspicion_count = get_metric(&endpoint, "suspicions_total").await;
+    let expected = get_participation(&endpoint).await.failed_terms;
+    for offset in [2, 3] {
+        cluster.stop_validator((leader + offset) % 4);
+    }
+    wait_until("the validator suspects the leader", async || {
+        get_metric(&endpoint, "suspicions_total").await > suspicion_count
+    })
+    .await;
+    let response = get_participation(&endpoint).await;
+    assert_eq!(
+        (response.term, response.failed_terms),
+        (Some(term), expected)
+    );
+}
+
+#[tokio::test]
+async fn recovering_validator_lists_the_members_only_on_request_and_without_a_position() {
+    let mut cluster = TestCluster::start(4, |_| {}).await;
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    cluster.start_validator(0);
+    let endpoint = cluster.get_endpoint(0);
+    let build_request =
+        |query: &[(&str, &str)]| endpoint.build_get(paths::PARTICIPATION, &[]).query(query);
+    let allow_unconfirmed = ("allow_unconfirmed", "true");
+    for query in [&[][..], &[allow_unconfirmed, ("min_height", "0")]] {
+        expect_error(build_request(query), ErrorCode::NotReady).await;
+    }
+    let response: ParticipationResponse = fetch_json(build_request(&[allow_unconfirmed])).await;
+    assert_eq!((response.finalized_height, response.term), (None, None));
+    let states = response.validators.iter().map(|member| member.is_connected);
+    assert!(states.eq([true, false, false, false]));
 }
 
 #[tokio::test]

@@ -1,13 +1,16 @@
 //! `saltmarsh status`: what one validator, or each of them, reports about itself.
 
 use anyhow::{Result, ensure};
-use saltmarsh_api::{MemberParticipation, Readiness, StatusResponse};
+use saltmarsh_api::{ParticipationResponse, Readiness, StatusResponse};
 use saltmarsh_client::Client;
 use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_timestamp, print_field};
+
+/// The JSON output has all that the validator reports.
+const MAX_PRINTED_FAILED_TERMS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,9 +30,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     let status = client.get_status().await?;
     let client = client.pin_validator(status.validator);
-    let members = client.get_participation().await?.validators;
+    let participation = client.get_participation().await?;
     let mut report = json!(status);
-    report["validators"] = json!(members);
+    report["validators"] = json!(participation.validators);
+    report["failed_terms"] = json!(participation.failed_terms);
     arguments.output.print_result(&report, || {
         print_field(
             "validator",
@@ -44,9 +48,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         )?;
         print_field("epoch", status.epoch)?;
         print_field("view", status.view)?;
-        print_leadership(&status, &members)?;
+        print_leadership(&participation)?;
         print_field("validators", status.validator_count)?;
         print_field("connected peers", status.connected_peers.len())?;
+        let members = participation.validators.iter();
+        let absent_names: Vec<_> = members
+            .filter(|member| !member.is_voting)
+            .map(|member| member.name.as_str())
+            .collect();
+        if !absent_names.is_empty() {
+            print_field("not voting", absent_names.join(", "))?;
+        }
         print_field("pending transfers", status.pending_transfer_count)?;
         print_field("history from", status.first_available_height)?;
         if let Some(progress) = status.catch_up {
@@ -63,32 +75,23 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     })
 }
 
-fn print_leadership(status: &StatusResponse, members: &[MemberParticipation]) -> Result<()> {
-    let Some(leadership) = status.leadership else {
+fn print_leadership(participation: &ParticipationResponse) -> Result<()> {
+    let Some(term) = participation.term else {
         return Ok(());
     };
-    let format_validator = |id| match members.iter().find(|member| member.id == id) {
-        Some(member) => format!("{id} ({})", member.name),
-        None => id.to_string(),
-    };
-    print_field("term", leadership.term)?;
-    print_field("leader", format_validator(leadership.leader))?;
-    print_field("next leader", format_validator(leadership.next_leader))?;
-    print_field("alert level", leadership.alert_level)?;
-    for member in members {
-        let Some(demotion) = member.demotion else {
-            continue;
-        };
-        let cause = (member.abandoned_term.as_ref()).map_or(String::new(), |abandoned| {
-            format!(", {} in term {}", abandoned.cause, abandoned.term)
-        });
-        let summary = format!(
-            "{}: offenses {}, remaining turns {}{cause}",
-            format_validator(member.id),
-            demotion.offense_count,
-            demotion.remaining_turns
-        );
-        print_field("demoted", summary)?;
+    print_field("term", term)?;
+    let mut members = participation.validators.iter();
+    match members.find(|member| Some(member.id) == participation.leader) {
+        Some(leader) => print_field("leader", format!("{} ({})", leader.id, leader.name))?,
+        None => print_field("leader", "not known yet")?,
+    }
+    for failed in participation
+        .failed_terms
+        .iter()
+        .take(MAX_PRINTED_FAILED_TERMS)
+    {
+        let time = format_timestamp(failed.ended_at_ms);
+        print_field("failed term", format!("{time}: {}", failed.description))?;
     }
     Ok(())
 }
@@ -132,10 +135,9 @@ async fn print_all_validators(client: &Client, output: OutputArguments) -> Resul
                     "height {}, view {}, {}{} peers, {}",
                     status.finalized_height,
                     status.view,
-                    (status.leadership).map_or(String::new(), |leadership| format!(
-                        "leader {}, ",
-                        leadership.leader
-                    )),
+                    status
+                        .leader
+                        .map_or(String::new(), |leader| format!("leader {leader}, ")),
                     status.connected_peers.len(),
                     format_readiness(status)
                 ),

@@ -5,6 +5,7 @@ mod api_limits;
 mod compatibility;
 mod data_directory;
 mod disk_loss;
+mod leaders;
 mod local_network;
 mod outbox;
 mod payment_files;

@@ -31,10 +31,6 @@ fn settles_a_transfer_whose_proof_verifies_after_the_network_has_stopped() {
     network
         .run_command("status --all")
         .assert_result(1, "of 4 validators are ready");
-    wait_until(|| {
-        let output = network.run_command("status --validator 2").stdout;
-        output.contains("next leader") && output.contains("3 (validator-3): offenses")
-    });
     network.cluster.stop_all();
 
     let report = network.get_json("verify proof.bin --validators validators.json");

@@ -4,10 +4,11 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use saltmarsh_api::{
-    HealthResponse, ParticipationResponse, ReadQuery, Readiness, RecentBlocksQuery,
-    RecentBlocksResponse, StatusResponse, UpcomingLeader, paths,
+    HealthResponse, ParticipationQuery, ParticipationResponse, ReadQuery, Readiness,
+    RecentBlocksQuery, RecentBlocksResponse, StatusResponse, paths,
 };
 use saltmarsh_engine::Activity;
+use saltmarsh_types::{Height, ValidatorSet};
 
 use super::extract::Query;
 use crate::api::error::ApiResult;
@@ -15,6 +16,7 @@ use crate::api::services::context::RequestContext;
 use crate::api::services::history::ChainReader;
 use crate::metrics::encode_metrics;
 use crate::participation::list_participation;
+use crate::state::NodeState;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -35,7 +37,6 @@ pub(super) async fn get_status(
         .iter()
         .find(|range| range.contains(&state.height()));
     let mempool = node.services.mempool.get_statistics();
-    let leaders = status.upcoming_leaders.into_iter();
     Ok(Json(StatusResponse {
         network_id: *state.genesis().network_id(),
         validator: node.own_id,
@@ -51,10 +52,9 @@ pub(super) async fn get_status(
         finalization_age_ms: node.get_finalization_age_ms(),
         first_available_height: latest_range.map_or(state.height().next(), |range| *range.start()),
         catch_up,
-        leadership: status.leadership,
-        upcoming_leaders: leaders
-            .map(|(view, validator)| UpcomingLeader { view, validator })
-            .collect(),
+        term: status.term,
+        leader: status.leader.map(|leader| leader.validator),
+        upcoming_leaders: status.leader.into_iter().collect(),
         validator_count: state.validator_set().validator_count() as u32,
         connected_peers: node.services.get_peer_positions().into_keys().collect(),
         key_digests: Some(crate::KeyDirectory::new(&node.config.key_directory).list_key_digests()),
@@ -81,26 +81,56 @@ pub(super) async fn list_recent_blocks(
     context.read_history(query.min_height, read_blocks).await
 }
 
-/// Returns which members of the current validator set are connected, vote, lead or are demoted.
-#[utoipa::path(get, path = paths::PARTICIPATION, params(ReadQuery),
+/// Returns which members of the current validator set are connected, vote and lead, and which terms
+/// failed.
+#[utoipa::path(get, path = paths::PARTICIPATION, params(ParticipationQuery),
     responses((status = 200, description = "Every member", body = ParticipationResponse)))]
 pub(super) async fn get_participation(
     context: RequestContext,
-    Query(query): Query<ReadQuery>,
+    Query(query): Query<ParticipationQuery>,
 ) -> ApiResult<Response> {
+    if query.allow_unconfirmed == Some(true)
+        && query.min_height.is_none()
+        && context.node().get_snapshot().is_none()
+    {
+        let job_context = context.clone();
+        let read_members = move || {
+            let node = job_context.node();
+            let state = node.services.ledger.get_state();
+            job_context.build_json_response(&build_participation(node, state.validator_set(), None))
+        };
+        return context.run_task(true, read_members).await;
+    }
     let read_members = |reader: &ChainReader| {
-        let validator_set = reader.state().validator_set();
-        let leadership = reader.context.node().status.lock().leadership;
-        reader.context.build_json_response(&ParticipationResponse {
-            quorum: validator_set.quorum() as u32,
-            protocol_version: validator_set.protocol_version().0,
-            max_clock_skew_ms: validator_set.parameters().max_clock_skew_ms,
-            leadership,
-            validators: list_participation(reader.context.node(), validator_set),
-            finalized_height: reader.height(),
-        })
+        let (node, validator_set) = (reader.context.node(), reader.state().validator_set());
+        let response = build_participation(node, validator_set, Some(reader.height()));
+        reader.context.build_json_response(&response)
     };
     context.read_history(query.min_height, read_members).await
+}
+
+/// Without a `finalized_height`, the response shows no position in the chain (P4).
+fn build_participation(
+    node: &NodeState,
+    validator_set: &ValidatorSet,
+    finalized_height: Option<Height>,
+) -> ParticipationResponse {
+    let status = finalized_height
+        .map(|_| node.status.lock().clone())
+        .unwrap_or_default();
+    ParticipationResponse {
+        validator: Some(node.own_id),
+        quorum: validator_set.quorum() as u32,
+        protocol_version: validator_set.protocol_version().0,
+        max_clock_skew_ms: validator_set.parameters().max_clock_skew_ms,
+        term: status.term,
+        leader: status.leader.map(|leader| leader.validator),
+        failed_terms: status
+            .term_history
+            .list_failed_terms(validator_set, node.own_id),
+        validators: list_participation(node, validator_set),
+        finalized_height,
+    }
 }
 
 /// Succeeds while the process serves requests.

@@ -21,6 +21,20 @@ export function formatNumber(value, maximumFractionDigits = 0) {
     : NO_VALUE;
 }
 
+/** @param {number} durationMs */
+export function formatDuration(durationMs) {
+  const unitsMs = { day: 86_400_000, hour: 3_600_000, minute: 60_000, second: 1000 };
+  const [unit, unitMs] = Object.entries(unitsMs).find(([, unitMs]) => durationMs >= 2 * unitMs) ?? [
+    "second",
+    1000,
+  ];
+  return Math.floor(durationMs / unitMs).toLocaleString("en-US", {
+    style: "unit",
+    unit,
+    unitDisplay: "long",
+  });
+}
+
 /**
  * Leaves equal text alone, because replacing it would clear the user's selection.
  * @param {Element} element @param {string} text

@@ -1,11 +1,11 @@
 // Polls the validator's API. Each source has its own loop, so a failure dims only its figures.
 
-import { getElement } from "./dom.js";
+import { formatDuration, getElement } from "./dom.js";
 import {
-  renderAge,
   renderBlocks,
   renderReadiness,
   renderResources,
+  renderStaleness,
   renderStatus,
 } from "./render.js";
 import { describeQuorumRisk, renderValidators } from "./validators.js";
@@ -88,6 +88,11 @@ async function refreshResources() {
   }
 }
 
+function getQuorumRisk() {
+  const isCurrent = !sources.get("validators")?.hasFailed;
+  return participation && isCurrent ? describeQuorumRisk(participation) : undefined;
+}
+
 async function refreshStatus() {
   try {
     status = /** @type {import("./render.js").Status} */ (await fetchJson("v1/status"));
@@ -96,10 +101,7 @@ async function refreshStatus() {
     throw error;
   }
   renderStatus(status);
-  const risk =
-    participation && !sources.get("validators")?.hasFailed
-      ? describeQuorumRisk(participation)
-      : undefined;
+  const risk = getQuorumRisk();
   const readiness = risk && status.readiness === "ready" ? "quorum_at_risk" : status.readiness;
   renderReadiness(readiness, [status.reason, risk]);
   getElement("dashboard").hidden = false;
@@ -107,8 +109,11 @@ async function refreshStatus() {
 }
 
 async function refreshValidators() {
-  participation = await fetchJson("v1/status/validators");
-  if (status && participation) renderValidators(status, participation);
+  participation = /** @type {import("./validators.js").Participation} */ (
+    await fetchJson("v1/status/validators?allow_unconfirmed=true")
+  );
+  renderValidators(participation);
+  getElement("dashboard").hidden = false;
 }
 
 async function refreshBlocks() {
@@ -134,7 +139,7 @@ async function reportFailure(error) {
   } else if (error instanceof HttpError) {
     const health = await fetchJson("health/live").catch(() => undefined);
     const readiness = health?.readiness === "ready" ? "no_status" : health?.readiness;
-    renderReadiness(readiness ?? "unreachable", [health?.reason ?? error.message]);
+    renderReadiness(readiness ?? "unreachable", [health?.reason ?? error.message, getQuorumRisk()]);
   } else {
     renderReadiness("unreachable", ["The validator does not answer."]);
   }
@@ -159,11 +164,29 @@ async function pollSource(name, refresh, intervalMs) {
   }
 }
 
+/**
+ * Returns why the figures of the source `name` are not current, or undefined if they are.
+ * @param {string} name
+ */
+function describeStaleness(name) {
+  const { updatedAtMs, hasFailed } = sources.get(name) ?? {};
+  if (updatedAtMs === undefined) return hasFailed ? "Not available" : undefined;
+  const ageMs = Date.now() - updatedAtMs;
+  const isStale = hasFailed || ageMs > METRICS_INTERVAL_MS + REQUEST_TIMEOUT_MS;
+  return isStale ? `Last updated ${formatDuration(ageMs)} ago` : undefined;
+}
+
 function renderAges() {
-  for (const [name, { updatedAtMs, hasFailed }] of sources) {
-    const ageMs = Date.now() - (updatedAtMs ?? Number.NaN);
-    renderAge(name, hasFailed || ageMs > METRICS_INTERVAL_MS + REQUEST_TIMEOUT_MS, ageMs);
+  for (const name of ["status", "validators", "metrics"]) {
+    renderStaleness(name, describeStaleness(name));
   }
+  // During a stall the request for blocks succeeds, but only the throughput of 0 is current.
+  const stallReason =
+    status?.readiness === "stalled"
+      ? `From before the stall, ${formatDuration(status.finalization_age_ms)} ago`
+      : undefined;
+  renderStaleness("throughput", describeStaleness("blocks"));
+  renderStaleness("blocks", describeStaleness("blocks") ?? stallReason);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {

@@ -1,6 +1,14 @@
 // Writes the status, blocks and metrics into the page.
 
-import { createElement, formatNumber, getElement, NO_VALUE, renderTile, setText } from "./dom.js";
+import {
+  createElement,
+  formatDuration,
+  formatNumber,
+  getElement,
+  NO_VALUE,
+  renderTile,
+  setText,
+} from "./dom.js";
 
 /**
  * @typedef {{height: number, term: number, failed_term_count: number, timestamp_ms: number,
@@ -42,20 +50,6 @@ function formatRate(rate) {
   return rate < 10
     ? rate.toLocaleString("en-US", { maximumSignificantDigits: 2 })
     : formatNumber(rate);
-}
-
-/** @param {number} durationMs */
-function formatDuration(durationMs) {
-  const unitsMs = { day: 86_400_000, hour: 3_600_000, minute: 60_000, second: 1000 };
-  const [unit, unitMs] = Object.entries(unitsMs).find(([, unitMs]) => durationMs >= 2 * unitMs) ?? [
-    "second",
-    1000,
-  ];
-  return Math.floor(durationMs / unitMs).toLocaleString("en-US", {
-    style: "unit",
-    unit,
-    unitDisplay: "long",
-  });
 }
 
 /** @param {Block} block */
@@ -222,16 +216,15 @@ export function renderResources(current, previous) {
 }
 
 /**
- * Dims the sections of `source` while they are stale, and states their age.
- * @param {string} source @param {boolean} isStale @param {number} ageMs NaN if they never had data.
+ * Dims the sections of `source`, and shows `staleReason` in each. Without a reason, restores them.
+ * @param {string} source @param {string} [staleReason]
  */
-export function renderAge(source, isStale, ageMs) {
-  const text = Number.isNaN(ageMs) ? "Not available" : `Last updated ${formatDuration(ageMs)} ago`;
+export function renderStaleness(source, staleReason = "") {
   for (const section of document.querySelectorAll(`[data-source="${source}"]`)) {
-    section.classList.toggle("stale", isStale);
+    section.classList.toggle("stale", staleReason !== "");
     const label = section.querySelector(".age") ?? section.appendChild(createElement("p"));
     label.className = "age";
-    setText(label, isStale ? text : "");
+    setText(label, staleReason);
   }
 }
 

@@ -1,16 +1,15 @@
-// The table of validators, the leaders, and the warning about the quorum.
+// The table of validators, the leader, failed terms, and the warning about the quorum.
 
 import { createElement, formatNumber, getElement, NO_VALUE, renderTile, setText } from "./dom.js";
 
 /**
  * @typedef {{id: number, name: string, peer_address: string, api_url: string,
  *   is_connected: boolean, is_voting: boolean, build: string | null,
- *   protocol_versions: {min: number, max: number} | null, clock_offset_ms: number | null,
- *   demotion: {offense_count: number, remaining_turns: number} | null,
- *   abandoned_term: {term: number, cause: string} | null}} Validator
- * @typedef {{term: number, leader: number, next_leader: number, alert_level: number}} Leadership
- * @typedef {{quorum: number, protocol_version: number, max_clock_skew_ms: number,
- *   leadership: Leadership | null, validators: Validator[]}} Participation
+ *   protocol_versions: {min: number, max: number} | null, clock_offset_ms: number | null}} Validator
+ * @typedef {{ended_at_ms: number, description: string}} FailedTerm
+ * @typedef {{validator: number, quorum: number, protocol_version: number, max_clock_skew_ms: number,
+ *   term: number | null, leader: number | null, failed_terms: FailedTerm[],
+ *   validators: Validator[], finalized_height?: number}} Participation
  * @typedef {{title: string, format: (validator: Validator, participation: Participation) => string,
  *   hasWarning?: (validator: Validator, participation: Participation) => boolean}} Column
  */
@@ -18,21 +17,14 @@ import { createElement, formatNumber, getElement, NO_VALUE, renderTile, setText 
 /** In the order of the table's rows. */
 const STATES = ["disconnected", "not voting", "voting"];
 const MAX_NAMED_VALIDATORS = 5;
+const MAX_LISTED_FAILURES = 5;
 
 /** @type {Column[]} */
 const COLUMNS = [
   { title: "Name", format: (validator) => validator.name },
   { title: "ID", format: (validator) => String(validator.id) },
   { title: "State", format: getState },
-  { title: "Role", format: getRole, hasWarning: isDemoted },
-  { title: "Demotion", format: formatDemotion },
-  {
-    title: "Last failure",
-    format: ({ abandoned_term: abandoned }) =>
-      abandoned
-        ? `${abandoned.cause.replaceAll("_", " ")}, term ${formatNumber(abandoned.term)}`
-        : "",
-  },
+  { title: "Role", format: (validator, { leader }) => (validator.id === leader ? "leader" : "") },
   { title: "Peer address", format: (validator) => validator.peer_address },
   { title: "API URL", format: (validator) => validator.api_url },
   { title: "Build", format: (validator) => validator.build ?? NO_VALUE },
@@ -50,30 +42,6 @@ const COLUMNS = [
 function getState(validator) {
   if (!validator.is_connected) return "disconnected";
   return validator.is_voting ? "voting" : "not voting";
-}
-
-/** @param {Validator} validator */
-function isDemoted({ demotion }) {
-  return (demotion?.remaining_turns ?? 0) > 0;
-}
-
-/** @param {Validator} validator @param {Participation} participation */
-function getRole(validator, { leadership }) {
-  if (validator.id === leadership?.leader) return "leader";
-  if (validator.id === leadership?.next_leader) return "next leader";
-  return isDemoted(validator) ? "demoted" : "";
-}
-
-/** @param {number} count @param {string} noun */
-function formatCount(count, noun) {
-  return `${count} ${noun}${count === 1 ? "" : "s"}`;
-}
-
-/** @param {Validator} validator */
-function formatDemotion({ demotion }) {
-  if (!demotion) return "";
-  const { offense_count: offenseCount, remaining_turns: turnCount } = demotion;
-  return `${formatCount(offenseCount, "offense")}, ${formatCount(turnCount, "turn")} left`;
 }
 
 /** @param {Validator} validator */
@@ -120,34 +88,48 @@ function renderRows(validators, participation) {
   }
 }
 
-/** @param {Participation} participation @param {number} id */
-function getName({ validators }, id) {
-  return validators.find((validator) => validator.id === id)?.name ?? `Validator ${id}`;
+/** @param {Participation} participation */
+function describeLeader({ leader: id, quorum, validators }) {
+  const leader = validators.find((validator) => validator.id === id);
+  if (!leader) return "The next leader is not known yet.";
+  if (!leader.is_voting) return `${leader.name} leads now, but is ${getState(leader)}.`;
+  const hasQuorum = validators.filter((validator) => validator.is_voting).length >= quorum;
+  return `${leader.name} leads now${hasQuorum ? "" : ", but lacks a quorum"}.`;
 }
 
 /** @param {Participation} participation */
-function renderLeadership(participation) {
-  const { leadership, validators } = participation;
-  if (!leadership) {
-    for (const id of ["leader", "term", "alert-level", "demoted"]) renderTile(id, NO_VALUE, "");
-    return;
-  }
-  const nextName = getName(participation, leadership.next_leader);
-  renderTile("leader", getName(participation, leadership.leader), `next: ${nextName}`);
-  const version = `protocol version ${participation.protocol_version}`;
-  renderTile("term", formatNumber(leadership.term), version);
-  const detail = leadership.alert_level > 0 ? "terms last longer" : "no recent failure";
-  renderTile("alert-level", `${leadership.alert_level} of 5`, detail);
-  renderTile("demoted", String(validators.filter(isDemoted).length), "miss their turns to lead");
+function renderLeader({ term, leader: id, protocol_version: version, validators }) {
+  const leader = validators.find((validator) => validator.id === id);
+  const details = [
+    leader && !leader.is_voting && getState(leader),
+    term != null && `term ${formatNumber(term)}`,
+    `protocol version ${version}`,
+  ];
+  renderTile("leader", leader?.name ?? NO_VALUE, details.filter(Boolean).join(", "));
 }
 
-/** @param {import("./render.js").Status} status @param {Participation} participation */
-export function renderValidators(status, participation) {
+/** @param {Participation} participation */
+function renderFailedTerms(participation) {
+  const failures = participation.failed_terms.slice(0, MAX_LISTED_FAILURES);
+  const sentences = failures.map(({ ended_at_ms: endedAtMs, description }, index) => {
+    const time = new Date(endedAtMs).toISOString().slice(0, 19).replace("T", " ");
+    return `${time} UTC: ${description}${index === 0 ? ` ${describeLeader(participation)}` : ""}`;
+  });
+  if (participation.finalized_height == null) sentences.push("Not available during recovery.");
+  if (sentences.length === 0) sentences.push("None since this validator started.");
+  const list = getElement("failures");
+  if (list.textContent !== sentences.join("")) {
+    list.replaceChildren(...sentences.map((sentence) => createElement("li", sentence)));
+  }
+}
+
+/** @param {Participation} participation */
+export function renderValidators(participation) {
   const { quorum, validators } = participation;
   const groups = STATES.map((state) => validators.filter((other) => getState(other) === state));
-  for (const group of groups) group.sort((left, right) => +isDemoted(right) - +isDemoted(left));
   renderRows(groups.flat(), participation);
-  renderLeadership(participation);
+  renderLeader(participation);
+  renderFailedTerms(participation);
   const legend = STATES.map((state, index) => {
     const label = createElement("span", `${groups[index].length} ${state}`);
     label.dataset.state = state;
@@ -160,7 +142,9 @@ export function renderValidators(status, participation) {
     `${groups[2].length} of ${validators.length}`,
     `${connectedCount} of ${validators.length} connected, ${quorum} needed`,
   );
-  const name = getName(participation, status.validator);
+  const name =
+    validators.find(({ id }) => id === participation.validator)?.name ??
+    `Validator ${participation.validator}`;
   document.title = `${name} · Saltmarsh`;
   setText(getElement("validator-name"), name);
 }
