@@ -60,10 +60,11 @@ identified by 64-bit fingerprints.
 | Recovery | 4 | 3 | 1 | 2 disk faults | 59,215,818 | binary |
 | Recovery | 6 | 5 | 2 | 1 disk fault | 25,457,015 | binary |
 | Leaders | 1 | 1 | any | n = 7 | 364,090 | tests |
-| Leaders | 1 | 1 | any | lottery | 85,505 | tests |
+| Leaders | 1 | 1 | any | lottery | 119,512 | tests |
 | Leaders | 1 | 1 | any | n = 10 | 12,109,431 | binary |
 | Leaders | 2 | 2 | any | | 950,305 | binary |
-| Leaders | 2 | 2 | any | lottery | 8,867,591 | binary |
+| Leaders | 2 | 2 | any | lottery | 13,752,142 | binary |
+| Leaders | 3 | 3 | any | | 92,474,398 | binary |
 
 Two epochs with terms of two views did not finish in ten minutes. They passed (3,061,317 states) under
 the first form of R4, whose answers had no votes and whose clear views started at c + 2W + 1.
@@ -75,19 +76,20 @@ cargo run --release -p saltmarsh-model -- repair --view-count 3 --term-length 3 
 cargo run --release -p saltmarsh-model -- repair --view-count 2 --term-length 2 --removed-rule follow-nullify --breadth-first
 ```
 
-The tests remove each of 57 rules in turn (`src/rule.rs`), and each removal has a counterexample:
+The tests remove each of 55 rules in turn (`src/rule.rs`), and each removal has a counterexample:
 
 | Violation | Removed rule |
 |---|---|
 | Two finalized chains | quorum size; S1; S2, and its extension to the whole term; S3's lower limit; a term's fixed end and its childless last block; V2's complete parent, nullified skips, preceding view and own vote for an optimistic parent; V4; C5's f + 1 advertisers; E3's terms of one view |
 | A final block beyond the epoch | E1, in a later term and for an optimistic parent |
 | No progress | V5's following of a peer's nullify vote; L3's timer until finalization; V6's completion of a nullified view; C1's retransmission; each of C3's six kinds of request, and the answer with a lower nullification |
-| A term that never ends | counting nullifiers toward the majority; the proposal timeout; the finalization timeout; the timeout while no leader is known |
-| An honest, timely leader loses its term | the majority and the f + 1 nullifiers (each lowered by one); voting for a block with f + 1 votes; the entry at the start of a term; more than f valid tickets before selecting a leader |
+| A term that never ends | counting nullifiers toward the majority; the proposal timeout; the finalization timeout |
+| An honest, timely leader loses its term | the majority and the f + 1 nullifiers (each lowered by one); voting for a block with f + 1 votes; the entry at the start of a term |
 | A second vote in one view | D1; R1; R2's nonce, claimed view, answered votes and rollback detection; R3; R4's durable record, answer count, confirmed answers, the three bounds of a clear view (each lowered by one), clearing by a finalization only, abstention until term t + 2 and in earlier terms afterwards, new query in the next epoch and clearing by a block's own view; R5; E2's durability and epoch filter |
 
 V3, V6 and S3's upper limit are the models' structure, and are not removed. C5 itself only saves
-requests, so only its threshold is removed.
+requests, so only its threshold is removed. Nullifying after f + 1 peers or the leader likewise only
+saves time. How long a suspicion lasts, and the service rule, need durations, so the simulator checks them.
 
 **A parent needs no notarization.** The first plan for terms made a view complete only if its parent's
 view is. The models run without that rule, and the repair model reaches a final block whose parent's
@@ -98,10 +100,11 @@ view no validator ever completed. What safety needs is each voter's own vote for
 
 1. **A lottery could stay open forever.** The draft sent an entry with a suspicion, a nullify vote or a
    vote for the last block, and started the first timer once the leader was known. A validator that
-   enters the term by a certificate that it did not sign does neither (`entry-at-term-start`,
-   `timeout-without-leader`).
+   enters the term by a certificate that it did not sign does neither (`entry-at-term-start`). The timer
+   now also runs without a leader; given that entry, the model does not need it.
 2. **A restarted validator elected itself,** because its own ticket was the only one that it could
-   verify. With f validators silent, that one vote fails every term (`minimum-ticket-count`).
+   verify. With f validators silent, that one vote fails every term (11 actions in the first model). Its own
+   commitment now needs q echoes too, and the model lets a validator select any leader.
 3. **"Nullifiers and non-voters exceed f" is not needed.** If a minority nullifies and the rest withdraw,
    the finalization timeout makes the rest suspect again. The nullifiers must count toward the
    majority, because their timers have stopped (`nullifiers-accuse`).

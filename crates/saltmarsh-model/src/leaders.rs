@@ -33,8 +33,6 @@ pub struct LeaderModel {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Validator {
     ticket: Ticket,
-    /// It has restarted, and can verify no ticket but its own.
-    lacks_commitments: bool,
     has_sent_entry: bool,
     has_entered_term: bool,
     leader: Option<Ticket>,
@@ -152,39 +150,19 @@ impl LeaderModel {
         enabled
     }
 
+    /// Late entries, a missing commitment or another seed can give a validator any result.
     fn add_lottery_results(
         &self,
         state: &State,
         validator: &Validator,
         enabled: &mut EnabledActions,
     ) {
-        let entry_count = state.count_validators(|peer| peer.has_sent_entry);
-        if validator.leader.is_some()
-            || entry_count + self.get_faulty_count() < self.get_quorum()
-            || (validator.lacks_commitments && self.has_rule(Rule::MinimumTicketCount))
-        {
-            return;
-        }
-        let has_all_entries = entry_count == self.get_quorum();
-        if validator.lacks_commitments {
-            let action = Action::CloseLottery(validator.ticket);
-            return enabled.add_action(action, !state.is_timely, has_all_entries);
-        }
-        enabled.add_action(
-            Action::CloseLottery(BYZANTINE_TICKET),
-            !state.is_timely,
-            false,
-        );
-        for winner in state.validators.iter().filter(|peer| peer.has_sent_entry) {
-            // Every lower ticket is late, and the other entries must still be a quorum.
-            let received_count =
-                state.count_validators(|peer| peer.has_sent_entry && peer.ticket >= winner.ticket);
-            let is_possible = received_count > self.get_faulty_count()
-                && !(validator.has_sent_entry && validator.ticket < winner.ticket);
+        let has_all_entries = state.validators.iter().all(|peer| peer.has_sent_entry);
+        for winner in self.list_tickets().filter(|_| validator.leader.is_none()) {
             enabled.add_action(
-                Action::CloseLottery(winner.ticket),
-                is_possible && !state.is_timely,
-                has_all_entries && winner.ticket == LOWEST_HONEST_TICKET,
+                Action::CloseLottery(winner),
+                !state.is_timely,
+                has_all_entries && winner == LOWEST_HONEST_TICKET,
             );
         }
     }
@@ -319,10 +297,8 @@ impl LeaderModel {
             .max(validator.complete_view);
         let timer = if highest_view > validator.finalized_view {
             Rule::FinalizationTimeout
-        } else if validator.leader.is_some() {
-            Rule::ProposalTimeout
         } else {
-            Rule::TimeoutWithoutLeader
+            Rule::ProposalTimeout
         };
         self.may_suspect(validator) && self.has_rule(timer)
     }
@@ -381,22 +357,19 @@ impl Model for LeaderModel {
                 })
             }));
         }
-        let mut states = Vec::new();
-        for restarted_bitmap in 0..1_u32 << self.get_quorum() {
-            let build_validator = |ticket| Validator {
+        // One validator may lack the commitments, and select a loser that the rotation names.
+        let starts = [
+            (false, None),
+            (true, None),
+            (true, Some(LOWEST_HONEST_TICKET + 1)),
+        ];
+        Vec::from(starts.map(|(is_timely, rotation_leader)| {
+            self.build_state(is_timely, |ticket| Validator {
                 ticket,
-                lacks_commitments: restarted_bitmap >> (ticket - 1) & 1 == 1,
+                leader: rotation_leader.filter(|leader| ticket == leader + 1),
                 ..Validator::default()
-            };
-            states.push(self.build_state(false, build_validator));
-            // The winner, and f + 1 validators in all, must be able to verify tickets.
-            if restarted_bitmap & 1 == 0
-                && restarted_bitmap.count_ones() <= self.faulty_count.into()
-            {
-                states.push(self.build_state(true, build_validator));
-            }
-        }
-        states
+            })
+        }))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -456,8 +429,6 @@ impl Model for LeaderModel {
             Action::ReceiveNullification => validator.has_nullification = true,
         }
         validator.suspects_leader &= self.may_suspect(validator);
-        // Merges states that differ only in how the validator learned its leader.
-        validator.lacks_commitments &= validator.leader.is_none();
         Some(state)
     }
 

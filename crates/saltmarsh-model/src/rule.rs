@@ -50,10 +50,6 @@ pub enum Rule {
     AdoptSupportedBlock,
     /// L1: a validator that signed nothing at the end of a term sends no entry for the next.
     EntryAtTermStart,
-    /// L1: a validator selects a leader although it can verify at most f tickets.
-    MinimumTicketCount,
-    /// L3: no timer runs until the leader is known.
-    TimeoutWithoutLeader,
     /// L3: no timer runs for a missing proposal.
     ProposalTimeout,
     /// L3: no timer runs once a proposal has arrived.

@@ -183,10 +183,7 @@ fn removing_any_rule_yields_a_counterexample() {
             NullifiersAccuse | ProposalTimeout | FinalizationTimeout => {
                 (check_suspicions(Some(rule)), TERM_END)
             }
-            AdoptSupportedBlock | EntryAtTermStart | MinimumTicketCount => {
-                (check_lottery(Some(rule)), LEADER_RETENTION)
-            }
-            TimeoutWithoutLeader => (check_lottery(Some(rule)), TERM_END),
+            AdoptSupportedBlock | EntryAtTermStart => (check_lottery(Some(rule)), LEADER_RETENTION),
             AdvertiserCount => (check_repair(1, Some(rule)), AGREEMENT),
             CompleteNullifiedView
             | FollowNullify
