@@ -1,71 +1,166 @@
-//! Adds the references in journals to the payment record, which release 0.1.0 did not have, and
-//! which another machine does not share.
+//! Adds the payments in journals of releases 0.1.0 and 0.2.0 to the outbox's record.
+//!
+//! Those releases ignored many reference columns, so the chain lacks such references. Their results
+//! files have the values. A UUID or an `EndToEndId` is imported as the payment's reference. Any other
+//! unique value can become a reference through a later mapping, so it is imported as an *alias*, which
+//! matches only a row with the same payer, payee and amount.
 
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
-use anyhow::{Context, Result};
-use saltmarsh_client::Participant;
-use saltmarsh_client::record::{PaymentRecord, find_state_directory};
+use anyhow::{Context, Result, anyhow};
+use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
+use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
+use saltmarsh_types::{Reference, Transfer};
 
-use super::journal::{JOURNAL_EXTENSION, JournalReader};
+use super::journal::{JournalReader, get_journal_path, list_journals, list_own_journals};
+use super::mapping::normalize_name;
+use super::results::{get_results_path, read_results};
+use super::row::{check_reference, is_absent_reference, normalize_reference};
+use super::state::RowState;
 
-/// Opens the record of `participant`, and imports its journals in `directory`.
-pub fn open_record(participant: &Participant, directory: &Path) -> Result<PaymentRecord> {
-    let network_id = participant.client().genesis().network_id();
-    let mut record = PaymentRecord::open(&find_state_directory()?, network_id, participant.id())?;
-    import_journals(&mut record, participant, directory)?;
-    Ok(record)
+/// Bounds the memory and the lock time of one import into the record.
+const MAX_RECEIPTS_PER_IMPORT: usize = 100_000;
+
+/// What could not be imported.
+#[derive(Default)]
+pub struct Import {
+    journal_count: usize,
+    /// The references and aliases of rows whose batches may have executed.
+    pub blocked_references: HashMap<Reference, RowState>,
+    pub failures: Vec<anyhow::Error>,
 }
 
-/// Returns the number of journals of `participant` in `directory`.
-pub fn import_journals(
-    record: &mut PaymentRecord,
-    participant: &Participant,
-    directory: &Path,
-) -> Result<usize> {
-    let network_id = *participant.client().genesis().network_id();
-    let mut journal_count = 0;
+/// Returns a key for the record that no reference from a file has, because of the line break.
+fn derive_key(text: &str) -> Reference {
+    parse_reference(&format!("\n{text}"))
+}
+
+pub fn derive_alias(transfer: &Transfer, reference: Reference) -> Reference {
+    let Transfer { payer, payee, amount, .. } = transfer;
+    derive_key(&format!("{reference} {payer} {payee} {amount}"))
+}
+
+async fn has_key(outbox: &Outbox, key: Reference) -> Result<bool> {
+    Ok(outbox.find_payments(&[key]).await?[0].is_some())
+}
+
+pub async fn has_aliases(outbox: &Outbox) -> Result<bool> {
+    has_key(outbox, derive_key("aliases")).await
+}
+
+pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
+    Payment { reference, payer: transfer.payer, payee: transfer.payee, amount: transfer.amount }
+}
+
+/// Imports the journals of `participant` in `directory` completely or fails, and returns their number.
+pub async fn import_directory(outbox: &Outbox, participant: &Participant, directory: &Path) -> Result<usize> {
+    let import = import_journals(outbox, participant, directory).await?;
     for (path, reader) in list_journals(directory)? {
-        // It can be another user's or another program's file.
-        let Ok(reader) = reader else { continue };
-        let (identity, source) = (reader.identity(), reader.compute_digest());
-        if (identity.network_id, identity.participant) != (network_id, participant.id()) {
-            continue;
-        }
-        journal_count += 1;
-        if !record.has_imported(source)? {
-            let mut batches = reader.read_batches().with_context(|| {
-                format!("the journal {} is damaged, so its references may be paid already; restore it, or move it to another directory", path.display())
-            })?;
-            batches.retain(|(batch, _)| super::count_references(batch.transfers()) > 0);
-            record.import_batches(source, &batches)?;
-        }
-    }
-    Ok(journal_count)
-}
-
-/// Fails if [`import_journals`] would skip a journal in `directory` because it cannot be read.
-pub fn check_journal_headers(directory: &Path) -> Result<()> {
-    list_journals(directory)?.try_for_each(|(path, reader)| {
-        reader.map(drop).with_context(|| {
+        reader.with_context(|| {
             format!("cannot import {}, whose references may be paid already; make it readable, restore it, or move it to another directory", path.display())
-        })
-    })
+        })?;
+    }
+    import.failures.into_iter().next().map_or(Ok(import.journal_count), Err)
 }
 
-pub fn list_journals(
-    directory: &Path,
-) -> Result<impl Iterator<Item = (PathBuf, Result<JournalReader>)>> {
-    let paths = directory
-        .read_dir()
-        .and_then(|entries| {
-            entries
-                .map(|entry| Ok(entry?.path()))
-                .collect::<Result<Vec<_>, _>>()
-        })
-        .with_context(|| format!("cannot list {}", directory.display()))?;
-    Ok(paths
-        .into_iter()
-        .filter(|path| path.extension() == Some(JOURNAL_EXTENSION.as_ref()) && path.is_file())
-        .map(|path| (path.clone(), JournalReader::open(&path))))
+pub async fn import_journals(outbox: &Outbox, participant: &Participant, directory: &Path) -> Result<Import> {
+    // The record has this key if it has all payments of the journal.
+    let derive_marker = |reader: JournalReader| derive_key(&reader.compute_digest().to_string());
+    let (paths, markers): (Vec<_>, Vec<_>) =
+        list_own_journals(directory, participant)?.map(|(path, reader)| (path, derive_marker(reader))).unzip();
+    let mut import = Import { journal_count: paths.len(), ..Import::default() };
+    let receipts = outbox.find_payments(&markers).await?;
+    for (index, path) in paths.iter().enumerate().filter(|&(index, _)| receipts[index].is_none()) {
+        import.import_journal(outbox, participant, path, markers[index]).await.with_context(|| {
+            format!("cannot import the payments of {}, whose references may be paid already; restore its journal and results, or move them to another directory", path.display())
+        })?;
+    }
+    Ok(import)
+}
+
+impl Import {
+    async fn import_journal(&mut self, outbox: &Outbox, participant: &Participant, input_path: &Path, marker: Reference) -> Result<()> {
+        let mut reader = JournalReader::open(&get_journal_path(input_path))?;
+        let mut batches = reader.read_contents()?.old_batches;
+        let previous_failure_count = self.failures.len();
+        for result in batches.resolve_batches(participant).await {
+            match result {
+                Ok(record) => batches.apply_record(record)?,
+                Err(error) => self.failures.push(error),
+            }
+        }
+        let mut columns = Vec::new();
+        if batches.list_transfers().any(|transfer| transfer.reference.is_none()) {
+            let results_path = get_results_path(input_path);
+            match results_path.try_exists()? {
+                true => columns = read_unique_columns(&results_path)?,
+                false => self.failures.push(anyhow!(
+                    "{} is missing, so references in columns that were ignored are unknown; `saltmarsh transfer --file {}` restores it",
+                    results_path.display(),
+                    input_path.display()
+                )),
+            }
+        }
+
+        let (mut receipts, mut markers) = (Vec::new(), None);
+        for row in batches.list_sent_rows() {
+            let transfer = &row.batch.transfers()[usize::from(row.index)];
+            let keys = columns.iter().filter_map(|column| column.derive_key(row.row_index, transfer)).chain(transfer.reference);
+            let Some(execution) = row.execution else {
+                let state = RowState::Blocked(row.batch.key().id, row.index);
+                self.blocked_references.extend(keys.map(|key| (key, state)));
+                continue;
+            };
+            let receipt = TransferReceipt::new(row.batch.key(), execution, row.index.into());
+            let build_receipt = |key| PaymentReceipt { payment: build_payment(transfer, key), receipt, is_repeated: true };
+            if receipt.outcome.is_settled() {
+                receipts.extend(keys.map(build_receipt));
+                markers.get_or_insert_with(|| [derive_key("aliases"), marker].map(build_receipt));
+            }
+            if receipts.len() >= MAX_RECEIPTS_PER_IMPORT {
+                outbox.import_payments(std::mem::take(&mut receipts)).await?;
+            }
+        }
+        if let Some([alias_marker, journal_marker]) = markers {
+            receipts.extend((!columns.is_empty()).then_some(alias_marker));
+            receipts.extend((self.failures.len() == previous_failure_count).then_some(journal_marker));
+            outbox.import_payments(receipts).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A column of a results file that can hold references.
+#[derive(Default)]
+struct UniqueColumn {
+    /// By row index: the reference, and whether it is only an alias.
+    references: Vec<Option<(Reference, bool)>>,
+}
+
+impl UniqueColumn {
+    fn derive_key(&self, row_index: usize, transfer: &Transfer) -> Option<Reference> {
+        let (reference, is_alias) = self.references.get(row_index)?.filter(|_| transfer.reference.is_none())?;
+        Some(if is_alias { derive_alias(transfer, reference) } else { reference })
+    }
+}
+
+fn read_unique_columns(results_path: &Path) -> Result<Vec<UniqueColumn>> {
+    // Each column with its references so far, or `None` after a repeated one.
+    let mut columns = Vec::<Option<(UniqueColumn, HashSet<Reference>)>>::new();
+    read_results(results_path, |row| {
+        columns.resize_with(row.list_extra_names().count(), || Some(Default::default()));
+        for (entry, (name, value)) in columns.iter_mut().zip(row.list_extra_names().zip(row.list_extra_fields())) {
+            let Some((column, references)) = entry else { continue };
+            let text = normalize_reference(value).ok().filter(|text| !is_absent_reference(text));
+            let reference = text.map(parse_reference).filter(|&reference| check_reference(reference).is_ok());
+            let is_alias = value.parse::<Reference>().is_err() && normalize_name(name) != "ENDTOENDID";
+            column.references.push(reference.map(|reference| (reference, is_alias)));
+            if reference.is_some_and(|reference| !references.insert(reference)) {
+                *entry = None;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(columns.into_iter().flatten().map(|(column, _)| column).collect())
 }

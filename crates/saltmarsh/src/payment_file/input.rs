@@ -2,13 +2,12 @@
 //! that the mapping skips, a checked title or an error, unless it repeats the header.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use csv::StringRecord;
 use rangemap::RangeSet;
-use saltmarsh_types::Transfer;
 
 use super::amount::AmountFormat;
 use super::columns::{Columns, RoleResolver, find_amount_unit};
-use super::mapping::{Mapping, normalize_name};
+use super::file::PaymentFile;
+use super::mapping::{Mapping, Role, normalize_name};
 use super::row::RowParser;
 use super::structure::{StructureChecker, check_text, resembles_payment};
 use super::table::{MAX_HEADER_RECORDS, Table};
@@ -22,29 +21,6 @@ pub struct LedgerFacts {
     pub owned_accounts: RangeSet<u32>,
     pub account_count: u32,
     pub time: jiff::Timestamp,
-}
-
-#[derive(Debug, Default)]
-pub struct PaymentFile {
-    pub delimiter: u8,
-    pub transfers: Vec<Transfer>,
-    pub line_numbers: Vec<usize>,
-    /// The earliest Unix time that each transfer's execution date can mean, or 0.
-    pub execution_times_ms: Vec<u64>,
-    /// Whether a reference is derived from text, which is more likely to recur than a UUID.
-    pub has_text_references: bool,
-    /// The names of the columns that are copied to the results.
-    pub extra_names: Vec<String>,
-    /// `extra_names.len()` fields per transfer.
-    pub extra_fields: StringRecord,
-    /// The lines of the rows that the mapping skips.
-    pub skipped_line_numbers: Vec<usize>,
-    /// `extra_names.len()` fields per skipped row.
-    pub skipped_fields: StringRecord,
-    /// The text of the rows that match a title of the mapping.
-    pub titles: Vec<String>,
-    /// The evidence that the file was cut off inside its last row.
-    pub truncation: Option<String>,
 }
 
 /// Parses `text` and passes each error to `report_error` with its line number.
@@ -93,6 +69,7 @@ pub fn parse_payments(
                 .iter()
                 .map(|&index| header.get_field(index).into())
                 .collect(),
+ignored_names: columns.header.iter().zip(&columns.roles).filter(|&(name, role)| *role == Role::Ignore && !name.is_empty()).map(|(name, _)| name.trim().into()).collect(),
             ..PaymentFile::default()
         },
     };
@@ -195,8 +172,9 @@ impl FileParser<'_> {
         } else if let Some(row) = self.rows.parse_row(table, report_error) {
             self.title_checker.add_amounts(row.transfer.amount, 0);
             file.transfers.push(row.transfer);
-            file.execution_times_ms.push(row.execution_time_ms);
-            file.has_text_references |= row.has_text_reference;
+            if row.has_text_reference {
+                file.text_reference_rows.push((file.line_numbers.len(), row.execution_time_ms));
+            }
             file.line_numbers.push(table.line_number);
             file.extra_fields.extend(extra_fields);
         }

@@ -1,17 +1,19 @@
-//! The results file: one row per payment, derived from the input and the journal.
+//! The results file: one row for each payment and each skipped row of the input.
 
 use std::borrow::Cow;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
+use csv::StringRecord;
 use saltmarsh_api::files::sync_parent_directory;
-use saltmarsh_types::{BatchId, Height};
+use saltmarsh_types::{BatchId, Reference};
 
-use super::input::PaymentFile;
-use super::journal::{BatchState, FirstPayment, Journal, RowState};
+use super::file::PaymentFile;
+use super::state::RowState;
 use super::table::Table;
+use crate::files::read_file;
 use crate::output::format_timestamp;
 
 const COLUMNS: [&str; 11] = [
@@ -27,6 +29,7 @@ const COLUMNS: [&str; 11] = [
     "height",
     "time",
 ];
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 const MAX_RESULTS_BYTES: usize = 2 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,47 +39,19 @@ pub enum Phase {
     AfterSending,
 }
 
-#[derive(Default, serde::Serialize)]
-pub struct Counts {
-    pub settled_count: usize,
-    /// The settled rows whose references another file or command paid.
-    pub already_paid_count: usize,
-    pub rejected_count: usize,
-    pub unknown_count: usize,
-    pub unsent_count: usize,
+pub fn get_results_path(input_path: &Path) -> PathBuf {
+    input_path.with_extension("results.csv")
 }
 
-pub fn count_rows(journal: &Journal) -> Counts {
-    let mut counts = Counts::default();
-    for row in journal.list_rows() {
-        *match row {
-            RowState::Repeated(_) => &mut counts.already_paid_count,
-            RowState::InBatch(BatchState::Unsent, _) => &mut counts.unsent_count,
-            RowState::InBatch(BatchState::Signed(_), _) => &mut counts.unknown_count,
-            RowState::InBatch(BatchState::Final(_, execution), index)
-                if execution.outcomes[index].is_settled() =>
-            {
-                &mut counts.settled_count
-            }
-            RowState::InBatch(BatchState::Final(..), _) => &mut counts.rejected_count,
-        } += 1;
-    }
-    counts.settled_count += counts.already_paid_count;
-    counts
-}
-
-/// Replaces the file at `path` atomically and durably. It gets mode 0600.
-pub fn write_results(
+/// Replaces the file at `path` atomically and durably, with mode 0600. `rows` has the state and the
+/// reference of each transfer in `file`.
+pub fn write_results<'a>(
     path: &Path,
     file: &PaymentFile,
-    journal: &Journal,
+    rows: impl Iterator<Item = (&'a RowState, Option<Reference>)>,
     phase: Phase,
 ) -> Result<()> {
     let replace_file = || {
-        ensure!(
-            journal.is_committed(),
-            "the journal has uncommitted records"
-        );
         // The journal's lock excludes other writers, and a fixed name leaves no orphaned files.
         let temporary_path = path.with_added_extension("tmp");
         let _ = std::fs::remove_file(&temporary_path);
@@ -87,7 +62,7 @@ pub fn write_results(
             .open(&temporary_path)?;
         // Spreadsheets need the byte order mark to recognize UTF-8.
         output.write_all("\u{feff}".as_bytes())?;
-        write_rows(&mut output, file, journal, phase)?;
+        write_rows(&mut output, file, rows, phase)?;
         output.sync_all()?;
         std::fs::rename(&temporary_path, path)?;
         anyhow::Ok(sync_parent_directory(path)?)
@@ -95,10 +70,10 @@ pub fn write_results(
     replace_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn write_rows(
+fn write_rows<'a>(
     output: impl Write,
     file: &PaymentFile,
-    journal: &Journal,
+    rows: impl Iterator<Item = (&'a RowState, Option<Reference>)>,
     phase: Phase,
 ) -> Result<()> {
     let mut writer = csv::WriterBuilder::new()
@@ -107,21 +82,33 @@ fn write_rows(
         .from_writer(output);
     let extra_names = file.extra_names.iter().map(|name| escape_formula(name));
     writer.write_record(COLUMNS.map(escape_formula).into_iter().chain(extra_names))?;
-    let mut extra_fields = file.extra_fields.iter().map(escape_formula);
-    let rows = file.transfers.iter().zip(&file.line_numbers);
+    let mut skipped_line_numbers = file.skipped_line_numbers.iter().peekable();
+    let mut skipped_fields = file.skipped_fields.iter().map(escape_formula);
+    let mut write_skipped_rows = |writer: &mut csv::Writer<_>, end_line_number: usize| {
+        while let Some(line_number) = skipped_line_numbers.next_if(|&&number| number < end_line_number) {
+            let fields = [line_number.to_string(), "skipped".into()];
+            for index in 0..COLUMNS.len() {
+                writer.write_field(fields.get(index).map_or("", String::as_str))?;
+            }
+            writer.write_record(skipped_fields.by_ref().take(file.extra_names.len()))?;
+        }
+        csv::Result::Ok(())
+    };
     // Consecutive rows mostly share their batch, whose fields are formatted once.
     let mut batch_fields = (None, <[String; 3]>::default());
-    for ((transfer, line_number), row) in rows.zip(journal.list_rows()) {
-        let (status, reason, position) = describe_row(row, phase);
-        let batch = position.map(|position| (position.batch_id, position.block));
-        if batch_fields.0 != batch {
-            let block = batch.and_then(|(_, block)| block);
+    for (row_index, (state, reference)) in rows.enumerate() {
+        let (transfer, line_number) = (&file.transfers[row_index], file.line_numbers[row_index]);
+        write_skipped_rows(&mut writer, line_number)?;
+        let (status, reason) = describe_state(state, phase);
+        let (batch_id, index) = state.get_position().unzip();
+        if batch_fields.0 != batch_id {
+            let receipt = state.get_receipt();
             let fields = [
-                format_optional(batch.map(|(batch_id, _)| batch_id)),
-                format_optional(block.map(|(height, _)| height)),
-                format_optional(block.map(|(_, timestamp_ms)| format_timestamp(timestamp_ms))),
+                format_optional(batch_id),
+                format_optional(receipt.map(|receipt| receipt.height)),
+                format_optional(receipt.map(|receipt| format_timestamp(receipt.timestamp_ms))),
             ];
-            batch_fields = (batch, fields);
+            batch_fields = (batch_id, fields);
         }
         let [batch_id, height, time] = &batch_fields.1;
         for field in [
@@ -131,62 +118,29 @@ fn write_rows(
             &transfer.payer.to_string(),
             &transfer.payee.to_string(),
             &transfer.amount.to_string(),
-            &format_optional(transfer.reference),
+            &format_optional(reference),
             batch_id,
-            &format_optional(position.map(|position| position.index)),
+            &format_optional(index),
             height,
             time,
         ] {
             writer.write_field(field)?;
         }
-        writer.write_record(extra_fields.by_ref().take(file.extra_names.len()))?;
+        writer.write_record(file.list_extra_fields(row_index).map(escape_formula))?;
     }
+    write_skipped_rows(&mut writer, usize::MAX)?;
     Ok(writer.flush()?)
 }
 
-#[derive(Clone, Copy)]
-struct Position {
-    batch_id: BatchId,
-    index: usize,
-    /// The height and timestamp, if the batch is final.
-    block: Option<(Height, u64)>,
-}
-
-/// Returns the row's `status`, its `reason`, and where it was sent.
-fn describe_row(row: RowState<'_>, phase: Phase) -> (&'static str, String, Option<Position>) {
-    let locate_row = |batch_id, index, block| {
-        Some(Position {
-            batch_id,
-            index,
-            block,
-        })
-    };
-    match row {
-        RowState::Repeated(FirstPayment(batch_id, index, height, timestamp_ms)) => (
-            "settled",
-            "already_paid".into(),
-            locate_row(batch_id, index.into(), Some((height, timestamp_ms))),
-        ),
-        RowState::InBatch(BatchState::Unsent, _) if phase == Phase::AfterSending => {
-            ("unsent", String::new(), None)
-        }
-        RowState::InBatch(BatchState::Unsent, _) => ("unknown", String::new(), None),
-        RowState::InBatch(BatchState::Signed(batch), index) => (
-            "unknown",
-            String::new(),
-            locate_row(batch.key().id, index, None),
-        ),
-        RowState::InBatch(BatchState::Final(batch_id, execution), index) => {
-            let position = locate_row(
-                *batch_id,
-                index,
-                Some((execution.height, execution.timestamp_ms)),
-            );
-            match execution.outcomes[index] {
-                outcome if outcome.is_settled() => ("settled", String::new(), position),
-                outcome => ("rejected", outcome.to_string(), position),
-            }
-        }
+/// Returns the row's `status` and `reason`.
+fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static, str>) {
+    match state {
+        RowState::Unsent if phase == Phase::AfterSending => ("unsent", "".into()),
+        RowState::Unsent | RowState::Unknown | RowState::Blocked(..) => ("unknown", "".into()),
+        RowState::Conflict => ("rejected", "reference_conflict".into()),
+        RowState::Final(receipt) if !receipt.outcome.is_settled() => ("rejected", receipt.outcome.to_string().into()),
+        RowState::Final(receipt) if receipt.is_repeated => ("settled", "already_paid".into()),
+        RowState::Final(_) => ("settled", "".into()),
     }
 }
 
@@ -196,35 +150,62 @@ fn format_optional(value: Option<impl ToString>) -> String {
 
 /// Prefixes an apostrophe if a spreadsheet would evaluate `text`, which is trimmed.
 fn escape_formula(text: &str) -> Cow<'_, [u8]> {
-    if text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) {
+    if text.starts_with(FORMULA_PREFIXES) {
         format!("'{text}").into_bytes().into()
     } else {
         text.as_bytes().into()
     }
 }
 
-/// Fails if the results at `path` name a batch that `journal` lacks, as an old backup of it would.
-pub fn check_journal_coverage(path: &Path, journal: &Journal) -> Result<()> {
-    let contents = crate::files::read_file(path, MAX_RESULTS_BYTES)?;
+fn unescape_formula(text: &str) -> &str {
+    text.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(text)
+}
+
+/// A payment in a results file.
+pub struct ResultsRow<'a> {
+    header: &'a StringRecord,
+    table: &'a Table<'a>,
+}
+
+impl ResultsRow<'_> {
+    fn get_field(&self, name: &str) -> &str {
+        let index = COLUMNS.iter().position(|column| *column == name);
+        self.table.get_field(index.expect("name is one of COLUMNS"))
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        self.get_field("status") == "rejected"
+    }
+
+    pub fn get_reference(&self) -> Option<Reference> {
+        self.get_field("reference").parse().ok()
+    }
+
+    /// Returns the batch ID, and the index in that batch.
+    pub fn get_position(&self) -> Option<(BatchId, u16)> {
+        self.get_field("batch_id").parse().ok().zip(self.get_field("index").parse().ok())
+    }
+
+    pub fn list_extra_names(&self) -> impl Iterator<Item = &str> {
+        self.header.iter().skip(COLUMNS.len())
+    }
+
+    pub fn list_extra_fields(&self) -> impl Iterator<Item = &str> {
+        (COLUMNS.len()..self.header.len()).map(|index| unescape_formula(self.table.get_field(index)))
+    }
+}
+
+/// Passes each payment in the results file at `path` to `handle_row`.
+pub fn read_results(path: &Path, mut handle_row: impl FnMut(&ResultsRow<'_>) -> Result<()>) -> Result<()> {
+    let contents = read_file(path, MAX_RESULTS_BYTES)?;
     let text = encoding_rs::UTF_8.decode(&contents).0;
-    let find_column =
-        |record: &csv::StringRecord| record.iter().position(|name| name == "batch_id");
-    let mut table = Table::find_header(&text, |table| find_column(&table.record).is_some())
-        .with_context(|| {
-            format!(
-                "{} has no batch_id column and would be overwritten; rename it",
-                path.display()
-            )
-        })?;
-    let column_index = find_column(&table.record).expect("the header has the column");
+    let mut table = Table::find_header(&text, |table| table.record.iter().take(COLUMNS.len()).eq(COLUMNS))
+        .with_context(|| format!("{} lacks the columns of a results file; rename it", path.display()))?;
+    let header = table.record.clone();
     while table.read_record()? {
-        if let Ok(batch_id) = table.get_field(column_index).parse()
-            && !journal.has_batch(&batch_id)
-        {
-            bail!(
-                "the journal is older than {}: it lacks batch {batch_id}; restore the latest journal",
-                path.display()
-            );
+        let row = ResultsRow { header: &header, table: &table };
+        if row.get_field("status") != "skipped" {
+            handle_row(&row)?;
         }
     }
     Ok(())

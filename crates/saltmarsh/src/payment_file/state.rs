@@ -1,0 +1,98 @@
+//! What is known about the payment of each row.
+
+use saltmarsh_client::TransferReceipt;
+use saltmarsh_types::{BatchId, Height, Outcome};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RowState {
+    /// No run has sent the row.
+    Unsent,
+    /// The row may be paid. Passing it to the outbox again is safe.
+    Unknown,
+    /// The row has this index in a batch of an earlier release, whose outcome is unknown.
+    Blocked(BatchId, u16),
+    /// Another payment has used the row's reference, so the row is not paid.
+    Conflict,
+    Final(RowReceipt),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RowReceipt {
+    pub batch_id: BatchId,
+    pub index: u16,
+    pub height: Height,
+    pub timestamp_ms: u64,
+    pub outcome: Outcome,
+    /// Whether another file or command paid the row's reference.
+    pub is_repeated: bool,
+}
+
+impl RowReceipt {
+    pub fn new(receipt: &TransferReceipt, is_repeated: bool) -> Self {
+        Self {
+            batch_id: receipt.batch_key.id,
+            index: receipt.index,
+            height: receipt.cursor.height,
+            timestamp_ms: receipt.timestamp_ms,
+            outcome: receipt.outcome,
+            is_repeated,
+        }
+    }
+}
+
+impl RowState {
+    pub fn get_receipt(&self) -> Option<&RowReceipt> {
+        match self {
+            Self::Final(receipt) => Some(receipt),
+            _ => None,
+        }
+    }
+
+    pub fn get_settled_receipt(&self) -> Option<&RowReceipt> {
+        self.get_receipt().filter(|receipt| receipt.outcome.is_settled())
+    }
+
+    /// Returns the ID of the row's batch, and the row's index in it.
+    pub fn get_position(&self) -> Option<(BatchId, u16)> {
+        match *self {
+            Self::Blocked(batch_id, index) | Self::Final(RowReceipt { batch_id, index, .. }) => Some((batch_id, index)),
+            _ => None,
+        }
+    }
+
+    pub fn can_be_sent(&self) -> bool {
+        matches!(self, Self::Unsent | Self::Unknown)
+    }
+}
+
+#[derive(Default, serde::Serialize)]
+pub struct Counts {
+    pub settled_count: usize,
+    /// The settled rows whose references another file or command paid.
+    pub already_paid_count: usize,
+    pub rejected_count: usize,
+    pub unknown_count: usize,
+    pub unsent_count: usize,
+}
+
+impl Counts {
+    pub fn new(states: &[RowState]) -> Self {
+        let mut counts = Self::default();
+        for state in states {
+            *match state {
+                RowState::Unsent => &mut counts.unsent_count,
+                RowState::Unknown | RowState::Blocked(..) => &mut counts.unknown_count,
+                RowState::Final(receipt) if receipt.outcome.is_settled() => {
+                    counts.already_paid_count += usize::from(receipt.is_repeated);
+                    &mut counts.settled_count
+                }
+                RowState::Final(_) | RowState::Conflict => &mut counts.rejected_count,
+            } += 1;
+        }
+        counts
+    }
+
+    pub fn count_final_rows(&self) -> usize {
+        self.settled_count + self.rejected_count
+    }
+}
