@@ -25,7 +25,7 @@ cd python
 source_directory=$PWD
 ruff format --no-cache --check .
 ruff check --no-cache .
-mypy --cache-dir "$work_directory/mypy" saltmarsh benchmark.py
+mypy --cache-dir "$work_directory/mypy" saltmarsh benchmark.py outbox_benchmark.py
 cargo fmt --check
 cargo clippy --locked -- -D warnings
 maturin build --locked --profile dev --out "$work_directory"

@@ -8,6 +8,8 @@ from .errors import (
     IncompleteError,
     InvalidProofError,
     OperationRejectedError,
+    OutboxError,
+    ReferenceConflictError,
     RefusedError,
     RequestError,
     SaltmarshError,
@@ -23,6 +25,7 @@ from .models import (
     FeedEntry,
     Outcome,
     ParticipantRecord,
+    PaymentReceipt,
     Proof,
     ProofContents,
     ProvenBalance,
@@ -36,6 +39,7 @@ from .models import (
     ValidatorStatus,
 )
 from .offline import Batch, generate_batch_id, generate_key, verify_proof
+from .outbox import Outbox, open_outbox
 from .participant import Participant
 
 __all__ = [
@@ -55,15 +59,19 @@ __all__ = [
     "IncompleteError",
     "InvalidProofError",
     "OperationRejectedError",
+    "Outbox",
+    "OutboxError",
     "Outcome",
     "Participant",
     "ParticipantRecord",
+    "PaymentReceipt",
     "Proof",
     "ProofContents",
     "ProvenBalance",
     "ProvenBlock",
     "ProvenReceipt",
     "Receipt",
+    "ReferenceConflictError",
     "RefusedError",
     "RequestError",
     "SaltmarshError",
@@ -76,5 +84,6 @@ __all__ = [
     "ValidatorStatus",
     "generate_batch_id",
     "generate_key",
+    "open_outbox",
     "verify_proof",
 ]

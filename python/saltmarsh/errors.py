@@ -53,3 +53,11 @@ class IncompleteError(SaltmarshError):
     """Not all transfers are final. `results` has a receipt or an error for each transfer."""
 
     results: list[Receipt | SaltmarshError]
+
+
+class ReferenceConflictError(SaltmarshError):
+    """Another payment has this reference, so this one is not paid."""
+
+
+class OutboxError(SaltmarshError):
+    """The outbox is closed, or cannot use its database or the chain's history."""

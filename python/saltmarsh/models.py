@@ -47,6 +47,19 @@ class Receipt(NamedTuple):
     timestamp_ms: int
 
 
+class PaymentReceipt(NamedTuple):
+    """The final result of a payment through the outbox. `transfer.reference` is a UUID."""
+
+    transfer: Transfer
+    receipt: Receipt
+    is_repeated: bool
+    """Whether an earlier call, process or host made the payment."""
+
+    @property
+    def outcome(self) -> Outcome:
+        return self.receipt.outcome
+
+
 @dataclass(slots=True)
 class Execution:
     """The final result of a batch, with one outcome per transfer."""

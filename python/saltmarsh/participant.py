@@ -15,7 +15,7 @@ class Participant:
     """A client with the signing key that its configuration file names.
 
     Each method that submits uses new batch IDs, so calling it twice pays twice. To survive a crash
-    or Ctrl-C, call `sign_transfers`, store the batch, and then call `Client.submit_batch`.
+    or Ctrl-C, pay through `open_outbox`.
     """
 
     def __init__(self, config: FilePath | Client) -> None:

@@ -1,13 +1,14 @@
 //! Conversions of arguments and results.
 
-use std::fmt::Display;
+use std::fmt::{Arguments, Display};
 use std::str::FromStr;
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyBool;
+use pyo3::types::{PyBool, PyString};
+use saltmarsh_client::outbox::Payment;
 use saltmarsh_client::types::{Decode, json};
-use saltmarsh_client::{AccountId, Batch, PublicKey, Transfer};
+use saltmarsh_client::{AccountId, Batch, PublicKey, Reference, Transfer, parse_reference};
 
 pub fn format_json(value: impl serde::Serialize) -> String {
     serde_json::to_string(&value).expect("API types are serializable")
@@ -36,36 +37,48 @@ pub fn decode_batch(encoding: &[u8]) -> PyResult<Batch> {
 
 /// Converts an iterable of `saltmarsh.Transfer`. An error names the index and the field.
 pub fn extract_transfers(transfers: &Bound<'_, PyAny>) -> PyResult<Vec<Transfer>> {
-    let extract_transfer = |(index, item): (usize, PyResult<Bound<'_, PyAny>>)| {
-        let (payer, payee, amount, reference): (_, _, _, Option<Bound<'_, PyAny>>) = item?
-            .extract()
-            .map_err(|_| PyTypeError::new_err(format!("transfers[{index}] is not a Transfer")))?;
-        Ok(Transfer {
-            payer: AccountId(extract_integer(&payer, index, "payer", u32::MAX.into())? as u32),
-            payee: AccountId(extract_integer(&payee, index, "payee", u32::MAX.into())? as u32),
-            amount: extract_integer(&amount, index, "amount (minor units)", u64::MAX)?,
-            reference: reference
-                .map(|value| {
-                    parse_argument(&format!("transfers[{index}].reference"), &value.to_string())
-                })
-                .transpose()?,
-        })
-    };
     transfers
         .try_iter()?
         .enumerate()
-        .map(extract_transfer)
+        .map(|(index, item)| {
+            let name = format_args!("transfers[{index}]");
+            let (transfer, reference) = split_transfer(&item?, name)?;
+            let reference = (!reference.is_none()).then(|| parse_argument(&format!("{name}.reference"), &reference.to_string()));
+            Ok(Transfer { reference: reference.transpose()?, ..transfer })
+        })
         .collect()
 }
 
-fn extract_integer(
-    value: &Bound<'_, PyAny>,
-    index: usize,
-    field: &str,
-    limit: u64,
-) -> PyResult<u64> {
-    let format_message =
-        || format!("transfers[{index}].{field} must be an int from 0 to {limit}, not {value:?}");
+/// Converts a `saltmarsh.Transfer` whose reference is a UUID or any text.
+pub fn extract_payment(transfer: &Bound<'_, PyAny>) -> PyResult<Payment> {
+    let (Transfer { payer, payee, amount, .. }, reference) = split_transfer(transfer, format_args!("transfer"))?;
+    Ok(Payment { reference: extract_reference(&reference, "transfer.reference")?, payer, payee, amount })
+}
+
+pub fn extract_reference(value: &Bound<'_, PyAny>, name: &str) -> PyResult<Reference> {
+    let Ok(text) = value.cast::<PyString>() else {
+        return value.to_string().parse().map_err(|_| PyTypeError::new_err(format!("{name} must be a UUID or a str, not {value:?}")));
+    };
+    match text.to_str()?.trim() {
+        "" | "NOTPROVIDED" => Err(build_value_error(name, format_args!("{value:?} is a placeholder"))),
+        text => Ok(parse_reference(text)),
+    }
+}
+
+/// Returns the transfer without its reference, and the unconverted reference.
+fn split_transfer<'py>(item: &Bound<'py, PyAny>, name: Arguments<'_>) -> PyResult<(Transfer, Bound<'py, PyAny>)> {
+    let (payer, payee, amount, reference) = item.extract().map_err(|_| PyTypeError::new_err(format!("{name} is not a Transfer")))?;
+    let transfer = Transfer {
+        payer: AccountId(extract_integer(&payer, name, "payer", u32::MAX.into())? as u32),
+        payee: AccountId(extract_integer(&payee, name, "payee", u32::MAX.into())? as u32),
+        amount: extract_integer(&amount, name, "amount (minor units)", u64::MAX)?,
+        reference: None,
+    };
+    Ok((transfer, reference))
+}
+
+fn extract_integer(value: &Bound<'_, PyAny>, name: Arguments<'_>, field: &str, limit: u64) -> PyResult<u64> {
+    let format_message = || format!("{name}.{field} must be an int from 0 to {limit}, not {value:?}");
     match value.extract::<u64>() {
         _ if value.is_instance_of::<PyBool>() => Err(PyTypeError::new_err(format_message())),
         Ok(integer) if integer <= limit => Ok(integer),

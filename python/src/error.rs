@@ -1,6 +1,7 @@
 //! Maps errors to the classes and stable codes of `saltmarsh.errors`.
 
 use pyo3::prelude::*;
+use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{BatchKey, ClientError, SubmitError};
 
 pub trait IntoException {
@@ -58,5 +59,19 @@ impl IntoException for SubmitError {
             Self::NotSent(cause) => return cause.into_exception(),
         };
         build_exception(class_name, &code, self, Some(key))
+    }
+}
+
+impl IntoException for OutboxError {
+    fn into_exception(self) -> PyErr {
+        let (class_name, code, key) = match self {
+            Self::Submit(cause) => return cause.into_exception(),
+            Self::NilReference => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
+            Self::Conflict { receipt, .. } => ("ReferenceConflictError", "reference_conflict", receipt.map(|receipt| receipt.batch_key)),
+            Self::HistoryPruned { .. } => ("OutboxError", "history_pruned", None),
+            Self::Record { .. } => ("OutboxError", "storage", None),
+            Self::Closed => ("OutboxError", "closed", None),
+        };
+        build_exception(class_name, code, self, key)
     }
 }

@@ -34,18 +34,22 @@ impl Executor {
         })
     }
 
+    pub fn get_runtime(&self) -> PyResult<&Runtime> {
+        if self.process_id != std::process::id() {
+            return Err(PyRuntimeError::new_err(
+                "this client was created before fork(); create a new one in the child process",
+            ));
+        }
+        Ok(self.runtime.as_ref().expect("the executor is not dropped"))
+    }
+
     /// Cancels `future` if a signal handler raises an exception.
     pub fn block_on<T: Send, E: IntoException + Send>(
         &self,
         py: Python<'_>,
         future: impl Future<Output = Result<T, E>> + Send,
     ) -> PyResult<T> {
-        if self.process_id != std::process::id() {
-            return Err(PyRuntimeError::new_err(
-                "this client was created before fork(); create a new one in the child process",
-            ));
-        }
-        let runtime = self.runtime.as_ref().expect("the executor is not dropped");
+        let runtime = self.get_runtime()?;
         let mut future = pin!(future);
         loop {
             let attempt = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };

@@ -1,4 +1,4 @@
-//! `saltmarsh._native`: blocking bindings to `saltmarsh-client`. Results are the JSON of the HTTP
+//! `saltmarsh._native`: bindings to `saltmarsh-client`. Results are the JSON of the HTTP
 //! API, which the Python package turns into typed values.
 
 mod client;
@@ -6,6 +6,7 @@ mod convert;
 mod error;
 mod executor;
 mod offline;
+mod outbox;
 mod participant;
 
 #[pyo3::pymodule]
@@ -16,6 +17,8 @@ mod _native {
     use crate::offline::{
         describe_batch, generate_batch_id, generate_key, list_transfers, verify_proof,
     };
+    #[pymodule_export]
+    use crate::outbox::Outbox;
     #[pymodule_export]
     use crate::participant::Participant;
 }

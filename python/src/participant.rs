@@ -14,8 +14,8 @@ use crate::executor::Executor;
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Participant {
-    inner: saltmarsh_client::Participant,
-    executor: Arc<Executor>,
+    pub inner: saltmarsh_client::Participant,
+    pub executor: Arc<Executor>,
 }
 
 /// The results of consecutive transfers, so that their receipts share Python objects.

@@ -1,0 +1,114 @@
+"""Payments that are made once per reference, for `asyncio`."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import lru_cache
+from typing import TYPE_CHECKING
+from uuid import UUID
+
+from . import _native
+from .errors import OutboxError
+from .models import FilePath, PaymentReceipt, Receipt, Transfer
+from .participant import Participant
+
+if TYPE_CHECKING:
+    from ._native import _ReceiptFields
+
+# Consecutive results mostly share their batch.
+_parse_batch_id = lru_cache(maxsize=16)(UUID)
+
+
+@asynccontextmanager
+async def open_outbox(
+    participant: Participant,
+    state_directory: FilePath | None = None,
+    *,
+    accept_pruned_history: bool = False,
+) -> AsyncIterator["Outbox"]:
+    """Open the outbox of `participant`, and resume the payments that it has not finished.
+
+    `state_directory` is on a local disk, and defaults to that of the `saltmarsh` program.
+    """
+    native = await asyncio.to_thread(
+        _native.Outbox, participant._native, state_directory, accept_pruned_history
+    )
+    outbox = Outbox(native, participant.id)
+    try:
+        yield outbox
+    finally:
+        await outbox._close()
+
+
+class Outbox:
+    """Stores, batches, signs and retries payments. It belongs to the loop of `open_outbox`."""
+
+    resumed_payments: list[tuple[Transfer, asyncio.Future[PaymentReceipt]]]
+    """The payments that an earlier process left unfinished, each with its future result."""
+
+    def __init__(self, native: _native.Outbox, participant_id: int) -> None:
+        self._native = native
+        self._participant_id = participant_id
+        self._loop = asyncio.get_running_loop()
+        self._is_closed = False
+        self.resumed_payments = [
+            (Transfer(payer, payee, amount, UUID(int=reference)), self._loop.create_future())
+            for payer, payee, amount, reference in native.take_resumed_payments()
+        ]
+        self._futures = {index: future for index, (_, future) in enumerate(self.resumed_payments)}
+        self._request_ids = itertools.count(len(self._futures))
+        self._loop.add_reader(native.fileno(), self._complete_futures)
+
+    async def send_payment(self, transfer: Transfer) -> PaymentReceipt:
+        """Pay `transfer` unless its reference is paid, and return the verified result.
+
+        Repeating a call is safe after every error. Cancelling it does not cancel the payment.
+        """
+        if self._is_closed:
+            raise OutboxError("the outbox is closed", "closed")
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError("the outbox belongs to another event loop")
+        request_id = next(self._request_ids)
+        self._native.start_payment(request_id, transfer)
+        future = self._futures[request_id] = self._loop.create_future()
+        return await future
+
+    async def find_payment(self, reference: UUID | str) -> PaymentReceipt | None:
+        """Return the settled payment of `reference`, or else its latest rejection. Pay nothing."""
+        fields = await asyncio.to_thread(self._native.find_payment, reference)
+        return None if fields is None else self._build_receipt(fields)
+
+    async def rotate_key(self, key_file: FilePath) -> None:
+        """Replace the participant's key, and sign the unfinished payments with the new one."""
+        await asyncio.to_thread(self._native.rotate_key, key_file)
+
+    def _build_receipt(self, fields: "_ReceiptFields") -> PaymentReceipt:
+        payment, is_repeated, outcome, batch_id, index, height, timestamp_ms = fields
+        payer, payee, amount, reference = payment
+        receipt = Receipt(
+            outcome, self._participant_id, _parse_batch_id(batch_id), index, height, timestamp_ms
+        )
+        return PaymentReceipt(Transfer(payer, payee, amount, UUID(int=reference)), receipt, is_repeated)
+
+    def _complete_futures(self) -> None:
+        for request_id, result in self._native.take_results():
+            future = self._futures.pop(request_id)
+            if future.cancelled():
+                continue
+            if isinstance(result, tuple):
+                future.set_result(self._build_receipt(result))
+            else:
+                future.set_exception(result)
+
+    async def _close(self) -> None:
+        self._is_closed = True
+        try:
+            await asyncio.to_thread(self._native.close)
+        finally:
+            self._loop.remove_reader(self._native.fileno())
+            self._complete_futures()
+            for future in self._futures.values():
+                if not future.cancelled():
+                    message = "the outbox was closed before the payment was final"
+                    future.set_exception(OutboxError(message, "closed"))

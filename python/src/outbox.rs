@@ -1,0 +1,151 @@
+//! The outbox for an event loop. Payments run on the runtime's worker, which never takes the GIL: it
+//! queues their results and makes a socket readable.
+
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use pyo3::prelude::*;
+use saltmarsh_client::api::files::read_secret_key;
+use saltmarsh_client::outbox::{OutboxOptions, Payment, PaymentReceipt, PaymentResult};
+
+use crate::convert::{extract_payment, extract_reference};
+use crate::error::{IntoException, build_config_error};
+use crate::executor::Executor;
+use crate::participant::Participant;
+
+/// The payer, payee, amount and reference.
+type PaymentFields = (u32, u32, u64, u128);
+/// The payment, `is_repeated`, outcome, batch ID, index, height and timestamp.
+type ReceiptFields = (PaymentFields, bool, String, String, u16, u64, u64);
+
+#[derive(IntoPyObject)]
+enum ResultFields {
+    Final(ReceiptFields),
+    Failed(PyErr),
+}
+
+fn convert_payment(payment: Payment) -> PaymentFields {
+    (payment.payer.0, payment.payee.0, payment.amount, payment.reference.0.as_u128())
+}
+
+fn convert_receipt(paid: PaymentReceipt) -> ReceiptFields {
+    let receipt = paid.receipt;
+    (
+        convert_payment(paid.payment),
+        paid.is_repeated,
+        receipt.outcome.to_string(),
+        receipt.batch_key.id.to_string(),
+        receipt.index,
+        receipt.cursor.height.0,
+        receipt.timestamp_ms,
+    )
+}
+
+/// Invariant: `reader` is readable whenever `results` is not empty.
+struct ResultQueue {
+    /// Each result with the ID of its request.
+    results: Mutex<Vec<(u64, PaymentResult)>>,
+    reader: UnixStream,
+    writer: UnixStream,
+}
+
+impl ResultQueue {
+    fn push_result(&self, request_id: u64, result: PaymentResult) {
+        let mut results = self.results.lock().expect("no holder panics");
+        if results.is_empty() {
+            (&self.writer).write_all(&[0]).expect("the socket is open and empty");
+        }
+        results.push((request_id, result));
+    }
+
+    fn take_results(&self) -> std::io::Result<Vec<(u64, PaymentResult)>> {
+        let mut results = self.results.lock().expect("no holder panics");
+        if !results.is_empty() {
+            (&self.reader).read_exact(&mut [0])?;
+        }
+        Ok(std::mem::take(&mut results))
+    }
+}
+
+#[pyclass(frozen, module = "saltmarsh._native")]
+pub struct Outbox {
+    inner: saltmarsh_client::outbox::Outbox,
+    queue: Arc<ResultQueue>,
+    executor: Arc<Executor>,
+}
+
+impl Outbox {
+    fn spawn_request(&self, request_id: u64, request: impl Future<Output = PaymentResult> + Send + 'static) -> PyResult<()> {
+        let queue = self.queue.clone();
+        self.executor.get_runtime()?.spawn(async move { queue.push_result(request_id, request.await) });
+        Ok(())
+    }
+}
+
+#[pymethods]
+impl Outbox {
+    #[new]
+    fn new(py: Python<'_>, participant: &Participant, state_directory: Option<PathBuf>, accept_pruned_history: bool) -> PyResult<Self> {
+        let options = OutboxOptions { state_directory, accept_pruned_history, ..OutboxOptions::default() };
+        let executor = participant.executor.clone();
+        let (reader, writer) = UnixStream::pair()?;
+        let request = saltmarsh_client::outbox::Outbox::open(participant.inner.clone(), options);
+        Ok(Self {
+            inner: executor.block_on(py, request)?,
+            queue: Arc::new(ResultQueue { results: Mutex::default(), reader, writer }),
+            executor,
+        })
+    }
+
+    fn fileno(&self) -> RawFd {
+        self.queue.reader.as_raw_fd()
+    }
+
+    fn start_payment(&self, request_id: u64, transfer: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (outbox, payment) = (self.inner.clone(), extract_payment(transfer)?);
+        self.spawn_request(request_id, async move { outbox.send_payment(payment).await })
+    }
+
+    /// The request ID of each payment is its index.
+    fn take_resumed_payments(&self) -> PyResult<Vec<PaymentFields>> {
+        (0..)
+            .zip(self.inner.take_resumed_payments())
+            .map(|(request_id, (payment, pending))| self.spawn_request(request_id, pending).map(|()| convert_payment(payment)))
+            .collect()
+    }
+
+    fn take_results(&self) -> PyResult<Vec<(u64, ResultFields)>> {
+        let convert_result = |(request_id, result): (u64, PaymentResult)| match result {
+            Ok(paid) => (request_id, ResultFields::Final(convert_receipt(paid))),
+            Err(error) => (request_id, ResultFields::Failed(error.into_exception())),
+        };
+        Ok(self.queue.take_results()?.into_iter().map(convert_result).collect())
+    }
+
+    fn find_payment(&self, py: Python<'_>, reference: &Bound<'_, PyAny>) -> PyResult<Option<ReceiptFields>> {
+        let references = [extract_reference(reference, "reference")?];
+        let receipts = self.executor.block_on(py, self.inner.find_payments(&references))?;
+        Ok(receipts[0].map(convert_receipt))
+    }
+
+    fn rotate_key(&self, py: Python<'_>, key_file: PathBuf) -> PyResult<()> {
+        let new_key = read_secret_key(&key_file).map_err(build_config_error)?;
+        self.executor.block_on(py, self.inner.rotate_key(new_key)).map(drop)
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.executor.block_on(py, self.inner.close())
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        // In a forked child, stopping the outbox would use the parent's runtime.
+        if self.executor.get_runtime().is_err() {
+            std::mem::forget(self.inner.clone());
+        }
+    }
+}
