@@ -96,7 +96,11 @@ impl FileArguments {
         Ok(mapping)
     }
 
-    pub(super) async fn read_payments(&self, path: &Path, participant: &Participant) -> Result<PaymentFile> {
+    pub(super) async fn read_payments(
+        &self,
+        path: &Path,
+        participant: &Participant,
+    ) -> Result<PaymentFile> {
         ensure!(
             participant.id() != ParticipantId::AUTHORITY,
             "the authority owns no accounts; use a participant's configuration"
@@ -155,7 +159,7 @@ impl FileArguments {
             );
         }
         if let Some(expected) = self.expect_digest {
-let digest = file.compute_digest();
+            let digest = file.compute_digest();
             ensure!(
                 digest == expected,
                 "the digest is {digest}, but --expect-digest is {expected}"
@@ -212,4 +216,3 @@ pub fn append_draft(
         _ => error,
     }
 }
-

@@ -29,11 +29,17 @@ pub struct PaymentFile {
 
 impl PaymentFile {
     pub fn compute_total(&self) -> u128 {
-        self.transfers.iter().map(|transfer| u128::from(transfer.amount)).sum()
+        self.transfers
+            .iter()
+            .map(|transfer| u128::from(transfer.amount))
+            .sum()
     }
 
     pub fn count_references(&self) -> usize {
-        self.transfers.iter().filter_map(|transfer| transfer.reference).count()
+        self.transfers
+            .iter()
+            .filter_map(|transfer| transfer.reference)
+            .count()
     }
 
     pub fn list_extra_fields(&self, row_index: usize) -> impl Iterator<Item = &str> {
@@ -80,7 +86,10 @@ pub fn compute_unordered_digest<'a>(transfers: impl IntoIterator<Item = &'a Tran
 }
 
 fn remove_reference(transfer: &Transfer) -> Transfer {
-    Transfer { reference: None, ..*transfer }
+    Transfer {
+        reference: None,
+        ..*transfer
+    }
 }
 
 fn hash_transfers(transfers: impl Iterator<Item = Transfer>) -> Digest {

@@ -37,7 +37,12 @@ fn derive_key(text: &str) -> Reference {
 }
 
 pub fn derive_alias(transfer: &Transfer, reference: Reference) -> Reference {
-    let Transfer { payer, payee, amount, .. } = transfer;
+    let Transfer {
+        payer,
+        payee,
+        amount,
+        ..
+    } = transfer;
     derive_key(&format!("{reference} {payer} {payee} {amount}"))
 }
 
@@ -50,28 +55,53 @@ pub async fn has_aliases(outbox: &Outbox) -> Result<bool> {
 }
 
 pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
-    Payment { reference, payer: transfer.payer, payee: transfer.payee, amount: transfer.amount }
+    Payment {
+        reference,
+        payer: transfer.payer,
+        payee: transfer.payee,
+        amount: transfer.amount,
+    }
 }
 
 /// Imports the journals of `participant` in `directory` completely or fails, and returns their number.
-pub async fn import_directory(outbox: &Outbox, participant: &Participant, directory: &Path) -> Result<usize> {
+pub async fn import_directory(
+    outbox: &Outbox,
+    participant: &Participant,
+    directory: &Path,
+) -> Result<usize> {
     let import = import_journals(outbox, participant, directory).await?;
     for (path, reader) in list_journals(directory)? {
         reader.with_context(|| {
             format!("cannot import {}, whose references may be paid already; make it readable, restore it, or move it to another directory", path.display())
         })?;
     }
-    import.failures.into_iter().next().map_or(Ok(import.journal_count), Err)
+    import
+        .failures
+        .into_iter()
+        .next()
+        .map_or(Ok(import.journal_count), Err)
 }
 
-pub async fn import_journals(outbox: &Outbox, participant: &Participant, directory: &Path) -> Result<Import> {
+pub async fn import_journals(
+    outbox: &Outbox,
+    participant: &Participant,
+    directory: &Path,
+) -> Result<Import> {
     // The record has this key if it has all payments of the journal.
     let derive_marker = |reader: JournalReader| derive_key(&reader.compute_digest().to_string());
-    let (paths, markers): (Vec<_>, Vec<_>) =
-        list_own_journals(directory, participant)?.map(|(path, reader)| (path, derive_marker(reader))).unzip();
-    let mut import = Import { journal_count: paths.len(), ..Import::default() };
+    let (paths, markers): (Vec<_>, Vec<_>) = list_own_journals(directory, participant)?
+        .map(|(path, reader)| (path, derive_marker(reader)))
+        .unzip();
+    let mut import = Import {
+        journal_count: paths.len(),
+        ..Import::default()
+    };
     let receipts = outbox.find_payments(&markers).await?;
-    for (index, path) in paths.iter().enumerate().filter(|&(index, _)| receipts[index].is_none()) {
+    for (index, path) in paths
+        .iter()
+        .enumerate()
+        .filter(|&(index, _)| receipts[index].is_none())
+    {
         import.import_journal(outbox, participant, path, markers[index]).await.with_context(|| {
             format!("cannot import the payments of {}, whose references may be paid already; restore its journal and results, or move them to another directory", path.display())
         })?;
@@ -80,7 +110,13 @@ pub async fn import_journals(outbox: &Outbox, participant: &Participant, directo
 }
 
 impl Import {
-    async fn import_journal(&mut self, outbox: &Outbox, participant: &Participant, input_path: &Path, marker: Reference) -> Result<()> {
+    async fn import_journal(
+        &mut self,
+        outbox: &Outbox,
+        participant: &Participant,
+        input_path: &Path,
+        marker: Reference,
+    ) -> Result<()> {
         let mut reader = JournalReader::open(&get_journal_path(input_path))?;
         let mut batches = reader.read_contents()?.old_batches;
         let previous_failure_count = self.failures.len();
@@ -91,7 +127,10 @@ impl Import {
             }
         }
         let mut columns = Vec::new();
-        if batches.list_transfers().any(|transfer| transfer.reference.is_none()) {
+        if batches
+            .list_transfers()
+            .any(|transfer| transfer.reference.is_none())
+        {
             let results_path = get_results_path(input_path);
             match results_path.try_exists()? {
                 true => columns = read_unique_columns(&results_path)?,
@@ -106,25 +145,35 @@ impl Import {
         let (mut receipts, mut markers) = (Vec::new(), None);
         for row in batches.list_sent_rows() {
             let transfer = &row.batch.transfers()[usize::from(row.index)];
-            let keys = columns.iter().filter_map(|column| column.derive_key(row.row_index, transfer)).chain(transfer.reference);
+            let keys = columns
+                .iter()
+                .filter_map(|column| column.derive_key(row.row_index, transfer))
+                .chain(transfer.reference);
             let Some(execution) = row.execution else {
                 let state = RowState::Blocked(row.batch.key().id, row.index);
                 self.blocked_references.extend(keys.map(|key| (key, state)));
                 continue;
             };
             let receipt = TransferReceipt::new(row.batch.key(), execution, row.index.into());
-            let build_receipt = |key| PaymentReceipt { payment: build_payment(transfer, key), receipt, is_repeated: true };
+            let build_receipt = |key| PaymentReceipt {
+                payment: build_payment(transfer, key),
+                receipt,
+                is_repeated: true,
+            };
             if receipt.outcome.is_settled() {
                 receipts.extend(keys.map(build_receipt));
                 markers.get_or_insert_with(|| [derive_key("aliases"), marker].map(build_receipt));
             }
             if receipts.len() >= MAX_RECEIPTS_PER_IMPORT {
-                outbox.import_payments(std::mem::take(&mut receipts)).await?;
+                outbox
+                    .import_payments(std::mem::take(&mut receipts))
+                    .await?;
             }
         }
         if let Some([alias_marker, journal_marker]) = markers {
             receipts.extend((!columns.is_empty()).then_some(alias_marker));
-            receipts.extend((self.failures.len() == previous_failure_count).then_some(journal_marker));
+            receipts
+                .extend((self.failures.len() == previous_failure_count).then_some(journal_marker));
             outbox.import_payments(receipts).await?;
         }
         Ok(())
@@ -140,8 +189,15 @@ struct UniqueColumn {
 
 impl UniqueColumn {
     fn derive_key(&self, row_index: usize, transfer: &Transfer) -> Option<Reference> {
-        let (reference, is_alias) = self.references.get(row_index)?.filter(|_| transfer.reference.is_none())?;
-        Some(if is_alias { derive_alias(transfer, reference) } else { reference })
+        let (reference, is_alias) = self
+            .references
+            .get(row_index)?
+            .filter(|_| transfer.reference.is_none())?;
+        Some(if is_alias {
+            derive_alias(transfer, reference)
+        } else {
+            reference
+        })
     }
 }
 
@@ -150,17 +206,33 @@ fn read_unique_columns(results_path: &Path) -> Result<Vec<UniqueColumn>> {
     let mut columns = Vec::<Option<(UniqueColumn, HashSet<Reference>)>>::new();
     read_results(results_path, |row| {
         columns.resize_with(row.list_extra_names().count(), || Some(Default::default()));
-        for (entry, (name, value)) in columns.iter_mut().zip(row.list_extra_names().zip(row.list_extra_fields())) {
-            let Some((column, references)) = entry else { continue };
-            let text = normalize_reference(value).ok().filter(|text| !is_absent_reference(text));
-            let reference = text.map(parse_reference).filter(|&reference| check_reference(reference).is_ok());
-            let is_alias = value.parse::<Reference>().is_err() && normalize_name(name) != "ENDTOENDID";
-            column.references.push(reference.map(|reference| (reference, is_alias)));
+        for (entry, (name, value)) in columns
+            .iter_mut()
+            .zip(row.list_extra_names().zip(row.list_extra_fields()))
+        {
+            let Some((column, references)) = entry else {
+                continue;
+            };
+            let text = normalize_reference(value)
+                .ok()
+                .filter(|text| !is_absent_reference(text));
+            let reference = text
+                .map(parse_reference)
+                .filter(|&reference| check_reference(reference).is_ok());
+            let is_alias =
+                value.parse::<Reference>().is_err() && normalize_name(name) != "ENDTOENDID";
+            column
+                .references
+                .push(reference.map(|reference| (reference, is_alias)));
             if reference.is_some_and(|reference| !references.insert(reference)) {
                 *entry = None;
             }
         }
         Ok(())
     })?;
-    Ok(columns.into_iter().flatten().map(|(column, _)| column).collect())
+    Ok(columns
+        .into_iter()
+        .flatten()
+        .map(|(column, _)| column)
+        .collect())
 }

@@ -69,7 +69,13 @@ pub fn parse_payments(
                 .iter()
                 .map(|&index| header.get_field(index).into())
                 .collect(),
-ignored_names: columns.header.iter().zip(&columns.roles).filter(|&(name, role)| *role == Role::Ignore && !name.is_empty()).map(|(name, _)| name.trim().into()).collect(),
+            ignored_names: columns
+                .header
+                .iter()
+                .zip(&columns.roles)
+                .filter(|&(name, role)| *role == Role::Ignore && !name.is_empty())
+                .map(|(name, _)| name.trim().into())
+                .collect(),
             ..PaymentFile::default()
         },
     };
@@ -173,7 +179,8 @@ impl FileParser<'_> {
             self.title_checker.add_amounts(row.transfer.amount, 0);
             file.transfers.push(row.transfer);
             if row.has_text_reference {
-                file.text_reference_rows.push((file.line_numbers.len(), row.execution_time_ms));
+                file.text_reference_rows
+                    .push((file.line_numbers.len(), row.execution_time_ms));
             }
             file.line_numbers.push(table.line_number);
             file.extra_fields.extend(extra_fields);

@@ -13,7 +13,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_client::Participant;
-use saltmarsh_types::{Decode, Digest, Encode, Height, NetworkId, ParticipantId, Reference, impl_struct_codec};
+use saltmarsh_types::{
+    Decode, Digest, Encode, Height, NetworkId, ParticipantId, Reference, impl_struct_codec,
+};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -34,11 +36,16 @@ pub struct Identity {
     pub payments_digest: Digest,
 }
 
-impl_struct_codec!(Identity { network_id, participant, payments_digest });
+impl_struct_codec!(Identity {
+    network_id,
+    participant,
+    payments_digest
+});
 
 impl Identity {
     pub fn belongs_to(&self, participant: &Participant) -> bool {
-        self.participant == participant.id() && self.network_id == *participant.client().genesis().network_id()
+        self.participant == participant.id()
+            && self.network_id == *participant.client().genesis().network_id()
     }
 }
 
@@ -49,7 +56,12 @@ struct Header {
     records_checksum: u32,
 }
 
-impl_struct_codec!(Header { magic, identity, records_size_bytes, records_checksum });
+impl_struct_codec!(Header {
+    magic,
+    identity,
+    records_size_bytes,
+    records_checksum
+});
 
 impl Header {
     fn new(identity: Identity) -> Self {
@@ -100,7 +112,9 @@ impl Instruction {
 
     pub fn get_reference(&self, file: &PaymentFile, row_index: usize) -> Reference {
         let generated = Uuid::from_u128(self.first_reference.0.as_u128() | row_index as u128);
-        file.transfers[row_index].reference.unwrap_or(Reference(generated))
+        file.transfers[row_index]
+            .reference
+            .unwrap_or(Reference(generated))
     }
 }
 
@@ -121,7 +135,11 @@ pub struct Contents {
 
 impl Contents {
     fn new(identity: Identity) -> Self {
-        Self { identity, instruction: None, old_batches: OldBatches::default() }
+        Self {
+            identity,
+            instruction: None,
+            old_batches: OldBatches::default(),
+        }
     }
 
     fn apply_record(&mut self, record: Record) -> Result<()> {
@@ -145,7 +163,9 @@ impl Contents {
     pub fn has_only_own_references(&self) -> bool {
         let mut transfers = self.old_batches.list_transfers();
         transfers.all(|transfer| transfer.reference.is_some())
-            && self.instruction.is_none_or(|instruction| !instruction.has_generated_references)
+            && self
+                .instruction
+                .is_none_or(|instruction| !instruction.has_generated_references)
     }
 }
 
@@ -189,7 +209,10 @@ impl JournalReader {
             "its {size_bytes} bytes of records exceed the limit of {MAX_RECORDS_BYTES}"
         );
         let mut records = Vec::new();
-        self.file.by_ref().take(size_bytes).read_to_end(&mut records)?;
+        self.file
+            .by_ref()
+            .take(size_bytes)
+            .read_to_end(&mut records)?;
         let mut expected_header = Header::new(self.header.identity);
         expected_header.add_records(&records);
         ensure!(
@@ -224,7 +247,10 @@ impl Journal {
             .open(path)
             .with_context(|| format!("cannot open {}", path.display()))?;
         match file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another process is paying this file and has locked {}", path.display()),
+            Err(TryLockError::WouldBlock) => bail!(
+                "another process is paying this file and has locked {}",
+                path.display()
+            ),
             result => result.with_context(|| format!("cannot lock {}", path.display()))?,
         }
         let read_journal = || {
@@ -243,7 +269,12 @@ impl Journal {
         // A killed process may have left its last header in the page cache only.
         file.sync_data()?;
         sync_parent_directory(path)?;
-        Ok(Self { path: path.into(), file, header, contents })
+        Ok(Self {
+            path: path.into(),
+            file,
+            header,
+            contents,
+        })
     }
 
     pub fn contents(&self) -> &Contents {
@@ -282,10 +313,16 @@ pub fn get_journal_path(input_path: &Path) -> PathBuf {
 }
 
 /// Returns the path of each journal in `directory`, with its reader or the reason why it has none.
-pub fn list_journals(directory: &Path) -> Result<impl Iterator<Item = (PathBuf, Result<JournalReader>)>> {
+pub fn list_journals(
+    directory: &Path,
+) -> Result<impl Iterator<Item = (PathBuf, Result<JournalReader>)>> {
     let paths = directory
         .read_dir()
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>, _>>())
+        .and_then(|entries| {
+            entries
+                .map(|entry| Ok(entry?.path()))
+                .collect::<Result<Vec<_>, _>>()
+        })
         .with_context(|| format!("cannot list {}", directory.display()))?;
     Ok(paths
         .into_iter()
@@ -295,7 +332,10 @@ pub fn list_journals(directory: &Path) -> Result<impl Iterator<Item = (PathBuf, 
 
 /// Returns the journals of `participant` in `directory`, each with the path of its payment file.
 /// An unreadable one is omitted, because it can be another user's or another program's file.
-pub fn list_own_journals(directory: &Path, participant: &Participant) -> Result<impl Iterator<Item = (PathBuf, JournalReader)>> {
+pub fn list_own_journals(
+    directory: &Path,
+    participant: &Participant,
+) -> Result<impl Iterator<Item = (PathBuf, JournalReader)>> {
     Ok(list_journals(directory)?
         .filter_map(|(path, reader)| Some((path.with_extension(""), reader.ok()?)))
         .filter(|(_, reader)| reader.identity().belongs_to(participant)))

@@ -60,21 +60,33 @@ impl FileArguments {
         let describe_refusal = || format!("this run sent nothing from {}", path.display());
         // All symbolic links to a file share its journal.
         let input_path = path.canonicalize().unwrap_or_else(|_| path.into());
-        let file = self.read_payments(&input_path, participant).await.with_context(describe_refusal)?;
-        let reporter = Reporter { file: &file, participant, output };
+        let file = self
+            .read_payments(&input_path, participant)
+            .await
+            .with_context(describe_refusal)?;
+        let reporter = Reporter {
+            file: &file,
+            participant,
+            output,
+        };
         if self.check {
-            self.check_truncation(&file).with_context(describe_refusal)?;
-            let paid_count = count_paid_references(self, &input_path, &file, participant, options).await;
+            self.check_truncation(&file)
+                .with_context(describe_refusal)?;
+            let paid_count =
+                count_paid_references(self, &input_path, &file, participant, options).await;
             reporter.print_check(paid_count.with_context(describe_refusal)?)?;
             return Ok(ExitCode::SUCCESS);
         }
 
-        let mut run = Run::prepare(self, &input_path, &file, participant, options).await.with_context(describe_refusal)?;
+        let mut run = Run::prepare(self, &input_path, &file, participant, options)
+            .await
+            .with_context(describe_refusal)?;
         let previous_count = run.count_rows().count_final_rows();
         let mut result = Ok(());
         if previous_count < file.transfers.len() {
             let shutdown = listen_for_shutdown()?;
-            run.write_results(results::Phase::BeforeSending).with_context(describe_refusal)?;
+            run.write_results(results::Phase::BeforeSending)
+                .with_context(describe_refusal)?;
             result = tokio::select! {
                 result = run.send_rows(self.sequential) => result,
                 () = shutdown => Err(anyhow!("interrupted by a signal")),
@@ -85,10 +97,21 @@ impl FileArguments {
         let counts = run.count_rows();
         let output_result = run
             .write_results(results::Phase::AfterSending)
-            .and_then(|()| reporter.print_run(&counts, previous_count, &results::get_results_path(&input_path)));
+            .and_then(|()| {
+                reporter.print_run(
+                    &counts,
+                    previous_count,
+                    &results::get_results_path(&input_path),
+                )
+            });
         run.close().await;
-        for error in [&result, &output_result].into_iter().filter_map(|result| result.as_ref().err()) {
-            print_diagnostic!("error: {error:#}\nRun the same command again to resume; no row is paid twice.");
+        for error in [&result, &output_result]
+            .into_iter()
+            .filter_map(|result| result.as_ref().err())
+        {
+            print_diagnostic!(
+                "error: {error:#}\nRun the same command again to resume; no row is paid twice."
+            );
         }
         Ok(ExitCode::from(match (result, output_result) {
             (Err(_), _) => exit::UNRESOLVED,
@@ -116,20 +139,31 @@ struct Reporter<'a> {
 
 impl Reporter<'_> {
     fn print_check(&self, paid_count: usize) -> Result<()> {
-        let (reference_count, ignored_names) = (self.file.count_references(), &self.file.ignored_names);
+        let (reference_count, ignored_names) =
+            (self.file.count_references(), &self.file.ignored_names);
         let report = json!({
             "reference_count": reference_count,
             "already_sent_count": paid_count,
             "ignored_columns": ignored_names,
         });
         self.print_report(report, || {
-            print_field("references", format!("{reference_count}, of which {paid_count} were already sent"))?;
-            ignored_names.iter().try_for_each(|name| print_field("ignored column", format!("{name:?}")))?;
+            print_field(
+                "references",
+                format!("{reference_count}, of which {paid_count} were already sent"),
+            )?;
+            ignored_names
+                .iter()
+                .try_for_each(|name| print_field("ignored column", format!("{name:?}")))?;
             print_field("digest", self.file.compute_digest())
         })
     }
 
-    fn print_run(&self, counts: &state::Counts, previous_count: usize, results_path: &Path) -> Result<()> {
+    fn print_run(
+        &self,
+        counts: &state::Counts,
+        previous_count: usize,
+        results_path: &Path,
+    ) -> Result<()> {
         let report = json!({
             "previously_final_count": previous_count,
             "rows": counts,
@@ -147,7 +181,11 @@ impl Reporter<'_> {
     }
 
     /// Prints the figures of the file, and then `report` or its text.
-    fn print_report(&self, mut report: Value, print_text: impl FnOnce() -> Result<()>) -> Result<()> {
+    fn print_report(
+        &self,
+        mut report: Value,
+        print_text: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let file = self.file;
         let (row_count, skipped_count) = (file.transfers.len(), file.skipped_line_numbers.len());
         let total = file.compute_total();

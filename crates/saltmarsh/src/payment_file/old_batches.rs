@@ -65,13 +65,24 @@ pub struct SentRow<'a> {
 impl OldBatches {
     pub fn apply_record(&mut self, record: BatchRecord) -> Result<()> {
         match record {
-            BatchRecord::Signed { batch_index, batch_id, encoding } => {
+            BatchRecord::Signed {
+                batch_index,
+                batch_id,
+                encoding,
+            } => {
                 self.batch_ids.insert(batch_id);
-                self.batches.insert(batch_index, (Batch::from_bytes(encoding)?, None));
+                self.batches
+                    .insert(batch_index, (Batch::from_bytes(encoding)?, None));
             }
             BatchRecord::Expired { batch_index } => drop(self.batches.remove(&batch_index)),
-            BatchRecord::Final { batch_index, execution, .. } => match self.batches.get_mut(&batch_index) {
-                Some((batch, result)) if batch.transfers().len() == execution.outcomes.len() => *result = Some(execution),
+            BatchRecord::Final {
+                batch_index,
+                execution,
+                ..
+            } => match self.batches.get_mut(&batch_index) {
+                Some((batch, result)) if batch.transfers().len() == execution.outcomes.len() => {
+                    *result = Some(execution)
+                }
                 _ => bail!("the result of batch_index {batch_index} matches no signed batch"),
             },
             BatchRecord::Repeated { rows } => self.first_payments.extend(rows),
@@ -84,48 +95,73 @@ impl OldBatches {
     }
 
     pub fn list_transfers(&self) -> impl Iterator<Item = &Transfer> {
-        self.batches.values().flat_map(|(batch, _)| batch.transfers())
+        self.batches
+            .values()
+            .flat_map(|(batch, _)| batch.transfers())
     }
 
     pub fn list_sent_rows(&self) -> impl Iterator<Item = SentRow<'_>> {
-        self.batches.iter().flat_map(|(batch_index, (batch, execution))| {
-            (batch_index.saturating_mul(ROWS_PER_BATCH)..usize::MAX)
-                .filter(|row_index| !self.first_payments.contains_key(row_index))
-                .zip(0..batch.transfers().len() as u16)
-                .map(|(row_index, index)| SentRow { row_index, batch, index, execution: execution.as_ref() })
-        })
+        self.batches
+            .iter()
+            .flat_map(|(batch_index, (batch, execution))| {
+                (batch_index.saturating_mul(ROWS_PER_BATCH)..usize::MAX)
+                    .filter(|row_index| !self.first_payments.contains_key(row_index))
+                    .zip(0..batch.transfers().len() as u16)
+                    .map(|(row_index, index)| SentRow {
+                        row_index,
+                        batch,
+                        index,
+                        execution: execution.as_ref(),
+                    })
+            })
     }
 
     /// Returns the index and state of each row that is paid, rejected or may be paid.
     pub fn list_states(&self) -> impl Iterator<Item = (usize, RowState)> {
         let sent_states = self.list_sent_rows().map(|row| {
             let (batch_id, index) = (row.batch.key().id, row.index);
-            let state = row.execution.map_or(RowState::Blocked(batch_id, index), |execution| {
-                RowState::Final(RowReceipt {
-                    batch_id,
-                    index,
-                    height: execution.height,
-                    timestamp_ms: execution.timestamp_ms,
-                    outcome: execution.outcomes[usize::from(index)],
-                    is_repeated: false,
-                })
-            });
+            let state = row
+                .execution
+                .map_or(RowState::Blocked(batch_id, index), |execution| {
+                    RowState::Final(RowReceipt {
+                        batch_id,
+                        index,
+                        height: execution.height,
+                        timestamp_ms: execution.timestamp_ms,
+                        outcome: execution.outcomes[usize::from(index)],
+                        is_repeated: false,
+                    })
+                });
             (row.row_index, state)
         });
         sent_states.chain(self.first_payments.iter().map(|(&row_index, &payment)| {
             let FirstPayment(batch_id, index, height, timestamp_ms) = payment;
-            let receipt = RowReceipt { batch_id, index, height, timestamp_ms, outcome: Outcome::Settled, is_repeated: true };
+            let receipt = RowReceipt {
+                batch_id,
+                index,
+                height,
+                timestamp_ms,
+                outcome: Outcome::Settled,
+                is_repeated: true,
+            };
             (row_index, RowState::Final(receipt))
         }))
     }
 
     /// Waits for the batches that are not final, and returns a record or an error for each.
     pub async fn resolve_batches(&self, participant: &Participant) -> Vec<Result<BatchRecord>> {
-        let open_batches = self.batches.iter().filter(|(_, (_, execution))| execution.is_none());
+        let open_batches = self
+            .batches
+            .iter()
+            .filter(|(_, (_, execution))| execution.is_none());
         join_all(open_batches.map(|(&batch_index, (batch, _))| async move {
             let batch_id = batch.key().id;
             Ok(match find_execution(participant, batch).await? {
-                Some(execution) => BatchRecord::Final { batch_index, batch_id, execution },
+                Some(execution) => BatchRecord::Final {
+                    batch_index,
+                    batch_id,
+                    execution,
+                },
                 None => BatchRecord::Expired { batch_index },
             })
         }))
@@ -137,12 +173,16 @@ impl OldBatches {
 async fn find_execution(participant: &Participant, batch: &Batch) -> Result<Option<Execution>> {
     let (client, batch_id) = (participant.client(), batch.key().id);
     let parameters = client.genesis().parameters();
-    let is_after = |other_id| parameters.get_validity_range(&batch_id).start() > parameters.get_validity_range(&other_id).end();
+    let is_after = |other_id| {
+        parameters.get_validity_range(&batch_id).start()
+            > parameters.get_validity_range(&other_id).end()
+    };
     if is_after(client.generate_batch_id().await?) {
         // A lagging validator can hold the certified time back, so that an executed batch appears to
         // be a future one. The local clock must therefore agree.
         ensure!(
-            is_after(saltmarsh_client::generate_batch_id()) && is_revoked(participant, batch).await?,
+            is_after(saltmarsh_client::generate_batch_id())
+                && is_revoked(participant, batch).await?,
             "batch {batch_id} was signed with the future time {}. It has not executed, but any validator that received it can execute it then, so its rows are not signed again. \
              Repeat the command after that time, or at once after revoking the signature with `saltmarsh participant rotate-key`",
             format_timestamp(batch_id.timestamp_ms())
@@ -164,5 +204,6 @@ async fn is_revoked(participant: &Participant, batch: &Batch) -> Result<bool> {
     let client = participant.client();
     let ledger_key = client.get_participant(participant.id()).await?.public_key;
     let message = batch.get_signing_message(client.genesis().network_id());
-    Ok(ledger_key == *participant.public_key() && !ledger_key.verify(&message, batch.signature().as_ref()))
+    Ok(ledger_key == *participant.public_key()
+        && !ledger_key.verify(&message, batch.signature().as_ref()))
 }

@@ -85,7 +85,9 @@ fn write_rows<'a>(
     let mut skipped_line_numbers = file.skipped_line_numbers.iter().peekable();
     let mut skipped_fields = file.skipped_fields.iter().map(escape_formula);
     let mut write_skipped_rows = |writer: &mut csv::Writer<_>, end_line_number: usize| {
-        while let Some(line_number) = skipped_line_numbers.next_if(|&&number| number < end_line_number) {
+        while let Some(line_number) =
+            skipped_line_numbers.next_if(|&&number| number < end_line_number)
+        {
             let fields = [line_number.to_string(), "skipped".into()];
             for index in 0..COLUMNS.len() {
                 writer.write_field(fields.get(index).map_or("", String::as_str))?;
@@ -138,7 +140,9 @@ fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static,
         RowState::Unsent if phase == Phase::AfterSending => ("unsent", "".into()),
         RowState::Unsent | RowState::Unknown | RowState::Blocked(..) => ("unknown", "".into()),
         RowState::Conflict => ("rejected", "reference_conflict".into()),
-        RowState::Final(receipt) if !receipt.outcome.is_settled() => ("rejected", receipt.outcome.to_string().into()),
+        RowState::Final(receipt) if !receipt.outcome.is_settled() => {
+            ("rejected", receipt.outcome.to_string().into())
+        }
         RowState::Final(receipt) if receipt.is_repeated => ("settled", "already_paid".into()),
         RowState::Final(_) => ("settled", "".into()),
     }
@@ -158,7 +162,9 @@ fn escape_formula(text: &str) -> Cow<'_, [u8]> {
 }
 
 fn unescape_formula(text: &str) -> &str {
-    text.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_PREFIXES)).unwrap_or(text)
+    text.strip_prefix('\'')
+        .filter(|rest| rest.starts_with(FORMULA_PREFIXES))
+        .unwrap_or(text)
 }
 
 /// A payment in a results file.
@@ -183,7 +189,10 @@ impl ResultsRow<'_> {
 
     /// Returns the batch ID, and the index in that batch.
     pub fn get_position(&self) -> Option<(BatchId, u16)> {
-        self.get_field("batch_id").parse().ok().zip(self.get_field("index").parse().ok())
+        self.get_field("batch_id")
+            .parse()
+            .ok()
+            .zip(self.get_field("index").parse().ok())
     }
 
     pub fn list_extra_names(&self) -> impl Iterator<Item = &str> {
@@ -191,19 +200,33 @@ impl ResultsRow<'_> {
     }
 
     pub fn list_extra_fields(&self) -> impl Iterator<Item = &str> {
-        (COLUMNS.len()..self.header.len()).map(|index| unescape_formula(self.table.get_field(index)))
+        (COLUMNS.len()..self.header.len())
+            .map(|index| unescape_formula(self.table.get_field(index)))
     }
 }
 
 /// Passes each payment in the results file at `path` to `handle_row`.
-pub fn read_results(path: &Path, mut handle_row: impl FnMut(&ResultsRow<'_>) -> Result<()>) -> Result<()> {
+pub fn read_results(
+    path: &Path,
+    mut handle_row: impl FnMut(&ResultsRow<'_>) -> Result<()>,
+) -> Result<()> {
     let contents = read_file(path, MAX_RESULTS_BYTES)?;
     let text = encoding_rs::UTF_8.decode(&contents).0;
-    let mut table = Table::find_header(&text, |table| table.record.iter().take(COLUMNS.len()).eq(COLUMNS))
-        .with_context(|| format!("{} lacks the columns of a results file; rename it", path.display()))?;
+    let mut table = Table::find_header(&text, |table| {
+        table.record.iter().take(COLUMNS.len()).eq(COLUMNS)
+    })
+    .with_context(|| {
+        format!(
+            "{} lacks the columns of a results file; rename it",
+            path.display()
+        )
+    })?;
     let header = table.record.clone();
     while table.read_record()? {
-        let row = ResultsRow { header: &header, table: &table };
+        let row = ResultsRow {
+            header: &header,
+            table: &table,
+        };
         if row.get_field("status") != "skipped" {
             handle_row(&row)?;
         }

@@ -69,22 +69,35 @@ impl<'a> Rows<'a> {
             Some(instruction) => Some(instruction.get_reference(file, index)),
             None => file.transfers[index].reference,
         };
-        let previous_height = instruction.map_or(Height(u64::MAX), |instruction| instruction.previous_height);
+        let previous_height =
+            instruction.map_or(Height(u64::MAX), |instruction| instruction.previous_height);
         if file.count_references() == 0 {
             return self.look_up_keys(get_reference, previous_height).await;
         }
         let directory = self.input_path.with_file_name(".");
         let import = import_journals(&self.outbox, self.participant, &directory).await?;
         self.look_up_keys(get_reference, previous_height).await?;
-        let get_alias = |index: usize| Some(derive_alias(&file.transfers[index], file.transfers[index].reference?));
+        let get_alias = |index: usize| {
+            Some(derive_alias(
+                &file.transfers[index],
+                file.transfers[index].reference?,
+            ))
+        };
         if has_aliases(&self.outbox).await? {
             self.look_up_keys(get_alias, Height(u64::MAX)).await?;
         }
         if !import.blocked_references.is_empty() {
             self.failures = import.failures;
-            for (index, state) in self.states.iter_mut().enumerate().filter(|(_, state)| state.can_be_sent()) {
+            for (index, state) in self
+                .states
+                .iter_mut()
+                .enumerate()
+                .filter(|(_, state)| state.can_be_sent())
+            {
                 let mut keys = get_reference(index).into_iter().chain(get_alias(index));
-                *state = keys.find_map(|key| import.blocked_references.get(&key).copied()).unwrap_or(*state);
+                *state = keys
+                    .find_map(|key| import.blocked_references.get(&key).copied())
+                    .unwrap_or(*state);
             }
         }
         Ok(())
@@ -92,7 +105,11 @@ impl<'a> Rows<'a> {
 
     /// Updates each row that can be sent with the receipt under its key. A rejection up to
     /// `previous_height` is another file's, so the row is attempted again.
-    async fn look_up_keys(&mut self, get_key: impl Fn(usize) -> Option<Reference>, previous_height: Height) -> Result<()> {
+    async fn look_up_keys(
+        &mut self,
+        get_key: impl Fn(usize) -> Option<Reference>,
+        previous_height: Height,
+    ) -> Result<()> {
         for start_index in (0..self.states.len()).step_by(LOOKUP_ROW_COUNT) {
             let (row_indexes, keys): (Vec<_>, Vec<_>) = (start_index..self.states.len())
                 .take(LOOKUP_ROW_COUNT)
@@ -102,19 +119,30 @@ impl<'a> Rows<'a> {
             if keys.is_empty() {
                 continue;
             }
-            for (index, found) in row_indexes.into_iter().zip(self.outbox.find_payments(&keys).await?) {
-                let Some(found @ PaymentReceipt { payment, receipt, .. }) = found else { continue };
+            for (index, found) in row_indexes
+                .into_iter()
+                .zip(self.outbox.find_payments(&keys).await?)
+            {
+                let Some(
+                    found @ PaymentReceipt {
+                        payment, receipt, ..
+                    },
+                ) = found
+                else {
+                    continue;
+                };
                 let is_previous = receipt.cursor.height <= previous_height;
                 self.max_height = self.max_height.max(receipt.cursor.height);
                 if is_previous && !receipt.outcome.is_settled() {
                     continue;
                 }
-                self.states[index] = if payment == build_payment(&self.file.transfers[index], payment.reference) {
-                    RowState::Final(RowReceipt::new(&receipt, is_previous))
-                } else {
-                    self.conflicts.push((index, found));
-                    RowState::Conflict
-                };
+                self.states[index] =
+                    if payment == build_payment(&self.file.transfers[index], payment.reference) {
+                        RowState::Final(RowReceipt::new(&receipt, is_previous))
+                    } else {
+                        self.conflicts.push((index, found));
+                        RowState::Conflict
+                    };
             }
         }
         Ok(())
@@ -123,8 +151,19 @@ impl<'a> Rows<'a> {
     /// Fails if a row has the reference of another payment.
     fn check_references(&self) -> Result<()> {
         let mut report_error = build_error_reporter();
-        for (index, PaymentReceipt { payment, receipt, .. }) in &self.conflicts {
-            let Payment { payer, payee, amount, .. } = payment;
+        for (
+            index,
+            PaymentReceipt {
+                payment, receipt, ..
+            },
+        ) in &self.conflicts
+        {
+            let Payment {
+                payer,
+                payee,
+                amount,
+                ..
+            } = payment;
             report_error(
                 self.file.line_numbers[*index],
                 anyhow!(
@@ -133,7 +172,11 @@ impl<'a> Rows<'a> {
                 ),
             );
         }
-        ensure!(self.conflicts.is_empty(), "{} rows have the references of other payments", self.conflicts.len());
+        ensure!(
+            self.conflicts.is_empty(),
+            "{} rows have the references of other payments",
+            self.conflicts.len()
+        );
         if self.arguments.accept_changed_details {
             return Ok(());
         }
@@ -141,7 +184,10 @@ impl<'a> Rows<'a> {
     }
 
     fn count_sent_rows(&self) -> usize {
-        self.states.iter().filter(|state| !state.can_be_sent()).count()
+        self.states
+            .iter()
+            .filter(|state| !state.can_be_sent())
+            .count()
     }
 
     /// Checks a file that has no instruction, and commits one. `journal` can hold other payments,
@@ -165,7 +211,10 @@ impl<'a> Rows<'a> {
                 }
                 let results_path = get_results_path(input_path);
                 if results_path.try_exists()? {
-                    std::fs::rename(results_path, input_path.with_extension("previous-results.csv"))?;
+                    std::fs::rename(
+                        results_path,
+                        input_path.with_extension("previous-results.csv"),
+                    )?;
                 }
                 journal.clear_records(identity);
                 journal
@@ -174,7 +223,10 @@ impl<'a> Rows<'a> {
                 self.check_references()?;
                 self.check_for_duplicate(&instruction)?;
                 let path = get_journal_path(input_path);
-                ensure!(!has_contents(&path)?, "another process has started to pay this file");
+                ensure!(
+                    !has_contents(&path)?,
+                    "another process has started to pay this file"
+                );
                 Journal::open(&path, identity)?
             }
         };
@@ -235,7 +287,12 @@ pub async fn count_paid_references(
 
 /// Locks the journal of `file` if it has one, and fails if the file has changed so that its rows
 /// cannot be told from the earlier ones.
-fn lock_journal(arguments: &FileArguments, input_path: &Path, file: &PaymentFile, participant: &Participant) -> Result<Option<Journal>> {
+fn lock_journal(
+    arguments: &FileArguments,
+    input_path: &Path,
+    file: &PaymentFile,
+    participant: &Participant,
+) -> Result<Option<Journal>> {
     let (path, results_path) = (get_journal_path(input_path), get_results_path(input_path));
     // A concurrent run writes the journal first.
     let has_results = results_path.try_exists()?;
@@ -258,7 +315,8 @@ fn lock_journal(arguments: &FileArguments, input_path: &Path, file: &PaymentFile
         contents.identity.participant,
         contents.identity.network_id
     );
-    let is_referenced = contents.has_only_own_references() && file.count_references() == file.transfers.len();
+    let is_referenced =
+        contents.has_only_own_references() && file.count_references() == file.transfers.len();
     if !contents.matches_file(file) {
         ensure!(
             is_referenced,
@@ -305,7 +363,9 @@ impl<'a> Run<'a> {
         options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
         let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
         let contents = journal.as_ref().map(Journal::contents);
-        let instruction = contents.filter(|contents| contents.matches_file(file)).and_then(|contents| contents.instruction);
+        let instruction = contents
+            .filter(|contents| contents.matches_file(file))
+            .and_then(|contents| contents.instruction);
         if instruction.is_some() {
             rows.states.fill(RowState::Unknown);
         }
@@ -315,7 +375,12 @@ impl<'a> Run<'a> {
             (journal, _) => rows.commit_instruction(journal)?,
         };
 
-        for result in journal.contents().old_batches.resolve_batches(participant).await {
+        for result in journal
+            .contents()
+            .old_batches
+            .resolve_batches(participant)
+            .await
+        {
             match result {
                 Ok(record) => journal.commit_record(Record::Batch(record))?,
                 Err(error) => rows.failures.insert(0, error),
@@ -323,13 +388,21 @@ impl<'a> Run<'a> {
         }
         let old_batches = &journal.contents().old_batches;
         for (index, state) in old_batches.list_states() {
-            *rows.states.get_mut(index).context("the journal has more rows than the file")? = state;
+            *rows
+                .states
+                .get_mut(index)
+                .context("the journal has more rows than the file")? = state;
         }
         let results_path = get_results_path(input_path);
         if rows.states.iter().any(RowState::can_be_sent) && results_path.try_exists()? {
             history::check_results_coverage(&results_path, &rows.states, &old_batches.batch_ids)?;
         }
-        Ok(Self { rows, instruction, journal, results_path })
+        Ok(Self {
+            rows,
+            instruction,
+            journal,
+            results_path,
+        })
     }
 
     pub fn count_rows(&self) -> Counts {
@@ -340,41 +413,71 @@ impl<'a> Run<'a> {
         let (file, states) = (self.rows.file, &self.rows.states);
         let old_batch_ids = &self.journal.contents().old_batches.batch_ids;
         let get_reference = |index: usize| match states[index].get_position() {
- Some((batch_id, _)) if old_batch_ids.contains(&batch_id) => file.transfers[index].reference,
+            Some((batch_id, _)) if old_batch_ids.contains(&batch_id) => {
+                file.transfers[index].reference
+            }
             _ => Some(self.instruction.get_reference(file, index)),
         };
-        let rows = states.iter().enumerate().map(|(index, state)| (state, get_reference(index)));
+        let rows = states
+            .iter()
+            .enumerate()
+            .map(|(index, state)| (state, get_reference(index)));
         results::write_results(&self.results_path, file, rows, phase)
     }
 
     /// Returns the first failure, after the payments in flight have ended. Cancelling it is safe.
     pub async fn send_rows(&mut self, is_sequential: bool) -> Result<()> {
-        let Rows { file, outbox, states, failures, .. } = &mut self.rows;
+        let Rows {
+            file,
+            outbox,
+            states,
+            failures,
+            ..
+        } = &mut self.rows;
         let is_blocked = |state: &RowState| matches!(state, RowState::Blocked(..));
         let row_indexes: Vec<_> = (0..states.len())
             .take_while(|&index| !(is_sequential && is_blocked(&states[index])))
             .filter(|&index| states[index].can_be_sent())
             .collect();
-        let blocking_failure = failures.drain(..).next().filter(|_| states.iter().any(is_blocked));
+        let blocking_failure = failures
+            .drain(..)
+            .next()
+            .filter(|_| states.iter().any(is_blocked));
         let progress_bar = start_progress_bar("paying", row_indexes.len() as u64, "rows");
         let states = Cell::from_mut(&mut states[..]).as_slice_of_cells();
         let first_failure = OnceCell::new();
-        for chunk in row_indexes.chunks(if is_sequential { SEQUENTIAL_ROW_COUNT } else { usize::MAX }) {
-            let payments = chunk.iter().take_while(|_| first_failure.get().is_none()).map(|&index| {
-                states[index].set(RowState::Unknown);
-                build_payment(&file.transfers[index], self.instruction.get_reference(file, index))
-            });
+        for chunk in row_indexes.chunks(if is_sequential {
+            SEQUENTIAL_ROW_COUNT
+        } else {
+            usize::MAX
+        }) {
+            let payments = chunk
+                .iter()
+                .take_while(|_| first_failure.get().is_none())
+                .map(|&index| {
+                    states[index].set(RowState::Unknown);
+                    build_payment(
+                        &file.transfers[index],
+                        self.instruction.get_reference(file, index),
+                    )
+                });
             let mut results = pin!(outbox.send_payments(payments).enumerate());
             while let Some((index, result)) = results.next().await {
                 progress_bar.inc(1);
                 match result {
-                    Ok(paid) => states[chunk[index]].set(RowState::Final(RowReceipt::new(&paid.receipt, false))),
-                    Err(OutboxError::Conflict { .. }) => states[chunk[index]].set(RowState::Conflict),
+                    Ok(paid) => states[chunk[index]]
+                        .set(RowState::Final(RowReceipt::new(&paid.receipt, false))),
+                    Err(OutboxError::Conflict { .. }) => {
+                        states[chunk[index]].set(RowState::Conflict)
+                    }
                     Err(error) => drop(first_failure.set(error)),
                 }
             }
         }
-        let failure = first_failure.into_inner().map(anyhow::Error::from).or(blocking_failure);
+        let failure = first_failure
+            .into_inner()
+            .map(anyhow::Error::from)
+            .or(blocking_failure);
         failure.map_or(Ok(()), Err)
     }
 

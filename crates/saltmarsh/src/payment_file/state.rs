@@ -49,13 +49,17 @@ impl RowState {
     }
 
     pub fn get_settled_receipt(&self) -> Option<&RowReceipt> {
-        self.get_receipt().filter(|receipt| receipt.outcome.is_settled())
+        self.get_receipt()
+            .filter(|receipt| receipt.outcome.is_settled())
     }
 
     /// Returns the ID of the row's batch, and the row's index in it.
     pub fn get_position(&self) -> Option<(BatchId, u16)> {
         match *self {
-            Self::Blocked(batch_id, index) | Self::Final(RowReceipt { batch_id, index, .. }) => Some((batch_id, index)),
+            Self::Blocked(batch_id, index)
+            | Self::Final(RowReceipt {
+                batch_id, index, ..
+            }) => Some((batch_id, index)),
             _ => None,
         }
     }

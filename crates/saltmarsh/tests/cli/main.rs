@@ -8,6 +8,7 @@ mod disk_loss;
 mod leaders;
 mod local_network;
 mod outbox;
+mod old_journals;
 mod payment_files;
 mod payments;
 mod recovery;

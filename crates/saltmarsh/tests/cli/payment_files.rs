@@ -6,16 +6,13 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use saltmarsh_client::{BatchId, Participant};
-use saltmarsh_types::testing::build_transfer;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::support::{INITIAL_BALANCE, Network, build_command, wait_until};
+use crate::support::{INITIAL_BALANCE, Network, STATE_DIRECTORY, build_command, wait_until};
 
 const COMMAND: &str = "transfer --file payments.csv";
 const JOURNAL: &str = "payments.csv.journal";
 const RESULTS: &str = "payments.results.csv";
-const HEADER_BYTES: usize = 88;
 
 /// Each row pays one minor unit to account 700.
 fn write_payments(network: &Network, row_count: usize) {
@@ -37,25 +34,6 @@ fn spawn_run(network: &Network) -> Child {
         .unwrap()
 }
 
-fn read_records(network: &Network) -> Vec<Value> {
-    let journal = fs::read(network.get_path(JOURNAL)).unwrap();
-    serde_json::Deserializer::from_slice(&journal[HEADER_BYTES..])
-        .into_iter()
-        .map_while(Result::ok)
-        .collect()
-}
-
-/// Leaves the files as after a power loss that follows the commit of `record` alone.
-fn write_journal(network: &Network, record: &Value) {
-    let (path, record) = (network.get_path(JOURNAL), record.to_string());
-    let checksum = crc32fast::hash(format!("SM1:PAYJ{record}").as_bytes());
-    let mut contents = fs::read(&path).unwrap()[..HEADER_BYTES - 12].to_vec();
-    saltmarsh_types::Encode::encode(&(record.len() as u64), &mut contents);
-    saltmarsh_types::Encode::encode(&checksum, &mut contents);
-    fs::write(path, [contents, record.into()].concat()).unwrap();
-    fs::remove_file(network.get_path(RESULTS)).unwrap();
-}
-
 #[track_caller]
 pub fn assert_paid_amount(network: &Network, expected: u64) {
     let height = &network.get_json("transfer --from 0 --to 0 --amount 0")["height"];
@@ -68,19 +46,13 @@ fn pays_each_row_once_through_repeated_kills_of_concurrent_runs() {
     const ROW_COUNT: usize = 200_000;
     let network = Network::start(4);
     write_payments(&network, ROW_COUNT);
-    let get_journal_size = || {
-        network
-            .get_path(JOURNAL)
-            .metadata()
-            .map_or(0, |metadata| metadata.len())
-    };
     let mut random = StdRng::seed_from_u64(1);
     let mut unresolved_run_count = 0;
-    for _ in 0..8 {
-        let previous_size = get_journal_size();
+    for round in 0..8 {
+        let previous_balance = network.get_balance(700);
         let mut runs = [spawn_run(&network), spawn_run(&network)];
         wait_until(|| {
-            get_journal_size() > previous_size
+            network.get_balance(700) > previous_balance
                 || runs.iter_mut().all(|run| run.try_wait().unwrap().is_some())
         });
         std::thread::sleep(Duration::from_millis(random.random_range(0..30)));
@@ -88,12 +60,11 @@ fn pays_each_row_once_through_repeated_kills_of_concurrent_runs() {
             run.kill().unwrap();
             run.wait().unwrap();
         }
-        let records = read_records(&network);
-        let signed_count = records
-            .iter()
-            .filter(|record| record["signed"].is_object())
-            .count();
-        unresolved_run_count += usize::from(2 * signed_count > records.len());
+        let results = fs::read_to_string(network.get_path(RESULTS)).unwrap();
+        unresolved_run_count += usize::from(results.contains(",unknown,"));
+        if round % 3 == 0 {
+            fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+        }
     }
     assert!(unresolved_run_count > 0);
     assert_eq!(
@@ -204,7 +175,19 @@ fn sends_nothing_if_the_journal_is_locked_lost_or_outdated() {
         .assert_result(1, "another process");
     lock.unlock().unwrap();
     let results = fs::read(network.get_path(RESULTS)).unwrap();
-    write_journal(&network, &read_records(&network)[0]);
+    for name in [JOURNAL, RESULTS] {
+        fs::remove_file(network.get_path(name)).unwrap();
+    }
+    // Without either file this is a new instruction, which the wrong key leaves unpaid.
+    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    fs::write(
+        network.get_path("wrong-key.toml"),
+        config.replace("0.key", "1.key"),
+    )
+    .unwrap();
+    network
+        .run_command(&format!("{COMMAND} --config wrong-key.toml"))
+        .assert_result(4, "was refused");
     fs::write(network.get_path(RESULTS), results).unwrap();
     network
         .run_command(COMMAND)
@@ -223,53 +206,118 @@ fn sends_nothing_if_the_journal_is_locked_lost_or_outdated() {
 }
 
 #[test]
-fn signs_again_after_an_expiry_but_not_after_pruning() {
+fn pays_a_new_file_but_not_an_old_one_again_after_pruning_and_a_lost_record() {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
     });
     network.start_validators();
-    let wait_for_status = |record: &Value, expected: &str| {
-        let command = format!(
-            "batch {} --json",
-            record["signed"]["batch_id"].as_str().unwrap()
-        );
-        wait_until(|| {
-            let output = network.run_command(&command);
-            (output.stdout + &output.stderr).contains(expected)
-        });
-    };
     write_payments(&network, 5);
-    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
-    fs::write(
-        network.get_path("wrong-key.toml"),
-        config.replace("0.key", "1.key"),
-    )
-    .unwrap();
-    network
-        .run_command(&format!("{COMMAND} --config wrong-key.toml"))
-        .assert_result(4, "was refused");
-    wait_for_status(&read_records(&network)[0], "expired");
-
-    assert_eq!(network.get_json(COMMAND)["rows"]["settled_count"], 5);
-    let records = read_records(&network);
-    assert!(records[1]["expired"].is_object());
-    let executed = &records[records.len() - 2];
-    wait_for_status(executed, "history_pruned");
+    network.get_json(COMMAND);
+    let results = fs::read_to_string(network.get_path(RESULTS)).unwrap();
+    let batch_id = results.lines().nth(1).unwrap().split(',').nth(7).unwrap();
+    wait_until(|| {
+        let output = network.run_command(&format!("batch {batch_id} --json"));
+        (output.stdout + &output.stderr).contains("history_pruned")
+    });
     assert_eq!(network.get_json(COMMAND)["previously_final_count"], 5);
 
-    write_journal(&network, executed);
+    fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    network.run_command(COMMAND).assert_result(1, "pruned");
     network
-        .run_command(&format!("{COMMAND} --timeout-s 10"))
-        .assert_result(4, "have pruned");
-    assert_eq!(
-        fs::read_to_string(network.get_path(RESULTS))
-            .unwrap()
-            .matches(",unknown,")
-            .count(),
-        5
+        .run_command(&format!("{COMMAND} --accept-pruned-history"))
+        .assert_result(1, "the payment record is incomplete");
+    fs::write(
+        network.get_path("new.csv"),
+        "payer,payee,amount\n0,700,0.10\n",
+    )
+    .unwrap();
+    network.get_json("transfer --file new.csv");
+    assert_paid_amount(&network, 15);
+}
+
+#[test]
+fn pays_or_refuses_the_next_payroll_but_never_reports_it_as_settled_earlier() {
+    let network = Network::start(1);
+    let pay_payroll = |name: &str, reference: &str, date: &str, arguments: &str| {
+        let text = format!(
+            "Payer,Payee,Amount,Value Date,EndToEndId,Note\n0,700,0.01,{date},{reference},Salary\n"
+        );
+        fs::write(network.get_path(name), text).unwrap();
+        network.run_command(&format!("transfer --file {name} {arguments}"))
+    };
+    pay_payroll("payroll.csv", "JAN-1", "2020-01-31", "").assert_result(0, "");
+    pay_payroll("payroll.csv", "FEB-1", "2020-02-28", "").assert_result(0, "");
+    assert_paid_amount(&network, 2);
+    pay_payroll("payroll.csv", "FEB-1", "2020-03-31", "")
+        .assert_result(1, "dates, notes or titles changed");
+    pay_payroll("march.csv", "FEB-1", "2020-03-31", "").assert_result(
+        1,
+        "line 2: its reference was already paid for a row with other details",
     );
-    assert_paid_amount(&network, 5);
+    pay_payroll(
+        "march.csv",
+        "FEB-1",
+        "2020-03-31",
+        "--accept-changed-details",
+    )
+    .assert_result(0, "sent nothing");
+
+    pay_payroll("unreferenced.csv", "", "2020-01-31", "--allow-duplicate").assert_result(0, "");
+    for arguments in ["", "--allow-duplicate"] {
+        pay_payroll("unreferenced.csv", "", "2020-02-28", arguments)
+            .assert_result(1, "dates, notes or titles changed");
+    }
+    pay_payroll(
+        "unreferenced.csv",
+        "",
+        "31.01.2020",
+        "--accept-changed-details",
+    )
+    .assert_result(0, "sent nothing");
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn pays_the_approved_rows_of_an_export_with_its_completed_draft() {
+    let network = Network::start(1);
+    let write_export = |status| {
+        let text = format!(
+            "Payment run 17\nDebit;Credit;Gross;Invoice;Status\n0;700;0,01;INV-1;{status}\n1;700;0,02;INV-2;Approved\nTotal;;0,03;;\n"
+        );
+        fs::write(network.get_path("payments.csv"), text).unwrap();
+    };
+    write_export("Rejected");
+    let mut mapping = network
+        .run_command(&format!("{COMMAND} --print-mapping"))
+        .stdout;
+    network.run_command(COMMAND).assert_result(1, &mapping);
+    let command = format!("{COMMAND} --mapping mapping.toml");
+    for role in [
+        "'payer'",
+        "'payee'",
+        "'amount'",
+        "'reference'",
+        "{ pay = ['Approved'], skip = ['Rejected'] }",
+        "'ignore'",
+    ] {
+        fs::write(network.get_path("mapping.toml"), &mapping).unwrap();
+        network
+            .run_command(&command)
+            .assert_result(1, "Save this draft");
+        mapping = mapping.replacen("\" = \"?\"", &format!("\" = {role}"), 1);
+    }
+    fs::write(network.get_path("mapping.toml"), mapping).unwrap();
+    assert_eq!(network.get_json(&command)["skipped_count"], 1);
+    let results = fs::read_to_string(network.get_path(RESULTS)).unwrap();
+    assert!(
+        results.contains("\n3;skipped;;;;;;;;;;INV-1;Rejected\n4;settled;"),
+        "{results}"
+    );
+    assert_paid_amount(&network, 2);
+    write_export("Approved");
+    assert_eq!(network.get_json(&command)["rows"]["already_paid_count"], 1);
+    assert_paid_amount(&network, 3);
 }
 
 #[test]
@@ -298,54 +346,6 @@ fn refuses_a_cut_off_file_and_one_that_differs_from_the_expected_totals() {
         "{COMMAND} --expect-rows 2 --expect-total 130.00 {digest}"
     ));
     assert_paid_amount(&network, 13_000);
-}
-
-#[test]
-fn signs_a_batch_from_the_future_again_only_after_a_key_rotation() {
-    const DAY_MS: u64 = 86_400_000;
-    let network = Network::start(1);
-    write_payments(&network, 1);
-    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
-    network
-        .run_command("key generate --output participants/new.key")
-        .assert_result(0, "Wrote");
-    fs::write(
-        network.get_path("new.toml"),
-        config.replace("0.key", "new.key"),
-    )
-    .unwrap();
-    let command_with_new_key = format!("{COMMAND} --config new.toml");
-    network
-        .run_command(&command_with_new_key)
-        .assert_result(4, "was refused");
-
-    let participant = Participant::from_config_file(network.get_path("client.toml")).unwrap();
-    let batch_id = BatchId::new(
-        saltmarsh_client::generate_batch_id().timestamp_ms() + DAY_MS,
-        [1; 10],
-    );
-    let batch = participant
-        .sign_transfers(batch_id, &[build_transfer(0, 700, 1)])
-        .unwrap();
-    let encoding: String = batch
-        .encoding()
-        .iter()
-        .map(|byte| format!("{byte:02x}"))
-        .collect();
-    let record =
-        json!({ "signed": { "batch_index": 0, "batch_id": batch_id, "encoding": encoding } });
-    write_journal(&network, &record);
-    for command in [COMMAND, &command_with_new_key] {
-        network
-            .run_command(command)
-            .assert_result(4, "was signed with the future time");
-    }
-    network.get_json("participant rotate-key --public-key participants/new.key.pub");
-    assert_eq!(
-        network.get_json(&command_with_new_key)["rows"]["settled_count"],
-        1
-    );
-    assert_eq!(network.get_balance(700), INITIAL_BALANCE + 1);
 }
 
 #[test]

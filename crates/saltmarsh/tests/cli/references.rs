@@ -116,21 +116,25 @@ fn a_rejected_reference_can_be_paid_later() {
 }
 
 #[test]
-fn counts_the_references_of_journals_that_the_record_lacks() {
+fn pays_a_text_reference_once_from_a_sorted_copy_without_the_record() {
     let network = Network::start(1);
-    let rows = build_rows(0..2);
-    network.get_json(&write_rows(&network, "old/payments.csv", &rows));
-    for (path, needs_import) in [("old/sorted.csv", false), ("new/payments.csv", true)] {
+    let mut rows = ["0,700,0.01,E2E-0001\n", "1,700,0.02,E2E-0002\n"];
+    for (directory, expected) in [("a", 0), ("b", 2)] {
+        fs::create_dir(network.get_path(directory)).unwrap();
+        let path = format!("{directory}/payments.csv");
+        fs::write(
+            network.get_path(&path),
+            format!("payer,payee,amount,EndToEndId\n{}", rows.concat()),
+        )
+        .unwrap();
+        assert_eq!(
+            network.get_json(&format!("transfer --file {path}"))["rows"]["already_paid_count"],
+            expected
+        );
         fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
-        if needs_import {
-            network
-                .run_command("import-journals old")
-                .assert_result(0, "Imported 2 journals");
-        }
-        let report = network.get_json(&write_rows(&network, path, &rows));
-        assert_eq!(report["rows"]["already_paid_count"], 2);
+        rows.reverse();
     }
-    assert_paid_amount(&network, 2);
+    assert_paid_amount(&network, 3);
 }
 
 #[test]
@@ -151,19 +155,11 @@ fn pays_each_reference_once_through_kills_of_concurrent_runs_of_shuffled_files()
             command.stdout(Stdio::null()).spawn().unwrap()
         })
     };
-    let get_journal_bytes = || -> u64 {
-        let journals = paths.map(|path| network.get_path(&format!("{path}.journal")).metadata());
-        journals
-            .into_iter()
-            .flatten()
-            .map(|metadata| metadata.len())
-            .sum()
-    };
     for _ in 0..3 {
-        let previous_bytes = get_journal_bytes();
+        let previous_balance = network.get_balance(700);
         let mut runs = spawn_runs();
         wait_until(|| {
-            get_journal_bytes() > previous_bytes
+            network.get_balance(700) > previous_balance
                 || runs.iter_mut().all(|run| run.try_wait().unwrap().is_some())
         });
         std::thread::sleep(Duration::from_millis(random.random_range(0..100)));
@@ -187,7 +183,7 @@ fn does_not_pay_a_file_again_when_its_ignored_uuids_become_references() {
     }
     network.get_json("transfer --file payments.csv --ignore-column Ref");
     for (name, expected) in [
-        ("payments", "pass --ignore-column"),
+        ("payments", "or --ignore-column"),
         ("copy", "had exactly the same payments"),
     ] {
         network

@@ -7,12 +7,15 @@ use std::fs;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, BatchContent, BatchId, BatchKey, NetworkId};
+use saltmarsh_types::{Digest, Height, NetworkId, ParticipantId};
 
-use super::journal::{BatchState, Record};
-use super::*;
+use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
+use super::arguments::append_draft;
+use super::file::PaymentFile;
+use super::input::{LedgerFacts, parse_payments};
+use super::journal::{Identity, Instruction, Journal, Record};
+use super::mapping::Mapping;
 
 const FORMAT: AmountFormat = AmountFormat {
     currency: "EUR",
@@ -350,41 +353,37 @@ fn journal_ignores_an_interrupted_commit_and_detects_all_other_damage() {
         participant: ParticipantId(0),
         payments_digest: Digest([2; 32]),
     };
-    let key = BatchKey {
-        id: BatchId::new(1, [3; 10]),
-        participant: identity.participant,
-    };
-    let content = BatchContent::Transfers(vec![build_transfer(0, 1, 2)]);
-    let secret_key = SecretKey::generate(Scheme::from_name("falcon-512").unwrap());
-    let batch = Batch::sign(&identity.network_id, key, &content, &secret_key).unwrap();
-    let open_journal = || Journal::open(&path, identity, 1, |_| Ok(false));
+    let file = parse_text("payer,payee,amount\n0,1,0.02\n").unwrap();
+    let [first, second] = [0, 1].map(|height| Instruction::new(&file, Height(height)));
+    let open_journal = || Journal::open(&path, identity);
     let mut journal = open_journal().unwrap();
-    let mut commit_record = |record| {
-        journal.append_record(record).unwrap();
-        journal.commit_records().unwrap();
+    let mut commit_record = |instruction| {
+        journal
+            .commit_record(Record::Instruction(instruction))
+            .unwrap();
         fs::read(&path).unwrap()
     };
-    let signed = commit_record(Record::from_batch(0, &batch));
-    let expired = commit_record(Record::Expired { batch_index: 0 });
+    let committed = commit_record(first);
+    let extended = commit_record(second);
     drop(journal);
     let recover_state = |contents: &[u8]| {
         fs::remove_file(&path).unwrap();
         fs::write(&path, contents).unwrap();
         open_journal()
             .ok()
-            .map(|journal| journal.states()[0].clone())
+            .map(|journal| journal.contents().instruction)
     };
-    assert_eq!(recover_state(&expired), Some(BatchState::Unsent));
-    let tail = &expired[signed.len()..];
+    assert_eq!(recover_state(&extended), Some(Some(second)));
+    let tail = &extended[committed.len()..];
     for uncommitted in [&[][..], &tail[..9], tail, &[0; 100]] {
         assert_eq!(
-            recover_state(&[&signed, uncommitted].concat()),
-            Some(BatchState::Signed(batch.clone()))
+            recover_state(&[&committed, uncommitted].concat()),
+            Some(Some(first))
         );
     }
-    for offset in 1..signed.len() {
-        assert_eq!(recover_state(&signed[..offset]), None, "length {offset}");
-        let mut damaged = signed.clone();
+    for offset in 1..committed.len() {
+        assert_eq!(recover_state(&committed[..offset]), None, "length {offset}");
+        let mut damaged = committed.clone();
         damaged[offset] ^= 1;
         assert_eq!(recover_state(&damaged), None, "offset {offset}");
     }

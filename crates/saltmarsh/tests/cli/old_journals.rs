@@ -1,0 +1,246 @@
+//! Runs of releases 0.1.0 and 0.2.0 that were interrupted, or that ignored a reference column.
+
+use std::fs;
+
+use saltmarsh_client::{BatchId, generate_batch_id};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Batch, Encode, Transfer};
+use serde_json::json;
+
+use crate::payment_files::assert_paid_amount;
+use crate::sdk::load_participant;
+use crate::support::{Network, wait_until};
+
+const DAY_MS: u64 = 86_400_000;
+const COMMAND: &str = "transfer --file old/payments.csv";
+
+/// Row `i` pays `i + 1` minor units from account `i` to account 700.
+fn format_file(column_name: &str, rows: &[(usize, &str)]) -> String {
+    let format_row =
+        |(index, value): &(usize, &str)| format!("{index},700,0.0{},{value}\n", index + 1);
+    format!("payer,payee,amount,{column_name}\n") + &rows.iter().map(format_row).collect::<String>()
+}
+
+/// Writes the files of a run that signed two rows without references and was then killed.
+fn write_old_run(
+    network: &Network,
+    batch_id: BatchId,
+    column_name: &str,
+    values: [&str; 2],
+) -> Batch {
+    let participant = load_participant(network, 0);
+    let transfers: [Transfer; 2] = [build_transfer(0, 700, 1), build_transfer(1, 700, 2)];
+    let batch = participant.sign_transfers(batch_id, &transfers).unwrap();
+    let encoding: String = batch
+        .encoding()
+        .iter()
+        .map(|byte| format!("{byte:02x}"))
+        .collect();
+    let record =
+        json!({ "signed": { "batch_index": 0, "batch_id": batch_id, "encoding": encoding } })
+            .to_string();
+    let mut journal = b"SM1:PAYJ".to_vec();
+    participant
+        .client()
+        .genesis()
+        .network_id()
+        .encode(&mut journal);
+    participant.id().encode(&mut journal);
+    saltmarsh_crypto::hash_parts(&[
+        b"SM1:PAYF",
+        &transfers[0].to_bytes(),
+        &transfers[1].to_bytes(),
+    ])
+    .encode(&mut journal);
+    (record.len() as u64).encode(&mut journal);
+    crc32fast::hash(format!("SM1:PAYJ{record}").as_bytes()).encode(&mut journal);
+    journal.extend(record.bytes());
+    let [first, second] = values;
+    let results = format!(
+        "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,{column_name}\n\
+         2,unknown,,0,700,1,,,,,,{first}\n3,unknown,,1,700,2,,,,,,{second}\n"
+    );
+    fs::create_dir_all(network.get_path("old")).unwrap();
+    for (name, contents) in [
+        (
+            "csv",
+            format_file(column_name, &[(0, first), (1, second)]).into_bytes(),
+        ),
+        ("csv.journal", journal),
+        ("results.csv", results.into_bytes()),
+    ] {
+        fs::write(network.get_path(&format!("old/payments.{name}")), contents).unwrap();
+    }
+    batch
+}
+
+async fn execute_batch(network: &Network, batch: &Batch) {
+    load_participant(network, 0)
+        .client()
+        .submit_batch(batch)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn pays_a_sorted_copy_once_although_the_old_run_ignored_its_references() {
+    let uuids = [
+        "8a562c67-ca16-48ba-b074-65581be6f001",
+        "8a562c67-ca16-48ba-b074-65581be6f002",
+        "8a562c67-ca16-48ba-b074-65581be6f003",
+    ];
+    for (name, [first, second, third]) in [
+        ("Payment Reference", uuids),
+        ("Payment Order UETR", uuids),
+        ("EndToEndId", ["E2E-0001", "E2E-0002", "E2E-0003"]),
+        ("Invoice", ["0017", "0018", "0019"]),
+    ] {
+        let network = Network::start(1);
+        execute_batch(
+            &network,
+            &write_old_run(&network, generate_batch_id(), name, [first, second]),
+        )
+        .await;
+        network
+            .run_command("import-journals old")
+            .assert_result(0, "Imported 1 journals");
+        fs::write(
+            network.get_path("copy.csv"),
+            format_file(name, &[(2, third), (1, second), (0, first)]),
+        )
+        .unwrap();
+        fs::write(
+            network.get_path("mapping.toml"),
+            format!("columns.{name:?} = 'reference'"),
+        )
+        .unwrap();
+        let report = network.get_json("transfer --file copy.csv --mapping mapping.toml");
+        assert_eq!(report["rows"]["already_paid_count"], 2, "{name}");
+        for _ in 0..2 {
+            let report = network.get_json(&format!("{COMMAND} --mapping mapping.toml"));
+            assert_eq!(report["previously_final_count"], 2, "{name}");
+        }
+        assert_paid_amount(&network, 6);
+    }
+}
+
+#[tokio::test]
+async fn attaches_no_old_receipt_to_a_row_with_other_details() {
+    let uuid = "8a562c67-ca16-48ba-b074-65581be6f001";
+    let network = Network::start(1);
+    for (name, values, changed_value) in [
+        ("Note", ["January", "January"], "February"),
+        ("EndToEndId", ["E2E-1", "E2E-2"], "E2E-3"),
+        ("Payment Reference", [uuid, ""], &uuid.replace('8', "9")),
+    ] {
+        execute_batch(
+            &network,
+            &write_old_run(&network, generate_batch_id(), name, values),
+        )
+        .await;
+        let text = format_file(name, &[(0, changed_value), (1, values[1])]);
+        fs::write(network.get_path("old/payments.csv"), text).unwrap();
+        network
+            .run_command(COMMAND)
+            .assert_result(1, "dates, notes or titles changed");
+        fs::remove_file(network.get_path("old/payments.results.csv")).unwrap();
+        network
+            .run_command(COMMAND)
+            .assert_result(1, "dates, notes or titles changed");
+    }
+    network
+        .run_command("import-journals old")
+        .assert_result(1, "payments.results.csv is missing");
+    fs::write(
+        network.get_path("old/sorted.csv"),
+        format_file("Note", &[(1, ""), (0, "")]),
+    )
+    .unwrap();
+    network
+        .run_command("transfer --file old/sorted.csv")
+        .assert_result(1, "exactly the same payments");
+}
+
+#[test]
+fn pays_the_rows_of_an_expired_batch() {
+    let network = Network::start(1);
+    write_old_run(
+        &network,
+        BatchId::new(generate_batch_id().timestamp_ms() - DAY_MS, [1; 10]),
+        "note",
+        ["a", "b"],
+    );
+    for expected in [0, 2] {
+        assert_eq!(
+            network.get_json(COMMAND)["previously_final_count"],
+            expected
+        );
+    }
+    assert_paid_amount(&network, 3);
+}
+
+#[tokio::test]
+async fn does_not_pay_the_rows_of_a_batch_whose_blocks_are_pruned() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.node_config.storage.max_payload_bytes = Some(0);
+    });
+    network.start_validators();
+    let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
+    execute_batch(&network, &batch).await;
+    wait_until(|| {
+        let output = network.run_command(&format!("batch {} --json", batch.key().id));
+        (output.stdout + &output.stderr).contains("history_pruned")
+    });
+    fs::write(
+        network.get_path("old/copy.csv"),
+        format_file("EndToEndId", &[(1, "B"), (2, "C"), (0, "A")]),
+    )
+    .unwrap();
+    for name in ["payments", "copy"] {
+        let command =
+            format!("transfer --file old/{name}.csv --timeout-s 10 --accept-pruned-history");
+        network
+            .run_command(&command)
+            .assert_result(4, "have pruned");
+        let results =
+            fs::read_to_string(network.get_path(&format!("old/{name}.results.csv"))).unwrap();
+        assert_eq!(results.matches(",unknown,").count(), 2);
+    }
+    assert_paid_amount(&network, 6);
+}
+
+#[test]
+fn pays_the_rows_of_a_batch_from_the_future_only_after_a_key_rotation() {
+    let network = Network::start(1);
+    write_old_run(
+        &network,
+        BatchId::new(generate_batch_id().timestamp_ms() + DAY_MS, [1; 10]),
+        "note",
+        ["a", "b"],
+    );
+    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    network
+        .run_command("key generate --output participants/new.key")
+        .assert_result(0, "Wrote");
+    fs::write(
+        network.get_path("new.toml"),
+        config.replace("0.key", "new.key"),
+    )
+    .unwrap();
+    let command_with_new_key = format!("{COMMAND} --config new.toml");
+    for command in [COMMAND, &command_with_new_key] {
+        network
+            .run_command(command)
+            .assert_result(4, "was signed with the future time");
+    }
+    network.get_json("participant rotate-key --public-key participants/new.key.pub");
+    assert_eq!(
+        network.get_json(&command_with_new_key)["rows"]["settled_count"],
+        2
+    );
+    assert_eq!(
+        network.get_balance(700),
+        crate::support::INITIAL_BALANCE + 3
+    );
+}
