@@ -3,6 +3,8 @@
 The ledger deduplicates a batch ID only, and an ID is valid for 60 s. A file must be safe to run again
 days later. The options below were compared by analysis; only the chosen ones were built.
 
+## Releases 0.1.0 and 0.2.0
+
 **Batch IDs.** IDs derived from the file's hash need no journal, but an ID contains its signing time,
 and two identical payrolls would collide. IDs are therefore random and journaled before use. Final
 results are journaled too, so a finished file does not depend on history that validators may prune.
@@ -77,3 +79,38 @@ The remaining profile is flat: SQLite's searches take about a quarter. A slow `-
 blamed on SQLite compiling its query per bound value, but enabling its plan stability changed nothing
 (4.5 to 4.6 s against 4.7 to 4.9 s for 20,000 rows, debug build). The search for a split amount was
 building errors with backtraces; skipping it for non-numbers gave 0.7 s against 5.1 to 5.4 s.
+
+## Mappings instead of word lists
+
+The word lists failed in both directions. New files with `Approval Status` = `Rejected`, `Do Not Pay` = `X`,
+`Credit Note` or the title `All amounts in US dollars` were paid, while 8 of 15 ordinary exports were refused,
+against 3 before the lists. The guess above, that refusing every unknown column is unusable, was wrong once
+the refusal drafts the answer. A draft never suggests `ignore`, because users would save it unread.
+Finding mappings automatically beside the input was rejected: a stray file would change what is paid.
+Treating digits in titles as wildcards was rejected too, because `Amounts x 1` would match `Amounts x 1000`.
+
+148 generated variants of two exports, one with a mapping, gave no wrong amount and no crash. They found
+that decomposed Unicode changed a text reference, which is now normalized, and that a payment with a damaged
+amount was drafted as a footer. Titles and added columns are refused by design.
+
+**Text references** recur more often than UUIDs: `Reference` = `Rent` would be paid in the first month only.
+Text therefore needs a mapping, except under `EndToEndId`, and a repeated one is compared with the earlier
+results file. A hash of each row's details in the record would cover other directories, but double its size.
+
+**Changed details.** The digest of the transfers took next month's equal payroll for a resaved file. The journal
+now also has a digest of the other values. A reformatted date then needs an option; parsing dates in ignored
+columns would need the guesses that mappings removed.
+
+**`1.25` cut from `1.250,00`** has all its decimals. A last separator now counts as decimal only if the
+delimiter or an earlier row confirms it, and nothing contradicts it.
+
+## On the outbox
+
+Keeping the signed-batch journal for rows without references would have kept a second sender. They get
+generated references instead, and the journal shrinks to one record. Deriving them from the file's digest
+would need no journal, but an equal payroll in a new directory would be reported as paid. They are a random
+prefix plus the row index, so they are adjacent in the record's index.
+
+An old run's ignored reference column survives only in its results file, and which column that is may be
+decided by a mapping written after the import. Every column of unique values is therefore imported, keyed
+together with the payer, payee and amount so that it cannot conflict with an unrelated reference.
