@@ -68,8 +68,11 @@ impl IntoException for OutboxError {
             Self::Submit(cause) => return cause.into_exception(),
             Self::NilReference => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
             Self::Conflict { receipt, .. } => ("ReferenceConflictError", "reference_conflict", receipt.map(|receipt| receipt.batch_key)),
-            Self::HistoryPruned { .. } => ("OutboxError", "history_pruned", None),
+            Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
+            Self::Pending(_) => ("UnresolvedError", "unresolved", None),
+            Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
+            Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),
         };
         build_exception(class_name, code, self, key)

@@ -27,7 +27,6 @@ mod participant_filter;
 mod pool;
 mod proofs;
 mod reads;
-pub mod record;
 mod reference;
 mod retry;
 mod statement;
@@ -43,7 +42,7 @@ pub use observer::{Exchange, Observer};
 pub use options::{ClientOptions, EndpointOptions, read_genesis};
 pub use participant::{Participant, TransferReceipt};
 pub use proofs::CheckedProof;
-pub use reference::parse_reference;
+pub use reference::{normalize_number, parse_reference};
 pub use saltmarsh_api::{self as api, Cursor, Execution};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{

@@ -5,13 +5,24 @@ use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
 /// Returns the reference that `text` spells if it is a UUID. Any other text becomes the UUID of
-/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(text))`.
+/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(normalize_number(text)))`.
 pub fn parse_reference(text: &str) -> Reference {
     Reference(Uuid::try_parse(text).unwrap_or_else(|_| {
-        let text: String = text.nfkc().collect();
+        let text: String = normalize_number(text).nfkc().collect();
         let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
         Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
     }))
+}
+
+/// Returns a spelling of `text` that does not change when a spreadsheet saves it again, as `007`
+/// becomes `7` or `7.0`.
+pub fn normalize_number(text: &str) -> &str {
+    let digits = text.strip_suffix(".0").unwrap_or(text);
+    // A UUID without hyphens can consist of decimal digits.
+    match digits.bytes().all(|byte| byte.is_ascii_digit()) && digits.len() != 32 {
+        true => digits.trim_start_matches('0'),
+        false => text,
+    }
 }
 
 #[cfg(test)]
@@ -30,6 +41,7 @@ mod tests {
         ] {
             assert_eq!(parse_reference(text).to_string(), expected, "{text}");
         }
+        assert_eq!(parse_reference("007"), parse_reference("7.0"));
         assert_eq!(
             parse_reference("Mu\u{308}ller\u{a0}1"),
             parse_reference("Müller 1")

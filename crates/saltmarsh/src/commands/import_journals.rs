@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use super::transfer::OutboxArguments;
 use crate::connection::ConnectionArguments;
-use crate::payment_file::{check_journal_headers, import_journals, open_record};
+use crate::payment_file::import_directory;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,14 +19,17 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let participant = arguments.connection.build_participant()?;
-    let mut record = open_record(&participant, &arguments.directories[0])?;
+    // An import pays nothing, so it needs no complete history.
+    let outbox_arguments = OutboxArguments {
+        accept_pruned_history: true,
+    };
+    let outbox = outbox_arguments.open_outbox(&participant).await?;
     for directory in &arguments.directories {
-        let journal_count = import_journals(&mut record, &participant, directory)?;
-        check_journal_headers(directory)?;
+        let journal_count = import_directory(&outbox, &participant, directory).await?;
         print_line!(
             "Imported {journal_count} journals from {}",
             directory.display()
         )?;
     }
-    Ok(())
+    Ok(outbox.close().await?)
 }

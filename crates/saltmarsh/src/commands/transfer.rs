@@ -60,7 +60,12 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     if let Some(path) = &payment_file.file {
         let participant = payment.connection.build_participant()?;
         return payment_file
-            .pay_file(path, &participant, payment.output)
+            .pay_file(
+                path,
+                &participant,
+                payment.outbox.build_options(),
+                payment.output,
+            )
             .await;
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
@@ -86,13 +91,16 @@ pub struct OutboxArguments {
 
 impl OutboxArguments {
     /// The outbox is not durable, so that a command pays only what it was asked to.
-    pub async fn open_outbox(&self, participant: &Participant) -> Result<Outbox> {
-        let options = OutboxOptions {
+    fn build_options(&self) -> OutboxOptions {
+        OutboxOptions {
             is_durable: false,
             accept_pruned_history: self.accept_pruned_history,
             ..OutboxOptions::default()
-        };
-        Ok(Outbox::open(participant.clone(), options).await?)
+        }
+    }
+
+    pub async fn open_outbox(&self, participant: &Participant) -> Result<Outbox> {
+        Ok(Outbox::open(participant.clone(), self.build_options()).await?)
     }
 }
 

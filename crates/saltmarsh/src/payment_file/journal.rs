@@ -43,7 +43,7 @@ impl_struct_codec!(Identity {
 });
 
 impl Identity {
-    pub fn belongs_to(&self, participant: &Participant) -> bool {
+    fn belongs_to(&self, participant: &Participant) -> bool {
         self.participant == participant.id()
             && self.network_id == *participant.client().genesis().network_id()
     }
@@ -266,6 +266,16 @@ impl Journal {
                 )
             })?,
         };
+        let Identity {
+            network_id,
+            participant,
+            ..
+        } = contents.identity;
+        ensure!(
+            (network_id, participant) == (identity.network_id, identity.participant),
+            "{} belongs to participant {participant} of network {network_id}; use that configuration",
+            path.display()
+        );
         // A killed process may have left its last header in the page cache only.
         file.sync_data()?;
         sync_parent_directory(path)?;

@@ -4,10 +4,9 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use saltmarsh_client::parse_reference;
+use saltmarsh_client::{normalize_number, parse_reference};
 use saltmarsh_types::{AccountId, Reference, Transfer};
 
-use super::amount::is_digits;
 use super::columns::Columns;
 use super::input::LedgerFacts;
 use super::mapping::{Role, contains_value, normalize_name};
@@ -183,8 +182,7 @@ pub fn is_absent_reference(field: &str) -> bool {
     field.is_empty() || field.eq_ignore_ascii_case(ABSENT_REFERENCE)
 }
 
-/// Returns a spelling of `field` that does not change when a spreadsheet saves the file again, as
-/// `007` becomes `7` or `7.0`.
+/// Returns [`normalize_number`] of `field`, or fails if an export has damaged it.
 pub fn normalize_reference(field: &str) -> Result<&str> {
     ensure!(
         !field
@@ -198,12 +196,7 @@ pub fn normalize_reference(field: &str) -> Result<&str> {
             && field.replace(',', ".").parse::<f64>().is_ok()),
         "reference {field:?} is in scientific notation, which spreadsheets round; export the column as text"
     );
-    let digits = field.strip_suffix(".0").unwrap_or(field);
-    // A UUID without hyphens can consist of decimal digits.
-    Ok(match is_digits(digits) && digits.len() != 32 {
-        true => digits.trim_start_matches('0'),
-        false => field,
-    })
+    Ok(normalize_number(field))
 }
 
 /// Programs write the nil and the max UUID for "no value". Paying one once would skip every later payment.

@@ -308,13 +308,6 @@ fn lock_journal(
     }
     let journal = Journal::open(&path, build_identity(participant, file))?;
     let contents = journal.contents();
-    ensure!(
-        contents.identity.belongs_to(participant),
-        "{} belongs to participant {} of network {}; use that configuration",
-        path.display(),
-        contents.identity.participant,
-        contents.identity.network_id
-    );
     let is_referenced =
         contents.has_only_own_references() && file.count_references() == file.transfers.len();
     if !contents.matches_file(file) {

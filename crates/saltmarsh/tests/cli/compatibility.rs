@@ -283,3 +283,17 @@ fn pays_no_reference_of_release_0_2_0_again() {
     fixture.assert_balance(702, INITIAL_BALANCE + 110);
     fixture.assert_balance(703, INITIAL_BALANCE + 15);
 }
+
+#[test]
+fn pays_no_text_reference_that_release_0_2_0_ignored_again() {
+    let fixture = Fixture::start("0.2.0");
+    let text = fixture.read_file("text-references.csv");
+    let mut lines: Vec<_> = text.split_inclusive('\n').collect();
+    lines[1..].reverse();
+    fs::write(fixture.directory.join("sorted.csv"), lines.concat()).unwrap();
+    for name in ["sorted", "text-references"] {
+        let report = fixture.get_json(&format!("transfer --file {name}.csv"));
+        assert_eq!(report["previously_final_count"], 2);
+    }
+    fixture.assert_balance(704, INITIAL_BALANCE + 150);
+}

@@ -385,6 +385,8 @@ fn journal_ignores_an_interrupted_commit_and_detects_all_other_damage() {
         assert_eq!(recover_state(&committed[..offset]), None, "length {offset}");
         let mut damaged = committed.clone();
         damaged[offset] ^= 1;
-        assert_eq!(recover_state(&damaged), None, "offset {offset}");
+        // The instruction supersedes the digest in the header.
+        let expected = (44..76).contains(&offset).then_some(Some(first));
+        assert_eq!(recover_state(&damaged), expected, "offset {offset}");
     }
 }
