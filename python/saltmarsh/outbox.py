@@ -71,8 +71,8 @@ class Outbox:
             raise RuntimeError("the outbox belongs to another event loop")
         request_id = next(self._request_ids)
         self._native.start_payment(request_id, transfer)
-        future = self._futures[request_id] = self._loop.create_future()
-        return await future
+        self._futures[request_id] = self._loop.create_future()
+        return await self._futures[request_id]
 
     async def find_payment(self, reference: UUID | str) -> PaymentReceipt | None:
         """Return the settled payment of `reference`, or else its latest rejection. Pay nothing."""
@@ -89,7 +89,9 @@ class Outbox:
         receipt = Receipt(
             outcome, self._participant_id, _parse_batch_id(batch_id), index, height, timestamp_ms
         )
-        return PaymentReceipt(Transfer(payer, payee, amount, UUID(int=reference)), receipt, is_repeated)
+        return PaymentReceipt(
+            Transfer(payer, payee, amount, UUID(int=reference)), receipt, is_repeated
+        )
 
     def _complete_futures(self) -> None:
         for request_id, result in self._native.take_results():

@@ -43,31 +43,58 @@ pub fn extract_transfers(transfers: &Bound<'_, PyAny>) -> PyResult<Vec<Transfer>
         .map(|(index, item)| {
             let name = format_args!("transfers[{index}]");
             let (transfer, reference) = split_transfer(&item?, name)?;
-            let reference = (!reference.is_none()).then(|| parse_argument(&format!("{name}.reference"), &reference.to_string()));
-            Ok(Transfer { reference: reference.transpose()?, ..transfer })
+            let reference = (!reference.is_none())
+                .then(|| parse_argument(&format!("{name}.reference"), &reference.to_string()));
+            Ok(Transfer {
+                reference: reference.transpose()?,
+                ..transfer
+            })
         })
         .collect()
 }
 
 /// Converts a `saltmarsh.Transfer` whose reference is a UUID or any text.
 pub fn extract_payment(transfer: &Bound<'_, PyAny>) -> PyResult<Payment> {
-    let (Transfer { payer, payee, amount, .. }, reference) = split_transfer(transfer, format_args!("transfer"))?;
-    Ok(Payment { reference: extract_reference(&reference, "transfer.reference")?, payer, payee, amount })
+    let (
+        Transfer {
+            payer,
+            payee,
+            amount,
+            ..
+        },
+        reference,
+    ) = split_transfer(transfer, format_args!("transfer"))?;
+    Ok(Payment {
+        reference: extract_reference(&reference, "transfer.reference")?,
+        payer,
+        payee,
+        amount,
+    })
 }
 
 pub fn extract_reference(value: &Bound<'_, PyAny>, name: &str) -> PyResult<Reference> {
     let Ok(text) = value.cast::<PyString>() else {
-        return value.to_string().parse().map_err(|_| PyTypeError::new_err(format!("{name} must be a UUID or a str, not {value:?}")));
+        return value.to_string().parse().map_err(|_| {
+            PyTypeError::new_err(format!("{name} must be a UUID or a str, not {value:?}"))
+        });
     };
     match text.to_str()?.trim() {
-        "" | "NOTPROVIDED" => Err(build_value_error(name, format_args!("{value:?} is a placeholder"))),
+        "" | "NOTPROVIDED" => Err(build_value_error(
+            name,
+            format_args!("{value:?} is a placeholder"),
+        )),
         text => Ok(parse_reference(text)),
     }
 }
 
 /// Returns the transfer without its reference, and the unconverted reference.
-fn split_transfer<'py>(item: &Bound<'py, PyAny>, name: Arguments<'_>) -> PyResult<(Transfer, Bound<'py, PyAny>)> {
-    let (payer, payee, amount, reference) = item.extract().map_err(|_| PyTypeError::new_err(format!("{name} is not a Transfer")))?;
+fn split_transfer<'py>(
+    item: &Bound<'py, PyAny>,
+    name: Arguments<'_>,
+) -> PyResult<(Transfer, Bound<'py, PyAny>)> {
+    let (payer, payee, amount, reference) = item
+        .extract()
+        .map_err(|_| PyTypeError::new_err(format!("{name} is not a Transfer")))?;
     let transfer = Transfer {
         payer: AccountId(extract_integer(&payer, name, "payer", u32::MAX.into())? as u32),
         payee: AccountId(extract_integer(&payee, name, "payee", u32::MAX.into())? as u32),
@@ -77,8 +104,14 @@ fn split_transfer<'py>(item: &Bound<'py, PyAny>, name: Arguments<'_>) -> PyResul
     Ok((transfer, reference))
 }
 
-fn extract_integer(value: &Bound<'_, PyAny>, name: Arguments<'_>, field: &str, limit: u64) -> PyResult<u64> {
-    let format_message = || format!("{name}.{field} must be an int from 0 to {limit}, not {value:?}");
+fn extract_integer(
+    value: &Bound<'_, PyAny>,
+    name: Arguments<'_>,
+    field: &str,
+    limit: u64,
+) -> PyResult<u64> {
+    let format_message =
+        || format!("{name}.{field} must be an int from 0 to {limit}, not {value:?}");
     match value.extract::<u64>() {
         _ if value.is_instance_of::<PyBool>() => Err(PyTypeError::new_err(format_message())),
         Ok(integer) if integer <= limit => Ok(integer),

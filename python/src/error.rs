@@ -67,7 +67,11 @@ impl IntoException for OutboxError {
         let (class_name, code, key) = match self {
             Self::Submit(cause) => return cause.into_exception(),
             Self::NilReference => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
-            Self::Conflict { receipt, .. } => ("ReferenceConflictError", "reference_conflict", receipt.map(|receipt| receipt.batch_key)),
+            Self::Conflict { receipt, .. } => (
+                "ReferenceConflictError",
+                "reference_conflict",
+                receipt.map(|receipt| receipt.batch_key),
+            ),
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
             Self::Pending(_) => ("UnresolvedError", "unresolved", None),

@@ -28,7 +28,12 @@ enum ResultFields {
 }
 
 fn convert_payment(payment: Payment) -> PaymentFields {
-    (payment.payer.0, payment.payee.0, payment.amount, payment.reference.0.as_u128())
+    (
+        payment.payer.0,
+        payment.payee.0,
+        payment.amount,
+        payment.reference.0.as_u128(),
+    )
 }
 
 fn convert_receipt(paid: PaymentReceipt) -> ReceiptFields {
@@ -56,7 +61,9 @@ impl ResultQueue {
     fn push_result(&self, request_id: u64, result: PaymentResult) {
         let mut results = self.results.lock().expect("no holder panics");
         if results.is_empty() {
-            (&self.writer).write_all(&[0]).expect("the socket is open and empty");
+            (&self.writer)
+                .write_all(&[0])
+                .expect("the socket is open and empty");
         }
         results.push((request_id, result));
     }
@@ -78,9 +85,15 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    fn spawn_request(&self, request_id: u64, request: impl Future<Output = PaymentResult> + Send + 'static) -> PyResult<()> {
+    fn spawn_request(
+        &self,
+        request_id: u64,
+        request: impl Future<Output = PaymentResult> + Send + 'static,
+    ) -> PyResult<()> {
         let queue = self.queue.clone();
-        self.executor.get_runtime()?.spawn(async move { queue.push_result(request_id, request.await) });
+        self.executor
+            .get_runtime()?
+            .spawn(async move { queue.push_result(request_id, request.await) });
         Ok(())
     }
 }
@@ -88,14 +101,27 @@ impl Outbox {
 #[pymethods]
 impl Outbox {
     #[new]
-    fn new(py: Python<'_>, participant: &Participant, state_directory: Option<PathBuf>, accept_pruned_history: bool) -> PyResult<Self> {
-        let options = OutboxOptions { state_directory, accept_pruned_history, ..OutboxOptions::default() };
+    fn new(
+        py: Python<'_>,
+        participant: &Participant,
+        state_directory: Option<PathBuf>,
+        accept_pruned_history: bool,
+    ) -> PyResult<Self> {
+        let options = OutboxOptions {
+            state_directory,
+            accept_pruned_history,
+            ..OutboxOptions::default()
+        };
         let executor = participant.executor.clone();
         let (reader, writer) = UnixStream::pair()?;
         let request = saltmarsh_client::outbox::Outbox::open(participant.inner.clone(), options);
         Ok(Self {
             inner: executor.block_on(py, request)?,
-            queue: Arc::new(ResultQueue { results: Mutex::default(), reader, writer }),
+            queue: Arc::new(ResultQueue {
+                results: Mutex::default(),
+                reader,
+                writer,
+            }),
             executor,
         })
     }
@@ -106,14 +132,20 @@ impl Outbox {
 
     fn start_payment(&self, request_id: u64, transfer: &Bound<'_, PyAny>) -> PyResult<()> {
         let (outbox, payment) = (self.inner.clone(), extract_payment(transfer)?);
-        self.spawn_request(request_id, async move { outbox.send_payment(payment).await })
+        self.spawn_request(
+            request_id,
+            async move { outbox.send_payment(payment).await },
+        )
     }
 
     /// The request ID of each payment is its index.
     fn take_resumed_payments(&self) -> PyResult<Vec<PaymentFields>> {
         (0..)
             .zip(self.inner.take_resumed_payments())
-            .map(|(request_id, (payment, pending))| self.spawn_request(request_id, pending).map(|()| convert_payment(payment)))
+            .map(|(request_id, (payment, pending))| {
+                self.spawn_request(request_id, pending)
+                    .map(|()| convert_payment(payment))
+            })
             .collect()
     }
 
@@ -122,18 +154,31 @@ impl Outbox {
             Ok(paid) => (request_id, ResultFields::Final(convert_receipt(paid))),
             Err(error) => (request_id, ResultFields::Failed(error.into_exception())),
         };
-        Ok(self.queue.take_results()?.into_iter().map(convert_result).collect())
+        Ok(self
+            .queue
+            .take_results()?
+            .into_iter()
+            .map(convert_result)
+            .collect())
     }
 
-    fn find_payment(&self, py: Python<'_>, reference: &Bound<'_, PyAny>) -> PyResult<Option<ReceiptFields>> {
+    fn find_payment(
+        &self,
+        py: Python<'_>,
+        reference: &Bound<'_, PyAny>,
+    ) -> PyResult<Option<ReceiptFields>> {
         let references = [extract_reference(reference, "reference")?];
-        let receipts = self.executor.block_on(py, self.inner.find_payments(&references))?;
+        let receipts = self
+            .executor
+            .block_on(py, self.inner.find_payments(&references))?;
         Ok(receipts[0].map(convert_receipt))
     }
 
     fn rotate_key(&self, py: Python<'_>, key_file: PathBuf) -> PyResult<()> {
         let new_key = read_secret_key(&key_file).map_err(build_config_error)?;
-        self.executor.block_on(py, self.inner.rotate_key(new_key)).map(drop)
+        self.executor
+            .block_on(py, self.inner.rotate_key(new_key))
+            .map(drop)
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
