@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use clap::Parser;
-use saltmarsh_sim::{Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport};
+use saltmarsh_sim::{
+    Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
+};
 use saltmarsh_types::Height;
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
@@ -58,6 +60,40 @@ fn timeout_far_below_the_round_trip_grows_until_blocks_are_final() {
             "{attack}: {report}"
         );
     }
+}
+
+/// A validator needs 1.4% of a core here, in bursts that 2% cannot serve within the timeouts.
+#[test]
+fn cpu_contention_amplifies_no_traffic_and_leaves_no_backlog() {
+    let report = run_scenario(
+        "withhold-votes --validators 31 --transfers-per-s 10000 --onset-s 0 --cpu-percent 2 \
+         --disturbance-start-s 5 --disturbance-end-s 15",
+    );
+    let timeline = report.format_timeline();
+    let [before, during, after] = [0..5, 5..15, 25..30].map(|seconds| &report.timeline[seconds]);
+    let get_max_latency = |seconds: &[SecondSummary]| {
+        seconds
+            .iter()
+            .map(|second| second.max_latency)
+            .max()
+            .unwrap()
+    };
+    assert!(
+        get_max_latency(during) > Duration::from_secs(2),
+        "{timeline}"
+    );
+    assert!(
+        get_max_latency(after) < Duration::from_secs(1),
+        "{timeline}"
+    );
+    let [normal_bytes, contended_bytes] = [before, during].map(|seconds| {
+        SecondSummary::compute_mean_usage(seconds)
+            .values()
+            .sum::<Usage>()
+            .sent_bytes
+    });
+    assert!(2 * contended_bytes <= 3 * normal_bytes, "{timeline}");
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
 }
 
 #[track_caller]

@@ -104,9 +104,15 @@ pub(super) struct Interface {
     ingress_idle_at: Duration,
     /// The time of the latest delivery that waits in the event queue.
     latest_delivery_at: Duration,
+    loss_probability: f64,
 }
 
 impl Cluster {
+    /// Makes the link of `node` lose packets with at least `probability`, in both directions.
+    pub fn set_loss_probability(&mut self, node: NodeIndex, probability: f64) {
+        self.network.interfaces[node].loss_probability = probability;
+    }
+
     fn get_wan(&self) -> &WanConfig {
         self.config.wan.as_ref().expect("only a WAN has flows")
     }
@@ -182,7 +188,8 @@ impl Cluster {
 
         let jitter = self.draw_time(|config| &config.message_delay) - self.time;
         let arrival_at = sent_at + round_trip / 2 + jitter;
-        let recovery_delay = self.draw_recovery_delay(segment.size_bytes, is_last, round_trip);
+        let recovery_delay =
+            self.draw_recovery_delay(flow, segment.size_bytes, is_last, round_trip);
         let state = self.get_flow_state(flow)?;
         let is_blocked = !state.blocked_segments.is_empty();
         let delayed_at = arrival_at + recovery_delay.unwrap_or_default();
@@ -204,11 +211,19 @@ impl Cluster {
     /// Returns the time that a segment loses if one of its packets is dropped.
     fn draw_recovery_delay(
         &mut self,
+        flow: Flow,
         size_bytes: usize,
         is_last: bool,
         round_trip: Duration,
     ) -> Option<Duration> {
-        let probability = Some(self.get_wan().loss_probability).filter(|&value| value > 0.0)?;
+        let probabilities = [flow.sender, flow.recipient]
+            .map(|node| self.network.interfaces[node].loss_probability);
+        let probability = Some(
+            probabilities
+                .into_iter()
+                .fold(self.get_wan().loss_probability, f64::max),
+        )
+        .filter(|&value| value > 0.0)?;
         let packet_count = size_bytes.div_ceil(PACKET_PAYLOAD_BYTES);
         let lost_index = (0..packet_count).rfind(|_| self.random.random_bool(probability))?;
         Some(if !is_last || lost_index + 1 < packet_count {

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
-use super::STARTUP_DURATION;
+use super::{STARTUP_DURATION, parse_percent};
 use crate::{Cluster, HostLoad, LinkState, NodeIndex};
 
+/// Two pauses that are this far apart do not delay the same block.
+const MIN_PAUSE_DISTANCE: Duration = Duration::from_secs(1);
 const RANDOM_PAUSE_DURATION_MS: RangeInclusive<u64> = 50..=400;
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -29,7 +31,7 @@ pub struct Disturbances {
     /// The duration of each pause [default: 50 to 400]
     #[arg(long, requires = "pause_interval_ms")]
     pub pause_duration_ms: Option<u64>,
-    /// Pause at most one validator at a time, and not the leader
+    /// Never pause the leader, and leave at least 1 s between two pauses
     #[arg(long = "pause-one-voter", requires = "pause_interval_ms")]
     pub pauses_one_voter: bool,
     /// The duration of each disk sync [default: 2]
@@ -41,6 +43,9 @@ pub struct Disturbances {
     /// Apply --disk-sync-ms and --cpu-percent only to the validator that leads when they start
     #[arg(long = "disturb-leader")]
     pub disturbs_only_leader: bool,
+    /// The share of packets that one honest validator other than the leader loses
+    #[arg(long, default_value_t = 0.0, value_parser = parse_percent)]
+    pub voter_loss_percent: f64,
     /// Stall the links between the two halves of the validators
     #[arg(long = "partition")]
     pub has_partition: bool,
@@ -94,7 +99,7 @@ impl DisturbanceSchedule {
         let lacks_leader = is_due && self.options.disturbs_only_leader && leader.is_none();
         if is_due != self.is_active && !lacks_leader {
             self.is_active = is_due;
-            self.apply_conditions(cluster, leader);
+            self.apply_conditions(cluster, honest_nodes, leader);
         }
         if let Some(interval_ms) = self.options.pause_interval_ms
             && self.is_active
@@ -106,13 +111,31 @@ impl DisturbanceSchedule {
         }
     }
 
-    fn apply_conditions(&self, cluster: &mut Cluster, leader: Option<NodeIndex>) {
+    fn apply_conditions(
+        &mut self,
+        cluster: &mut Cluster,
+        honest_nodes: &[NodeIndex],
+        leader: Option<NodeIndex>,
+    ) {
         let options = self.options;
         let load = HostLoad {
             disk_sync: options.disk_sync_ms.map(Duration::from_millis),
             core_share: options.cpu_percent.map(|percent| percent / 100.0),
         };
+        let voters = honest_nodes
+            .iter()
+            .filter(|&&node| self.is_active && Some(node) != leader);
+        let lossy_node = voters.choose(&mut self.random);
         for node in cluster.list_nodes() {
+            let is_lossy = lossy_node == Some(&node);
+            cluster.set_loss_probability(
+                node,
+                if is_lossy {
+                    options.voter_loss_percent / 100.0
+                } else {
+                    0.0
+                },
+            );
             let is_loaded =
                 self.is_active && (!options.disturbs_only_leader || leader == Some(node));
             cluster.set_host_load(node, if is_loaded { load } else { HostLoad::default() });
@@ -135,13 +158,15 @@ impl DisturbanceSchedule {
         let random_ms = self.random.random_range(RANDOM_PAUSE_DURATION_MS);
         let duration = Duration::from_millis(self.options.pause_duration_ms.unwrap_or(random_ms));
         let is_excluded = self.options.pauses_one_voter
-            && (cluster.get_leader(node).is_none_or(|leader| leader == node)
-                || !self.resume_times.is_empty());
+            && cluster.get_leader(node).is_none_or(|leader| leader == node);
         if !is_excluded && !cluster.is_paused(node) {
             cluster.pause_node(node);
             self.resume_times
                 .insert(node, cluster.get_time() + duration);
             self.pause_count += 1;
+            if self.options.pauses_one_voter {
+                self.next_pause_at += duration + MIN_PAUSE_DISTANCE;
+            }
         }
     }
 }

@@ -1,0 +1,137 @@
+//! The requirements for leaders and time that single attacks do not cover.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use clap::Parser;
+use saltmarsh_consensus::Body;
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Scenario, ScenarioReport, WanConfig};
+use saltmarsh_types::Height;
+
+fn run_scenario(arguments: &str) -> ScenarioReport {
+    let defaults = "scenario --validators 13 --onset-s 0 --transfers-per-s 500";
+    Scenario::parse_from(defaults.split(' ').chain(arguments.split(' '))).run()
+}
+
+/// The faulty validators suspect and nullify every honest leader, so each honest vote is needed.
+#[test]
+fn accused_honest_leader_keeps_its_term_while_one_voter_pauses() {
+    for interval_ms in [400, 50] {
+        let report = run_scenario(&format!(
+            "nullify --block-interval-ms {interval_ms} --term-duration-ms 10000 \
+             --pause-interval-ms 300 --pause-duration-ms 400 --pause-one-voter"
+        ));
+        assert!(
+            report.pause_count > 20 && report.get_faulty_leader_share() < 0.9,
+            "{report}"
+        );
+        assert_eq!(
+            report.count_failed_honest_terms(),
+            0,
+            "{interval_ms}: {report}"
+        );
+    }
+}
+
+#[test]
+fn accused_honest_leader_keeps_its_term_while_one_voter_loses_packets() {
+    let reports = (0..4).map(|seed| {
+        run_scenario(&format!(
+            "nullify --voter-loss-percent 5 --duration-s 30 --seed {seed}"
+        ))
+    });
+    let mut honest_share = 0.0;
+    for report in reports {
+        assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+        honest_share += 1.0 - report.get_faulty_leader_share();
+    }
+    assert!(honest_share > 0.5, "{honest_share}");
+}
+
+/// About 500 terms give a standard deviation of 2%.
+#[test]
+fn faulty_validators_lead_for_at_most_half_of_the_time() {
+    let report = run_scenario(
+        "raise-alert --validators 7 --duration-s 4000 --term-duration-ms 8000 \
+         --block-interval-ms 1000 --transfers-per-s 1",
+    );
+    assert!(
+        (0.2..=0.5).contains(&report.get_faulty_leader_share()),
+        "{report}"
+    );
+}
+
+/// An hour has 60 terms of the default duration.
+#[test]
+fn no_one_of_151_validators_leads_more_than_6_of_60_terms() {
+    let report = run_scenario(
+        "none --validators 151 --term-duration-ms 100 --duration-s 20 --transfers-per-s 1",
+    );
+    let mut term_counts = BTreeMap::<_, usize>::new();
+    for term in &report.terms[..60] {
+        *term_counts.entry(term.leader).or_default() += 1;
+    }
+    assert!(
+        term_counts.values().all(|&count| count <= 6),
+        "{term_counts:?}"
+    );
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+}
+
+#[test]
+fn failure_of_the_most_likely_leaders_stops_finality_for_less_than_5_s() {
+    for attack in ["next-leaders", "paused-next-leaders"] {
+        for seed in 0..3 {
+            let report = run_scenario(&format!(
+                "{attack} --validators 31 --onset-s 1 --duration-s 10 --seed {seed}"
+            ));
+            assert!(
+                report.count_failed_faulty_terms() > 0,
+                "{attack} {seed}: {report}"
+            );
+            assert!(
+                report.network_gap < Duration::from_secs(5),
+                "{attack} {seed}: {report}"
+            );
+        }
+    }
+}
+
+/// Without its peers' entries, each validator wins its own lottery.
+#[test]
+fn rotation_takes_over_if_no_lottery_has_a_common_winner() {
+    let mut config = ClusterConfig::new(7);
+    config.genesis.parameters.term_duration_ms = 1000;
+    let mut cluster = Cluster::new(config);
+    cluster.add_filter(|envelope| match envelope.payload.get_body() {
+        Some(Body::LotteryEntry(_)) => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    cluster.start_all_nodes();
+    for height in (1..=20).map(Height) {
+        cluster.wait_for_height(Duration::from_secs(15), &[0], height);
+    }
+    assert!(cluster.coverage().get_count("path/leader_disagreement") > 0);
+}
+
+#[test]
+fn smallest_timing_parameters_do_not_stop_the_chain() {
+    for (view_timeout_ms, term_duration_ms, block_interval_ms) in [
+        (10, 60_000, 400),
+        (600, 1, 400),
+        (600, 60_000, 0),
+        (10, 1, 0),
+    ] {
+        let mut config = ClusterConfig::new(4);
+        config.wan = Some(WanConfig::default());
+        let parameters = &mut config.genesis.parameters;
+        parameters.view_timeout_ms = view_timeout_ms;
+        parameters.term_duration_ms = term_duration_ms;
+        parameters.block_interval_ms = block_interval_ms;
+        let mut cluster = Cluster::new(config);
+        (1..4).for_each(|node| cluster.start_node(node));
+        for height in (1..=100).map(Height) {
+            cluster.wait_for_height(Duration::from_secs(15), &[1, 2, 3], height);
+        }
+    }
+}
