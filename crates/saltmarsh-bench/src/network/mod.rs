@@ -85,7 +85,7 @@ impl Network {
             endpoints,
             // Participants get their own shares of the API, as in production. Also, a validator
             // cannot find the local user of a connection that passes through the emulator.
-            has_loopback_tokens: placement.is_none(),
+            has_loopback_tokens: true,
             network_name: "benchmark".into(),
             timestamp_ms: get_unix_ms()
                 .checked_sub(history_duration_ms)
