@@ -6,7 +6,7 @@ after a handler has returned, what serde buffers, and the order of the blocking 
 Release builds with one validator, one run each, on a 32-core machine that other work loaded. The idle
 RSS is 22 to 25 MiB.
 
-| Input | 0.1.0 | Now |
+| Input | 0.1.0 | 0.2.0 |
 |---|---|---|
 | 50 HTTP/2 connections with a zero window and 16,384 GETs each | 658 MiB, growing with each connection | 83 MiB |
 | Two 12.4 MB JSON bodies of nested arrays | 1,608 MiB | 50 MiB |
@@ -44,7 +44,7 @@ alternating runs at a load average near 60:
 | | API thread, µs per batch | p50, ms | p99, ms |
 |---|---|---|---|
 | 0.1.0 | 64, 66, 59 | 235, 236, 233 | 435, 435, 430 |
-| Now | 77, 69, 65 | 237, 250, 248 | 433, 446, 459 |
+| 0.2.0 | 77, 69, 65 | 237, 250, 248 | 433, 446, 459 |
 
 The profile has no single cause. A repeated linear search of the block, about 1.5% of the thread, was
 removed afterwards. Waiting requests are no longer woken by blocks that lack their batch, which should
@@ -53,12 +53,51 @@ gain at short block intervals; that is not measured.
 A first comparison with `saltmarsh-bench` showed 7 to 24 s of API thread time instead of 4 s. It compared
 different clients: the newer one requested claims, and under the machine's overload repeated most batches.
 
-## An API without tokens
+## Input that the HTTP/2 library expands
 
-A generated token would have broken every documented `curl` command. The kernel knows the user of a loopback
-socket, so the API asks it with one `sock_diag` request per connection. Reading `/proc/net/tcp` is only the
-fallback, because its cost grows with the sockets of the machine. Root is not exempt, because proxies and
-port forwarders often run as root.
+0.2.0 charged bytes and requests, and missed two costs. h2 queues decoded trailers until someone reads them,
+about 130 KB for 1,800 bytes of input. A `SETTINGS` frame of 15 bytes visits every open stream. Neither needed a token.
+
+| Option | Result |
+|---|---|
+| Parse frames in front of h2, with a cost for each type | Not built. The next costly frame would be missed again. |
+| Raise `SETTINGS_MAX_CONCURRENT_STREAMS` after authentication | hyper and h2 cannot change it on an open connection. |
+| One lifetime budget of bytes and requests before the first valid token | Chosen. It bounds every kind of input. |
+| With a token: end a turn after 1 ms, and read every request to its end | Chosen. Neither depends on the frame type. |
+
+Wrong guess: that returning `Pending` after each anonymous read makes the library dispatch all parsed requests.
+It reads again after each one, so 133 requests passed a budget of 40. The next read now waits until the
+library has returned to its task.
+
+Release builds, three alternating runs at a load average of 20 to 50. One client opens 16,000 streams and
+alternates the initial window, and reconnects when it is closed.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Median health check without that client, ms | 0.9, 1.1, 1.1 | 0.9, 0.9, 0.8 |
+| The client has no token, ms | 1,199, 721, 767 | 0.9, 1.0, 0.8 |
+| It has a token, which 0.2.0 ignores on this route, ms | 727, 645, 736 | 6.9, 9.6, 7.0 |
+| API thread per refused POST of 800 bytes, µs | 24, 62, 63 | 46, 74, 58 |
+| The same for 30,000 bytes, which the library now reads 256 at a time, µs | 37, 64, 92 | 53, 97, 89 |
+
+The last two rows are noisy; they suggest a cost of 10 to 15 µs. Trailers on 4,000 streams added 506 MiB to
+0.2.0 with a bound of 256 MiB.
+
+## An API without a file of tokens
+
+0.2.0 asked the kernel for the user of each loopback socket, so that `curl` needed no token. That identifies a
+proxy and not its client, and a user namespace maps all other users to one ID. For a socket that had closed, it
+fell back to `/proc/net/tcp`: after a pause with 4,000 abandoned connections, a health check had no response in 120 s.
+
+A token file that only its owner can read replaces it, like Bitcoin Core's cookie. Unlike that cookie it survives
+restarts, because clients read it once and must outlive a validator's restart. It is in the key directory, which
+survives a replaced data disk. Monitoring routes need no token on loopback, since every local user could read them before.
+
+## Slow start on API connections
+
+A response of 102 KB after 2 s of silence took 407 ms with CUBIC and 155 ms with BBR, at a round trip of 100 ms.
+No socket option disables the restart of slow start. BBR's pacing delays other messages (`transport.md`), so
+the API selects it only on a host where `tcp_slow_start_after_idle` is on. That choice has not been measured on a WAN.
 
 ## Requests that wake together
 
