@@ -68,9 +68,11 @@ impl NodeError {
             | Self::Engine(
                 EngineError::ForeignVote { .. } | EngineError::UnfinishedRestart { .. },
             )
-            | Self::Storage(StorageError::Locked { .. } | StorageError::Mismatch { .. }) => {
-                CONFIG_ERROR
-            }
+            | Self::Storage(
+                StorageError::Locked { .. }
+                | StorageError::Mismatch { .. }
+                | StorageError::NewerFormat { .. },
+            ) => CONFIG_ERROR,
             Self::Engine(_) | Self::Restart(_) | Self::Storage(StorageError::Corrupt { .. }) => {
                 DATA_ERROR
             }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use saltmarsh_types::Height;
+use saltmarsh_types::{DecodeError, Height};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -25,7 +25,14 @@ pub enum StorageError {
     Corrupt { path: String, reason: String },
     #[error("data directory {path} is in use by another process")]
     Locked { path: String },
-    /// An intact file belongs to another network, validator or format version.
+    /// An intact file has a version or a type that this build does not know.
+    #[error("{path} has {field} {value}, which a later release wrote; install that release")]
+    NewerFormat {
+        path: String,
+        field: &'static str,
+        value: u64,
+    },
+    /// An intact file belongs to another network or validator.
     #[error("{path} has {field} {actual}; expected {expected}")]
     Mismatch {
         path: String,
@@ -76,6 +83,22 @@ impl StorageError {
             path: path.to_owned(),
             reason: reason.to_string(),
         }
+    }
+}
+
+/// Returns [`StorageError::NewerFormat`] if `decoded`, whose bytes in `path` have a valid checksum,
+/// reports an unknown version or type. Treating that as damage would discard intact data.
+pub fn reject_newer_format<T>(
+    path: &str,
+    decoded: Result<T, DecodeError>,
+) -> Result<Result<T, DecodeError>> {
+    match decoded {
+        Err(DecodeError::Unsupported { field, value }) => Err(StorageError::NewerFormat {
+            path: path.to_owned(),
+            field,
+            value,
+        }),
+        decoded => Ok(decoded),
     }
 }
 

@@ -18,13 +18,14 @@ mod wal;
 pub use backup::{BackupSize, back_up_history};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::{
-    BlockStore, BlockStoreConfig, FoundBatch, Lookup, MissingRanges, PrunePolicy, ScrubProgress,
+    BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
+    ScrubProgress,
 };
 pub use copy::copy_history;
-pub use error::{Result, StorageError};
+pub use error::{Result, StorageError, reject_newer_format};
 pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 #[cfg(feature = "memory")]
 pub use file_system::MemoryFileSystem;
 pub use file_system::{DiskFileSystem, File, FileSystem, create_private_directory};
 pub use snapshot_store::{PinnedSnapshot, SnapshotStore};
-pub use wal::{MAX_WAL_RECORD_BYTES, Wal, WalConfig, WalReleaser};
+pub use wal::{MAX_WAL_RECORD_BYTES, ScannedWal, Wal, WalConfig, WalReleaser};

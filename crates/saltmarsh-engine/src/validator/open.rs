@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use saltmarsh_consensus::{Counters, Record, VoteHistory};
 use saltmarsh_ledger::{Ledger, Mempool, SnapshotManifest};
-use saltmarsh_storage::{BlockStore, EvidenceStore, FileSystem, SnapshotStore, StorageError, Wal};
+use saltmarsh_storage::{
+    BlockStore, EvidenceStore, FileSystem, PinnedSnapshot, SnapshotStore, StorageError, Wal,
+    reject_newer_format,
+};
 use saltmarsh_types::{Decode, Genesis};
 
 use super::{Activity, StepOutput, Validator};
@@ -25,14 +28,27 @@ pub fn open_engine(
     now: Now,
 ) -> Result<Engine, EngineError> {
     let network_id = *config.genesis.network_id();
-    let (mut wal, encoded_records) = Wal::open(
+    // Formats are checked before the first write, so a directory of a later release stays unchanged.
+    let scanned_wal = Wal::scan(
         file_system.clone(),
         network_id,
         config.wal_owner,
         config.wal,
     )?;
-    let block_store = BlockStore::open(file_system.clone(), &config.genesis, config.block_store)?;
+    let records: Vec<_> = scanned_wal
+        .list_records()
+        .map(|bytes| {
+            reject_newer_format("wal", Record::from_bytes(bytes))?
+                .map_err(EngineError::UnreadableRecord)
+        })
+        .collect::<Result<_, _>>()?;
     let snapshots = SnapshotStore::open(file_system.clone(), network_id)?;
+    for snapshot in list_snapshots(&snapshots) {
+        decode_manifest(&snapshot)?;
+    }
+    let evidence = EvidenceStore::open(file_system.clone(), network_id)?;
+    let block_store = BlockStore::open(file_system, &config.genesis, config.block_store)?;
+    let mut wal = scanned_wal.recover()?;
 
     // R1: released votes are harmless only below the stored tip.
     let tip = block_store.get_tip();
@@ -55,7 +71,7 @@ pub fn open_engine(
         mempool: Arc::new(Mempool::new(ledger.get_reader(), config.mempool)),
         block_store,
         snapshots,
-        evidence: EvidenceStore::open(file_system, network_id)?,
+        evidence,
         own_id: config.own_id,
         relay_channel: Default::default(),
         is_serving: false.into(),
@@ -69,17 +85,13 @@ pub fn open_engine(
         wal.get_releaser(),
         now,
     );
-    let records: Result<_, _> = encoded_records
-        .into_iter()
-        .map(Record::from_bytes)
-        .collect();
     let mut validator = Validator {
         recovery_nonce,
         services: services.clone(),
         validators: ledger.get_validator_set().clone(),
         consensus: Err(Activity::AwaitingBlocks),
         next_start_attempt_at: now.monotonic,
-        unreplayed_records: records.map_err(EngineError::UnreadableRecord)?,
+        unreplayed_records: records,
         vote_history: if wal.is_lost() {
             VoteHistory::Lost
         } else {
@@ -101,18 +113,25 @@ pub fn open_engine(
     })
 }
 
+/// Returns the committed snapshots, latest first.
+fn list_snapshots(snapshots: &SnapshotStore) -> impl Iterator<Item = PinnedSnapshot> {
+    let heights = snapshots.list_heights().into_iter().rev();
+    heights.filter_map(|height| snapshots.pin_snapshot(height))
+}
+
+/// Returns `None` if the manifest of `snapshot` is damaged.
+fn decode_manifest(snapshot: &PinnedSnapshot) -> Result<Option<SnapshotManifest>, StorageError> {
+    let manifest = SnapshotManifest::from_bytes(snapshot.manifest().clone());
+    Ok(reject_newer_format("snapshots", manifest)?.ok())
+}
+
 /// Returns the ledger of the latest undamaged snapshot, or of genesis. Removes damaged snapshots.
 fn restore_ledger(
     genesis: &Arc<Genesis>,
     snapshots: &SnapshotStore,
     block_store: &BlockStore,
 ) -> Result<Ledger, StorageError> {
-    for snapshot in snapshots
-        .list_heights()
-        .into_iter()
-        .rev()
-        .filter_map(|height| snapshots.pin_snapshot(height))
-    {
+    for snapshot in list_snapshots(snapshots) {
         let mut read_error = None;
         let chunks = (0..snapshot.chunk_count()).map_while(|index| {
             snapshot
@@ -120,7 +139,7 @@ fn restore_ledger(
                 .map_err(|error| read_error = Some(error))
                 .ok()
         });
-        if let Ok(manifest) = SnapshotManifest::from_bytes(snapshot.manifest().clone())
+        if let Some(manifest) = decode_manifest(&snapshot)?
             && let Ok(ledger) = Ledger::from_snapshot(genesis.clone(), &manifest, chunks)
         {
             raise_tip_to_snapshot(block_store, &manifest)?;

@@ -4,5 +4,6 @@ mod backfill;
 mod cluster;
 mod faulty_peers;
 mod messages;
+mod newer_formats;
 mod rejoin;
 mod server;

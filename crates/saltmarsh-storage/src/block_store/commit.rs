@@ -14,11 +14,10 @@ use saltmarsh_types::{
 };
 
 use super::segment::SegmentBoundary;
-use crate::envelope::{DataDirectory, Tag};
+use crate::envelope::{COMMIT_TAG, DataDirectory};
 use crate::frame::{FrameCodec, Integrity};
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, reject_newer_format};
 
-const TAG: Tag = b"SM1:COMT";
 /// Commit `sequence` is in `COMMIT_PATHS[sequence % 2]`.
 pub(crate) const COMMIT_PATHS: [&str; 2] = ["blocks/commit-0", "blocks/commit-1"];
 /// Space by which a commit can grow before the files are replaced.
@@ -194,7 +193,7 @@ pub(super) struct CommitFiles {
 impl CommitFiles {
     /// Returns the files, the latest intact commit, and the condition of any later one.
     pub fn open(directory: &DataDirectory) -> Result<(Self, Option<Commit>, Integrity)> {
-        let codec = FrameCodec::new(&[TAG]);
+        let codec = FrameCodec::new(&[COMMIT_TAG]);
         let mut contents = [Vec::new(), Vec::new()];
         let (mut next_sequence, mut latest) = (1, None);
         for (path, contents) in COMMIT_PATHS.into_iter().zip(&mut contents) {
@@ -203,8 +202,8 @@ impl CommitFiles {
                 .read_first_sequence(contents)
                 .filter(|&sequence| sequence >= next_sequence)
                 && let Some(envelope) = codec.decode_frame(sequence, contents)
-                && let Some(body) = directory.decode_envelope(path, TAG, envelope)?
-                && let Ok(record) = CommitRecord::from_bytes(body)
+                && let Some(body) = directory.decode_envelope(path, COMMIT_TAG, envelope)?
+                && let Ok(record) = reject_newer_format(path, CommitRecord::from_bytes(body))?
             {
                 (next_sequence, latest) = (sequence + 1, Some(record));
             }
@@ -233,9 +232,9 @@ impl CommitFiles {
             other_file_bytes: self.file_bytes as u64,
             commit: commit.clone(),
         };
-        let envelope = directory.encode_envelope(TAG, &record.to_bytes());
+        let envelope = directory.encode_envelope(COMMIT_TAG, &record.to_bytes());
         let mut frame = Vec::new();
-        FrameCodec::new(&[TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
+        FrameCodec::new(&[COMMIT_TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
         (COMMIT_PATHS[self.next_sequence as usize % 2], frame)
     }
 

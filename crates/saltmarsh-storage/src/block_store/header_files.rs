@@ -15,8 +15,9 @@ use saltmarsh_types::{
 use super::MUTABLE_DIRECTORY;
 use super::slot_file::SlotFile;
 use crate::envelope::{CHECKSUM_BYTES, DataDirectory, compute_checksum};
-use crate::{File, FileSystem, Result};
+use crate::{File, FileSystem, Result, reject_newer_format};
 
+const PATH: &str = "blocks/headers";
 const OVERFLOW_PATH: &str = "blocks/leader-states.overflow";
 const INLINE_STATE_BYTES: usize = 38;
 
@@ -44,7 +45,7 @@ impl HeaderFiles {
         let file_system = &directory.file_system;
         let slot_bytes = size_of::<u16>() + INLINE_STATE_BYTES;
         Ok(Self {
-            fixed_fields: SlotFile::open(directory, "blocks/headers", b"SM1:HDRS", HEADER_BYTES)?,
+            fixed_fields: SlotFile::open(directory, PATH, b"SM1:HDRS", HEADER_BYTES)?,
             states: SlotFile::open(directory, "blocks/leader-states", b"SM2:LEAD", slot_bytes)?,
             file_system: file_system.clone(),
             unsynced_overflow: Mutex::default(),
@@ -70,7 +71,7 @@ impl HeaderFiles {
             return Ok(None);
         };
         let mut encoding = fixed.to_vec();
-        if fixed[0] != u8::from(HeaderVersion::V1) {
+        if reject_newer_format(PATH, fixed[0].try_into())? != Ok(HeaderVersion::V1) {
             let Some(slot) = self.states.read_slot::<StateSlot>(height)? else {
                 return Ok(None);
             };

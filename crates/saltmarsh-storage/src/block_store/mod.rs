@@ -7,6 +7,7 @@
 //! - No thread performs I/O while it holds the `state` or `cache` lock. Lock order: `writer`, then
 //!   one of those two.
 
+mod above_tip;
 pub(crate) mod account_index;
 mod backfill;
 mod cache;
@@ -33,6 +34,7 @@ use saltmarsh_types::{
     NOMINAL_BLOCK_INTERVAL_MS, ValidatorSet, hash_history_leaf,
 };
 
+pub use self::above_tip::BlocksAboveTip;
 pub use self::backfill::MissingRanges;
 use self::cache::Cache;
 pub(crate) use self::commit::COMMIT_PATHS;

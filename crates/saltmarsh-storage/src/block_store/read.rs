@@ -11,7 +11,7 @@ use super::commit::ChainState;
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
 use super::segment::{self, Location};
 use super::{BlockStore, Lookup};
-use crate::Result;
+use crate::{Result, reject_newer_format};
 
 /// A finalized batch.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -297,7 +297,8 @@ impl BlockStore {
         if let BlockSource::Memory(block) = source {
             return Ok(block);
         }
-        let block = ExecutedBlock::from_bytes(self.read_encoded_block(height, source)?).ok();
+        let block = ExecutedBlock::from_bytes(self.read_encoded_block(height, source)?);
+        let block = reject_newer_format(segment::DIRECTORY, block)?.ok();
         Ok(Arc::new(self.require_intact_payload(height, block)?))
     }
 

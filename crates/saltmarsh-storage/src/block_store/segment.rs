@@ -120,6 +120,11 @@ impl_struct_codec!(Location {
 });
 
 impl Location {
+    /// The position of the record in its segment.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     fn read_range(
         &self,
         directory: &DataDirectory,

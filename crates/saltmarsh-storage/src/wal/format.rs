@@ -6,7 +6,6 @@ use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Reader, impl_struct_c
 
 pub(super) const DIRECTORY: &str = "wal";
 pub(super) const MANIFEST_PATH: &str = "wal/manifest";
-pub(super) const MANIFEST_TAG: &[u8; 8] = b"SM1:WALM";
 /// Largest decoded number of log files.
 const MAX_FILE_COUNT: usize = 1 << 24;
 /// Largest decoded file ID, so that allocating further IDs cannot overflow.

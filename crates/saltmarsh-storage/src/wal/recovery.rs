@@ -8,11 +8,11 @@ use bytes::Bytes;
 use saltmarsh_types::{Decode, Digest, NetworkId};
 
 use super::format::{
-    DIRECTORY, FileEntry, FrameHeader, FrameRange, MANIFEST_PATH, MANIFEST_TAG, Manifest, Record,
+    DIRECTORY, FileEntry, FrameHeader, FrameRange, MANIFEST_PATH, Manifest, Record,
     decode_frame_body,
 };
 use super::{FileRole, LogFile, Wal, WalConfig, WalReleaser};
-use crate::envelope::{DataDirectory, Envelope};
+use crate::envelope::{DataDirectory, Envelope, MANIFEST_TAG};
 use crate::error::{check_argument, check_match};
 use crate::frame::{Integrity, get_frame_size};
 use crate::{FileSystem, Result};
@@ -26,50 +26,45 @@ struct ScannedFile {
     last_frame_offset: usize,
 }
 
-impl Wal {
-    /// Opens the WAL and returns its records in append order. They are durable on return.
-    ///
-    /// A missing or damaged WAL yields the records that remain, with [`Self::is_lost`] set.
-    ///
-    /// # Errors
-    /// Returns [`crate::StorageError::Mismatch`] for the WAL of another network or owner.
-    pub fn open(
-        file_system: Arc<dyn FileSystem>,
-        network_id: NetworkId,
-        owner: Digest,
-        config: WalConfig,
-    ) -> Result<(Self, Vec<Bytes>)> {
-        check_argument!(
-            config.file_size_bytes > 0,
-            "open the WAL",
-            "file_size_bytes 0 is below the minimum 1"
-        );
-        let mut wal = Self {
-            directory: DataDirectory::open(file_system, network_id, &[DIRECTORY])?,
-            owner,
-            config,
-            is_lost: false,
-            is_poisoned: false,
-            files: Vec::new(),
-            next_file_id: 0,
-            next_sequence: 1,
-            releaser: WalReleaser::default(),
-            discarded_key: None,
-            unsynced_records: Vec::new(),
-            max_unsynced_key: None,
-            frame_buffer: Vec::new(),
-        };
-        let mut manifest = wal.read_manifest()?;
-        let (scanned_files, integrity) = wal.scan_files(&manifest.files)?;
-        if integrity == Integrity::Damaged {
-            manifest.is_lost = true;
+/// A WAL that has been read, and not yet modified.
+pub struct ScannedWal {
+    wal: Wal,
+    manifest: Manifest,
+    /// Whether an earlier release wrote the manifest.
+    is_outdated: bool,
+    files: Vec<ScannedFile>,
+    integrity: Integrity,
+}
+
+impl ScannedWal {
+    /// Returns the records in append order. They are durable only after [`Self::recover`].
+    pub fn list_records(&self) -> impl Iterator<Item = Bytes> {
+        self.files
+            .iter()
+            .filter(|file| file.log_file.role != FileRole::Free)
+            .flat_map(|file| &file.records)
+            .map(|record| record.contents.clone())
+    }
+
+    /// Makes the records durable, and the WAL writable by this release only.
+    pub fn recover(self) -> Result<Wal> {
+        let Self {
+            mut wal,
+            mut manifest,
+            is_outdated,
+            files,
+            integrity,
+        } = self;
+        wal.directory.prepare_subdirectories(&[DIRECTORY])?;
+        manifest.is_lost |= integrity == Integrity::Damaged;
+        if is_outdated || integrity == Integrity::Damaged {
             wal.directory
                 .write_value(MANIFEST_PATH, MANIFEST_TAG, &manifest)?;
         }
         wal.is_lost = manifest.is_lost;
 
         let mut records = Vec::new();
-        for scanned in scanned_files {
+        for scanned in files {
             if scanned.log_file.role != FileRole::Free {
                 records.extend(scanned.records);
             }
@@ -98,14 +93,72 @@ impl Wal {
             wal.write_new_files(&records)?;
         }
         wal.remove_unlisted_files()?;
-        Ok((
-            wal,
-            records.into_iter().map(|record| record.contents).collect(),
-        ))
+        Ok(wal)
+    }
+}
+
+impl Wal {
+    /// Opens the WAL and returns its records in append order. They are durable on return.
+    ///
+    /// A missing or damaged WAL yields the records that remain, with [`Self::is_lost`] set.
+    ///
+    /// # Errors
+    /// Returns [`crate::StorageError::Mismatch`] for the WAL of another network or owner.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        network_id: NetworkId,
+        owner: Digest,
+        config: WalConfig,
+    ) -> Result<(Self, Vec<Bytes>)> {
+        let scanned = Self::scan(file_system, network_id, owner, config)?;
+        let records = scanned.list_records().collect();
+        Ok((scanned.recover()?, records))
     }
 
-    /// Returns the manifest, or a lost one that lists the existing files if it is unreadable.
-    fn read_manifest(&self) -> Result<Manifest> {
+    /// Performs the reads and checks of [`Self::open`], and none of its writes.
+    pub fn scan(
+        file_system: Arc<dyn FileSystem>,
+        network_id: NetworkId,
+        owner: Digest,
+        config: WalConfig,
+    ) -> Result<ScannedWal> {
+        check_argument!(
+            config.file_size_bytes > 0,
+            "open the WAL",
+            "file_size_bytes 0 is below the minimum 1"
+        );
+        let mut wal = Self {
+            directory: DataDirectory {
+                file_system,
+                network_id,
+            },
+            owner,
+            config,
+            is_lost: false,
+            is_poisoned: false,
+            files: Vec::new(),
+            next_file_id: 0,
+            next_sequence: 1,
+            releaser: WalReleaser::default(),
+            discarded_key: None,
+            unsynced_records: Vec::new(),
+            max_unsynced_key: None,
+            frame_buffer: Vec::new(),
+        };
+        let (manifest, is_outdated) = wal.read_manifest()?;
+        let (files, integrity) = wal.scan_files(&manifest.files)?;
+        Ok(ScannedWal {
+            wal,
+            manifest,
+            is_outdated,
+            files,
+            integrity,
+        })
+    }
+
+    /// Returns the manifest, or a lost one that lists the existing files if it is unreadable, and
+    /// whether an earlier release wrote it.
+    fn read_manifest(&self) -> Result<(Manifest, bool)> {
         let bytes = self
             .directory
             .file_system
@@ -123,13 +176,14 @@ impl Wal {
                     self.directory.network_id,
                 )?;
             }
-            return Ok(manifest);
+            return Ok((manifest, envelope.is_outdated));
         }
-        Ok(Manifest {
+        let manifest = Manifest {
             owner: self.owner,
             is_lost: true,
             files: self.list_existing_files()?,
-        })
+        };
+        Ok((manifest, false))
     }
 
     /// Returns an entry with `size_bytes` 0 for each log file in the directory.

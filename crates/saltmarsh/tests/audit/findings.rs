@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use saltmarsh_crypto::{Scheme, hash_bytes};
-use saltmarsh_storage::PrunePolicy;
+use saltmarsh_storage::{BlockStore, DiskFileSystem, PrunePolicy};
 use saltmarsh_types::testing::{certify_header, derive_key};
 use saltmarsh_types::{Batch, ExecutedBlock, Height, Outcome, encode_payload};
 use serde_json::{Value, json};
@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use crate::history::HistoryWriter;
 use crate::workspace::Workspace;
 use crate::{sign_payments, write_history};
+
+const COMMIT_PATHS: [&str; 2] = ["data/blocks/commit-0", "data/blocks/commit-1"];
 
 fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(directory)
@@ -292,4 +294,46 @@ fn detects_a_fork_and_a_truncation_with_pins() {
         &format!("--pin 4:{digest} --pin 6:{digest}"),
         &[("invalid", 4, 4), ("missing", 6, 6)],
     );
+}
+
+fn append_payments(writer: &mut HistoryWriter, block_count: usize) {
+    for _ in 0..block_count {
+        let block = writer.build_block(&[sign_payments(writer, 10)]);
+        writer.append_block(block);
+    }
+}
+
+#[test]
+fn fails_if_committed_blocks_lie_above_the_tip() {
+    let workspace = Workspace::new();
+    let genesis = write_history(&workspace, 7).network.genesis.clone();
+    // Release 0.1.0 reacts in this way to commits that it cannot decode.
+    for path in COMMIT_PATHS {
+        fs::remove_file(workspace.get_path(path)).unwrap();
+    }
+    let file_system = Arc::new(DiskFileSystem::open(workspace.get_path("data")).unwrap());
+    let store = BlockStore::open(file_system, &genesis, Default::default()).unwrap();
+    store.acknowledge_lowered_tip().unwrap();
+    assert_findings(&workspace, "", &[("corrupt", 7, 7)]);
+}
+
+#[test]
+fn names_blocks_after_the_commit_and_fails_if_a_snapshot_covers_them() {
+    for block_count in [2, 8] {
+        let workspace = Workspace::new();
+        let mut writer = write_history(&workspace, 10);
+        writer.store.flush().unwrap();
+        let commits = COMMIT_PATHS.map(|path| (path, workspace.read_file(path)));
+        append_payments(&mut writer, block_count);
+        drop(writer);
+        for (path, contents) in commits {
+            workspace.write_file(path, contents);
+        }
+        let report = match block_count {
+            // The backup of a running validator has this form.
+            2 => workspace.run_json("audit data"),
+            _ => assert_findings(&workspace, "", &[("corrupt", 11, 16)]),
+        };
+        assert_eq!(report["uncommitted_height"], 10 + block_count);
+    }
 }

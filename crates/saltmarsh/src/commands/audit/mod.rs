@@ -17,7 +17,7 @@ use saltmarsh_node::read_json;
 use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore};
 use saltmarsh_types::{Genesis, Header, Height, NetworkId, PinnedCheckpoint};
 
-use self::report::Report;
+use self::report::{Finding, FindingKind, Report};
 use super::genesis::check_network_id;
 use crate::output::{OutputArguments, start_progress_bar};
 
@@ -67,14 +67,16 @@ struct History {
 impl History {
     fn open(data_directory: &Path, genesis: Genesis) -> Result<Self> {
         let file_system = Arc::new(DiskFileSystem::open_read_only(data_directory)?);
-        let blocks = BlockStore::open(file_system.clone(), &genesis, BlockStoreConfig::default())?;
+        // A running validator writes a snapshot after the commit of its block.
+        let snapshots = SnapshotStore::open(file_system.clone(), *genesis.network_id())?;
+        let blocks = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
         ensure!(
             blocks.get_tip().height > Height(0) || blocks.is_tip_lowered(),
             "{} has no finalized block; expected a validator's data_directory",
             data_directory.display()
         );
         Ok(Self {
-            snapshots: SnapshotStore::open(file_system, *genesis.network_id())?,
+            snapshots,
             genesis: Arc::new(genesis),
             blocks,
         })
@@ -106,15 +108,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let thread_count = arguments
         .threads
         .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), usize::from);
-    if history.blocks.is_tip_lowered() {
-        let description = "a commit file is damaged, so later blocks may be lost";
-        let height = history.blocks.get_tip().height;
-        report.add_finding(report::Finding::new(
-            report::FindingKind::Corrupt,
-            height,
-            description,
-        ));
-    }
+    check_tip(&history, &mut report)?;
     headers::check_headers(&history, &chain, &mut report)?;
     headers::check_pins(&history, &arguments.pin, &mut report)?;
     replay::check_blocks(&history, thread_count, &mut report)?;
@@ -123,5 +117,28 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .output
         .print_result(&report, || report.print_text(&history.genesis))?;
     ensure!(report.passed, "the audit failed: {}", report.findings[0]);
+    Ok(())
+}
+
+/// Reports a tip below the one that the files once had.
+fn check_tip(history: &History, report: &mut Report) -> Result<()> {
+    let tip_height = history.blocks.get_tip().height;
+    if history.blocks.is_tip_lowered() {
+        let description = "a commit file is damaged, so later blocks may be lost";
+        report.add_finding(Finding::new(FindingKind::Corrupt, tip_height, description));
+        return Ok(());
+    }
+    let blocks = history.blocks.find_blocks_above_tip()?;
+    let max_height = blocks
+        .committed_height
+        .max(history.snapshots.list_heights().pop());
+    if let Some(height) = max_height.filter(|&height| height > tip_height) {
+        report.add_finding(Finding::for_range(
+            FindingKind::Corrupt,
+            tip_height.next()..=height,
+            "stored blocks or snapshots lie above the tip, so the commit files were reset",
+        ));
+    }
+    report.uncommitted_height = blocks.uncommitted_height;
     Ok(())
 }

@@ -145,6 +145,9 @@ pub struct Report {
     pub network_id: NetworkId,
     /// The highest block that the files claim to have.
     pub tip_height: Height,
+    /// The highest nonempty block that was written after the commit of the tip. It is not audited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncommitted_height: Option<Height>,
     /// The highest certified block, as `HEIGHT:DIGEST`.
     pub pin: Option<String>,
     /// The last epoch whose validator set derives from genesis.
@@ -175,6 +178,7 @@ impl Report {
             passed: false,
             network_id: *history.genesis.network_id(),
             tip_height: history.blocks.get_tip().height,
+            uncommitted_height: None,
             pin: None,
             epoch: Epoch(0),
             certificate_count: 0,
@@ -233,6 +237,13 @@ impl Report {
         print_field("certificates", self.certificate_count)?;
         print_field("certified", format_ranges(&self.certified_ranges))?;
         print_field("replayed", format_ranges(&self.replayed_ranges))?;
+        if let Some(height) = self.uncommitted_height {
+            let heights = format_heights(self.tip_height.next().0, height.0);
+            print_field(
+                "not audited",
+                format!("{heights}, written after the last commit"),
+            )?;
+        }
         print_field("batches", batch_count)?;
         print_field(
             "transfers",
