@@ -45,7 +45,10 @@ pub(super) fn build_range_task(
             )),
             anchor_height: anchor.height,
             max_bytes: config.max_range_bytes,
-            has_payloads: !matches!(purpose, Purpose::BackfillHeaders | Purpose::Ancestor),
+            has_payloads: !matches!(
+                purpose,
+                Purpose::BackfillHeaders | Purpose::Ancestor | Purpose::ForkProbe
+            ),
         }),
         min_peer_height: anchor.height.previous().max(last_height),
         anchor: Anchor::Header(anchor),

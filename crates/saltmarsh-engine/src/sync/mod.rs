@@ -8,6 +8,7 @@ mod block_window;
 mod budget;
 mod catch_up;
 mod config;
+mod fork_probe;
 mod import;
 mod message;
 mod requester;
@@ -28,9 +29,10 @@ use saltmarsh_types::{Decode, Epoch, Finalization, Header, Height, ValidatorId, 
 use self::backfill::Backfill;
 use self::catch_up::CatchUp;
 pub use self::config::{ServerLimits, SyncConfig};
+use self::fork_probe::ForkProbe;
 pub use self::import::{Import, MAX_PENDING_IMPORTS};
 pub use self::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
-use self::requester::Requester;
+use self::requester::{Purpose, Requester};
 use self::server::Server;
 use self::verify::{Verified, Violation};
 use crate::fork::check_headers;
@@ -146,6 +148,7 @@ pub struct Synchronizer {
     requester: Requester,
     catch_up: CatchUp,
     backfill: Backfill,
+    fork_probe: ForkProbe,
     server: Server,
     tip_height: Height,
     tip_changed_at: Duration,
@@ -165,6 +168,7 @@ impl Synchronizer {
             requester: Requester::new(config, seed),
             catch_up: CatchUp::new(config, services.ledger.get_state().validator_set().clone()),
             backfill,
+            fork_probe: ForkProbe::default(),
             server: Server::new(config),
             tip_height,
             tip_changed_at: now.monotonic,
@@ -211,6 +215,7 @@ impl Synchronizer {
             Ok(Some((purpose, verified))) => {
                 let finalization = match &verified {
                     Verified::Finalization(finalization, _) => Some(finalization),
+                    _ if purpose == Purpose::ForkProbe => self.fork_probe.finalization(),
                     _ => self.catch_up.target(),
                 };
                 check_headers(
@@ -219,7 +224,9 @@ impl Synchronizer {
                     finalization,
                 )?;
                 self.progress.downloaded_bytes += size_bytes as u64;
-                if purpose.is_backfill() {
+                if purpose == Purpose::ForkProbe {
+                    self.fork_probe.handle_verified(peer, verified);
+                } else if purpose.is_backfill() {
                     self.backfill
                         .received_bytes
                         .consume_tokens(size_bytes, now.monotonic);
@@ -270,6 +277,10 @@ impl Synchronizer {
         self.requester.expire_requests(&step);
         self.requester.retransmit_requests(&mut step);
         self.catch_up.step(&mut step, &mut self.requester)?;
+        if self.catch_up.target().is_none() {
+            self.fork_probe
+                .step(&self.config, &mut step, &mut self.requester)?;
+        }
         if !step.is_tip_certified {
             self.backfill.rescan_checkpoints(&services, step.tip.height);
         }

@@ -30,6 +30,7 @@ pub(super) enum Purpose {
     Blocks,
     /// The header at the height of the tip, which shows that a snapshot continues the stored chain.
     Ancestor,
+    ForkProbe,
     BackfillBlocks,
     /// The blocks after one that peers have refused. Each peer is asked for those that it may have.
     BackfillLaterBlocks,

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub false_claimants: Vec<usize>,
     /// By how much their claims exceed their height.
     pub claimed_lead_blocks: u64,
+    /// Whether the consensus messages of the subject are dropped.
+    pub is_subject_silent: bool,
     /// Every request of the subject, with its recipient.
     pub requests: Vec<(usize, Request)>,
     pub sync_message_count: usize,
@@ -103,6 +105,7 @@ impl Cluster {
             response_filter: Box::new(|_, _| Some(Duration::ZERO)),
             false_claimants: Vec::new(),
             claimed_lead_blocks: u64::MAX,
+            is_subject_silent: false,
             requests: Vec::new(),
             sync_message_count: 0,
             suspended_peers: Vec::new(),
@@ -375,6 +378,9 @@ impl Cluster {
         destination: Destination,
         mut message: Message,
     ) {
+        if self.is_subject_silent && sender == SUBJECT {
+            return;
+        }
         if self.false_claimants.contains(&sender) {
             let height = &mut message.status.finalized_height.0;
             *height = height.saturating_add(self.claimed_lead_blocks);

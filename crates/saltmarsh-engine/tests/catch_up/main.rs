@@ -3,6 +3,7 @@
 mod backfill;
 mod cluster;
 mod faulty_peers;
+mod forks;
 mod messages;
 mod newer_formats;
 mod rejoin;

@@ -238,34 +238,3 @@ fn stalled_validator_follows_the_epochs_of_a_single_peer_without_a_lag_timeout()
         cluster.wait_until(|cluster| cluster.get_store(SUBJECT).get_tip().epoch == Epoch(4));
     assert!(duration < lag_timeout, "{duration:?}");
 }
-
-#[test]
-fn neither_blocks_nor_a_snapshot_of_a_forked_chain_are_adopted() {
-    for block_count in [10, 60] {
-        let mut other_cluster = Cluster::new(4);
-        // Without validator 1, the chain has other views than that of `cluster`.
-        other_cluster.crash_node(1);
-        other_cluster.finalize_blocks(6);
-        other_cluster.get_store(SUBJECT).flush().unwrap();
-        let tip = other_cluster.get_store(SUBJECT).get_tip();
-        other_cluster.crash_node(SUBJECT);
-
-        let mut cluster = Cluster::new(4);
-        cluster.stop_subject_for(block_count);
-        cluster.disks[SUBJECT] = other_cluster.disks[SUBJECT].clone();
-        cluster.start_node(SUBJECT);
-        let store = cluster.get_store(SUBJECT).clone();
-        cluster.wait_until(|cluster| cluster.fork.is_some());
-        let fork = cluster.fork.take().unwrap();
-        let [stored_digest, other_digest] = [&store, cluster.get_store(1)].map(|store| {
-            let header = store.get_header(fork.height).unwrap();
-            header.into_option().unwrap().compute_digest()
-        });
-        assert_eq!(
-            (fork.stored_digest, fork.other_digest),
-            (stored_digest, other_digest)
-        );
-        assert!(fork.stored_finalization.is_some() && fork.other_finalization.is_some());
-        assert_eq!(store.get_tip(), tip);
-    }
-}

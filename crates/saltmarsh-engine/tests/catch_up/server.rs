@@ -69,13 +69,22 @@ impl TestServer {
         self.synchronizer.step(self.now).unwrap()
     }
 
+    /// Runs a step, and returns its messages without the synchronizer's own requests.
+    fn take_responses(&mut self) -> Vec<(ValidatorId, SyncMessage)> {
+        let mut output = self.run_step();
+        output
+            .messages
+            .retain(|(_, message)| matches!(message, SyncMessage::Response { .. }));
+        output.messages
+    }
+
     fn fetch_response(&mut self, request: Request) -> Response {
         self.send_request(0, request);
         self.take_response()
     }
 
     fn take_response(&mut self) -> Response {
-        match &self.run_step().messages[..] {
+        match &self.take_responses()[..] {
             [(_, SyncMessage::Response { response, .. })] => response.clone(),
             messages => panic!("expected one response, got {messages:?}"),
         }
@@ -86,7 +95,7 @@ impl TestServer {
         let mut received_bytes = 0;
         self.send_new_request(peer_index);
         loop {
-            if let [(_, SyncMessage::Response { response, .. })] = &self.run_step().messages[..] {
+            if let [(_, SyncMessage::Response { response, .. })] = &self.take_responses()[..] {
                 if *response == Response::Busy {
                     return received_bytes;
                 }
