@@ -19,7 +19,7 @@ not reproduced upstream. This entry maps each to the tests that would show it he
 | 5 | Timeout after a replayed finalize | consensus `replayed_finalize_vote_prevents_nullify_on_timeout` |
 | 6 | One signer is counted twice | consensus `replayed_own_vote_and_each_peer_count_exactly_once` (n = 151) |
 | 7 | Incomplete certificate checks | types `certificate_needs_exactly_a_quorum`, `repeated_signer_counts_once`, `every_signature_of_a_certificate_is_checked` |
-| 8 | The key outlives its signing state | storage `missing_wal_stays_lost_through_every_fault`; consensus `lost_validator_neither_votes_nor_answers_for_two_views` |
+| 8 | The key outlives its signing state | storage `missing_wal_stays_lost_through_every_fault`; consensus `lost_validator_neither_votes_nor_answers_for_two_terms` |
 | 9 | An own vote is not counted after a restart | the test of 6, for each vote kind |
 | 10 | A replayed vote overrides a certificate | consensus `certified_block_is_extended_despite_a_replayed_vote_for_another` |
 | 11 | A restarted leader builds a second block | consensus `restarted_leader_nullifies_instead_of_building_a_second_block` |
@@ -37,17 +37,17 @@ not reproduced upstream. This entry maps each to the tests that would show it he
 | 23 | Catch-up starts no timer | consensus `every_way_of_entering_a_view_starts_its_timer` |
 | 24 | The certificate omits the last vote | consensus `validator_that_receives_no_vote_follows_the_responses_of_another` |
 | 25 | Recovery traffic prevents recovery | sim `egress_stays_constant_through_ten_minutes_of_views_without_finality` |
-| 26 | Backoff resets on the wrong event | consensus `backoff_grows_to_its_limit_and_only_a_finalization_resets_it`; sim `timeouts_grow_until_a_delay_above_the_initial_timeout_permits_finality` |
-| 27 | Fast skips are unbounded | consensus `immediate_skips_stop_after_sixteen_views_even_across_restarts` |
-| 28 | A stale verdict skips a live leader | consensus `proposal_cancels_the_skip_of_an_inactive_leader` |
-| 29 | A minority excludes an honest leader | consensus `leader_that_missed_a_view_keeps_the_next_despite_a_byzantine_nullify_vote`, `leader_keeps_its_view_when_its_predecessor_withholds_the_proposal` |
+| 26 | Backoff resets on the wrong event | consensus `twelve_failed_terms_raise_the_timeout_despite_timely_probes_which_lower_it_once_blocks_are_final`; sim `timeouts_grow_until_a_delay_above_the_initial_timeout_permits_finality` |
+| 27 | Fast skips are unbounded | consensus `disconnected_validator_and_forged_or_copied_tickets_never_win`, `rotation_leads_the_even_terms_after_six_short_ones` |
+| 28 | A stale verdict skips a live leader | consensus `suspicion_outlasts_a_late_proposal_by_t_and_censorship_by_4t`, `suspicions_of_another_term_or_of_a_disconnected_peer_do_not_count` |
+| 29 | A minority excludes an honest leader | consensus `leader_that_missed_a_term_keeps_the_next_despite_a_byzantine_nullify_vote`, `leader_keeps_its_view_when_its_predecessor_withholds_the_proposal` |
 | 30 | Bounded channels deadlock | net `mutual_stall_with_minimal_queues_overflows_and_recovers_without_gaps` |
 | 31 | Genesis has no certificate | sim `validators_that_start_minutes_apart_serve_genesis_and_then_finalize`; engine `requests_for_nonexistent_data_are_answered_as_unavailable`; node `height_zero_is_answered_before_the_first_finalization` |
 | 32 | An invalid vote replaces a valid one | consensus `forged_votes_do_not_displace_an_unverified_valid_vote` |
 | 33 | A shard index differs from its proof index | consensus `shard_under_another_index_is_rejected_and_the_real_one_is_accepted` |
 | 34 | A signed payload crashes the decoder | consensus `committed_shards_of_the_wrong_size_get_no_vote`, `non_codeword_is_nullified_without_suspending_its_voters`, `every_subset_of_a_small_set_gives_the_same_verdict` |
 | 35 | The shard signature omits the header | consensus `proposal_with_any_changed_header_byte_gets_no_vote` |
-| 36 | The leader withholds one shard | consensus `validator_without_a_proposal_completes_the_block_without_a_notarize_vote` |
+| 36 | The leader withholds one shard | consensus `validator_without_a_proposal_repairs_the_block_and_votes_for_it` |
 | 37 | A false height persists | engine `false_claims_during_a_stall_raise_no_target_and_cause_few_requests` |
 | 38 | A range is lost from the request set | engine `truncated_and_refused_ranges_are_requested_again` |
 | 39 | A maximum-size block cannot be synced | engine `range_that_ends_in_the_largest_block_fits_a_transport_message`; consensus `largest_proposal_and_response_fit_the_message_limit` |
