@@ -66,6 +66,8 @@ pub const FEED_STREAM: &str = "/v1/feed/stream";
 pub const OPENAPI: &str = "/v1/openapi.json";
 /// Returns status 200 with `HealthResponse` while the process runs.
 pub const LIVENESS: &str = "/health/live";
+/// Returns `IdentityResponse`, also before the validator is a member.
+pub const IDENTITY: &str = "/v1/identity";
 /// Returns `HealthResponse`, with status 200 if the validator is ready and 503 otherwise.
 pub const READINESS: &str = "/health/ready";
 /// Returns Prometheus text.

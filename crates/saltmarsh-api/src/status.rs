@@ -218,3 +218,14 @@ pub struct ParticipationResponse {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub finalized_height: Option<Height>,
 }
+
+/// What a process is configured as. `governance submit` compares it with a new member's descriptor.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct IdentityResponse {
+    pub network_id: NetworkId,
+    pub validator: ValidatorId,
+    /// The SHA-256 digest of each voting and transport public key whose secret key the validator has.
+    pub key_digests: Vec<Digest>,
+    pub protocol_versions: VersionRange,
+}

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use saltmarsh_api::{
     AccountResponse, BINARY_CONTENT_TYPE, BatchQuery, BatchResponse, BlockFormat, BlockQuery,
-    BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse, MAX_WAIT_MS,
-    NetworkResponse, ParticipantResponse, ParticipationResponse, ReadQuery, ReferenceLogResponse,
-    StatusResponse, SubmitQuery, SupplyResponse, paths,
+    BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse,
+    IdentityResponse, MAX_WAIT_MS, NetworkResponse, ParticipantResponse, ParticipationResponse,
+    ReadQuery, RecentBlocksResponse, ReferenceLogResponse, StatusResponse, SubmitQuery,
+    SupplyResponse, paths,
 };
 use saltmarsh_types::{
     AccountId, Batch, BatchKey, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
@@ -98,6 +99,21 @@ impl Client {
             body.finalized_height.unwrap_or_default()
         })
         .await
+    }
+
+    /// Returns what one validator is configured as. It answers before it is a member.
+    pub async fn get_identity(&self) -> Result<IdentityResponse, ClientError> {
+        let request = Request::new(paths::IDENTITY, &[], ());
+        let parse_body = |response: Response| async move { response.parse_json() };
+        self.execute_read(&request, ReadPolicy::default(), parse_body)
+            .await
+    }
+
+    /// Returns the latest blocks, with the times at which they became final on one validator.
+    pub async fn list_recent_blocks(&self) -> Result<RecentBlocksResponse, ClientError> {
+        let request = Request::new(paths::RECENT_BLOCKS, &[], self.build_read_query());
+        self.read_json(request, |body: &RecentBlocksResponse| body.finalized_height)
+            .await
     }
 
     /// Returns the Prometheus metrics of one validator.

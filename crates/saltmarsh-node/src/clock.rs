@@ -1,13 +1,14 @@
 //! The process's clocks, in the form that the engine takes as a parameter.
 //!
 //! Block time never decreases, so a quorum that follows a wrong step of its wall clocks leaves it
-//! ahead for the length of the step. The Unix time here therefore continues at the monotonic
-//! clock's rate until a step has lasted. A start takes the wall clock as it is, which lets block
+//! ahead for the length of the step. The Unix time here therefore continues at the rate of
+//! the uptime until a step has lasted. A start takes the wall clock as it is, which lets block
 //! time catch up after an outage (`journal/clock-steps.md`).
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use saltmarsh_consensus::Now;
 
@@ -22,10 +23,10 @@ const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(600);
 static MONOTONIC_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 static STEP_FILTER: Mutex<StepFilter> = Mutex::new(StepFilter::new());
 
-/// An offset is the Unix time minus the monotonic time. Only a step or a suspension changes it.
+/// An offset is the Unix time minus the uptime. Only a step changes it.
 struct StepFilter {
     accepted_offset_ms: Option<i64>,
-    /// The wall clock's different offset, and the monotonic time since which it has had it.
+    /// The wall clock's different offset, and the uptime since which it has had it.
     pending_step: Option<(i64, Duration)>,
 }
 
@@ -38,19 +39,19 @@ impl StepFilter {
     }
 
     /// Returns the Unix time for simultaneous readings of both clocks.
-    fn filter_reading(&mut self, monotonic: Duration, wall_ms: u64) -> u64 {
-        let monotonic_ms = monotonic.as_millis() as u64;
-        let offset_ms = wall_ms as i64 - monotonic_ms as i64;
+    fn filter_reading(&mut self, uptime: Duration, wall_ms: u64) -> u64 {
+        let uptime_ms = uptime.as_millis() as u64;
+        let offset_ms = wall_ms as i64 - uptime_ms as i64;
         let accepted_ms = self.accepted_offset_ms.unwrap_or(offset_ms);
         let step_ms = offset_ms.abs_diff(accepted_ms);
         if step_ms > MAX_IMMEDIATE_STEP_MS {
             self.pending_step
                 .take_if(|(pending_ms, _)| pending_ms.abs_diff(offset_ms) > MAX_IMMEDIATE_STEP_MS);
-            let (_, started_at) = *self.pending_step.get_or_insert((offset_ms, monotonic));
+            let (_, started_at) = *self.pending_step.get_or_insert((offset_ms, uptime));
             let confirmation_time = Duration::from_millis(step_ms / CONFIRMATION_DIVISOR)
                 .clamp(MIN_CONFIRMATION_TIME, MAX_CONFIRMATION_TIME);
-            if monotonic < started_at + confirmation_time {
-                return monotonic_ms.saturating_add_signed(accepted_ms);
+            if uptime < started_at + confirmation_time {
+                return uptime_ms.saturating_add_signed(accepted_ms);
             }
         }
         (self.accepted_offset_ms, self.pending_step) = (Some(offset_ms), None);
@@ -68,16 +69,22 @@ pub(crate) fn get_pending_step_ms() -> Option<i64> {
     Some(filter.pending_step?.0 - filter.accepted_offset_ms?)
 }
 
+/// Returns the time since boot. Unlike [`Instant`] it includes a suspend, which is thus not a step.
+fn read_uptime() -> Duration {
+    let uptime = ClockId::CLOCK_BOOTTIME.now();
+    uptime.expect("Linux has CLOCK_BOOTTIME").into()
+}
+
 /// Reads the monotonic clock and the Unix time.
 pub fn read_clocks() -> Now {
-    let (monotonic, wall_time) = (MONOTONIC_ORIGIN.elapsed(), SystemTime::now());
+    let (uptime, wall_time) = (read_uptime(), SystemTime::now());
     let wall_ms = wall_time
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default()
         .as_millis() as u64;
     Now {
-        monotonic,
-        unix_ms: STEP_FILTER.lock().filter_reading(monotonic, wall_ms),
+        monotonic: MONOTONIC_ORIGIN.elapsed(),
+        unix_ms: STEP_FILTER.lock().filter_reading(uptime, wall_ms),
     }
 }
 

@@ -6,6 +6,7 @@ mod chain;
 mod clock;
 mod clock_monitor;
 mod config;
+mod disk_monitor;
 mod error;
 #[cfg(feature = "hooks")]
 mod hooks;

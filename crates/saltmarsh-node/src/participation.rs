@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use saltmarsh_api::{MemberParticipation, VersionRange};
 use saltmarsh_consensus::PeerSummary;
-use saltmarsh_engine::Activity;
 use saltmarsh_net::{PeerDetails, PeerId};
 use saltmarsh_types::{ProtocolVersion, ValidatorSet, View};
 
@@ -80,7 +79,7 @@ pub(crate) fn list_participation(
             api_url: member.api_url.clone(),
             is_connected,
             is_voting: match is_own {
-                true => status.activity == Activity::Voting,
+                true => node.is_voting(&status),
                 false => is_connected && has_recent_vote,
             },
             build: details.as_ref().map(|details| details.build.clone()),

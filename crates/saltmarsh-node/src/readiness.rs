@@ -55,7 +55,20 @@ impl NodeState {
                 "key_directory lacks the voting key that the validator set names",
             ),
         };
-        (readiness, format!("{reason}; {}", self.describe_peers()))
+        (
+            readiness,
+            format!("{reason}; {}", self.describe_dependencies()),
+        )
+    }
+
+    /// Names what a stalled or recovering validator waits for.
+    fn describe_dependencies(&self) -> String {
+        match self.disk.describe_blocked_operation() {
+            // A blocked consensus thread does not update the connected peers.
+            Some(reason) if self.disk.is_wal_blocked() => reason,
+            Some(reason) => format!("{reason}; {}", self.describe_peers()),
+            None => self.describe_peers(),
+        }
     }
 
     fn describe_peers(&self) -> String {
@@ -113,7 +126,7 @@ impl NodeState {
         } else {
             return None;
         };
-        Some(format!("{symptom}; {}", self.describe_peers()))
+        Some(format!("{symptom}; {}", self.describe_dependencies()))
     }
 
     /// Returns the most severe state that applies, and unless it is ready, the reasons for all.

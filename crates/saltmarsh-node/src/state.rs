@@ -11,11 +11,12 @@ use saltmarsh_api::{CatchUpProgress, RecentBlock, UpcomingLeader};
 use saltmarsh_consensus::Counters;
 use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
-use saltmarsh_types::{ValidatorId, View};
+use saltmarsh_types::{Digest, ValidatorId, View};
 use tokio::sync::{Notify, watch};
 
 use crate::chain::ChainSnapshot;
 use crate::config::NodeConfig;
+use crate::disk_monitor::DiskMonitor;
 use crate::error::{IoContext, Result};
 #[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
@@ -68,6 +69,8 @@ pub(crate) struct MonitorStatus {
     pub certificate_expiry_unix_s: Option<i64>,
     /// Names the clock that is wrong.
     pub clock_skew: Option<String>,
+    /// Those of the key directory. An anonymous request must not cause disk access.
+    pub key_digests: Vec<Digest>,
 }
 
 pub(crate) struct NodeState {
@@ -86,6 +89,7 @@ pub(crate) struct NodeState {
     /// `None` while the engine is not serving. Receivers are also notified at shutdown, and when
     /// [`Services::has_connected_quorum`] changes.
     pub snapshot: watch::Sender<Option<Arc<ChainSnapshot>>>,
+    pub disk: Arc<DiskMonitor>,
     pub free_bytes: AtomicU64,
     /// Makes the consensus thread hand over its term, and then stop the node.
     pub is_resigning: AtomicBool,
@@ -100,6 +104,11 @@ pub(crate) struct NodeState {
 }
 
 impl NodeState {
+    /// Whether the validator votes, given the `status` after its latest step.
+    pub fn is_voting(&self, status: &ConsensusStatus) -> bool {
+        status.activity == Activity::Voting && !self.disk.is_wal_blocked()
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Acquire)
     }

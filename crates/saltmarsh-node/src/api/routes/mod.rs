@@ -72,6 +72,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(status::list_recent_blocks))
         .routes(routes!(status::get_participation))
         .routes(routes!(status::get_liveness))
+        .routes(routes!(status::get_identity))
         .routes(routes!(status::get_readiness))
         .routes(routes!(status::get_metrics))
         .routes(routes!(get_openapi_document))

@@ -4,13 +4,13 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use saltmarsh_api::{
-    HealthResponse, ParticipationQuery, ParticipationResponse, ReadQuery, Readiness,
-    RecentBlocksQuery, RecentBlocksResponse, StatusResponse, paths,
+    HealthResponse, IdentityResponse, ParticipationQuery, ParticipationResponse, ReadQuery,
+    Readiness, RecentBlocksQuery, RecentBlocksResponse, StatusResponse, VersionRange, paths,
 };
-use saltmarsh_engine::Activity;
-use saltmarsh_types::{Height, ValidatorSet};
+use saltmarsh_types::{Height, ProtocolVersion, ValidatorSet};
 
 use super::extract::Query;
+use crate::KeyDirectory;
 use crate::api::error::ApiResult;
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::ChainReader;
@@ -43,7 +43,7 @@ pub(super) async fn get_status(
         software_version: env!("CARGO_PKG_VERSION").to_owned(),
         readiness,
         reason,
-        is_voting: status.activity == Activity::Voting,
+        is_voting: node.is_voting(&status),
         epoch: state.validator_set().epoch(),
         view: status.view.unwrap_or(state.header().view),
         finalized_height: state.height(),
@@ -57,7 +57,7 @@ pub(super) async fn get_status(
         upcoming_leaders: status.leader.into_iter().collect(),
         validator_count: state.validator_set().validator_count() as u32,
         connected_peers: node.services.get_peer_positions().into_keys().collect(),
-        key_digests: Some(crate::KeyDirectory::new(&node.config.key_directory).list_key_digests()),
+        key_digests: Some(KeyDirectory::new(&node.config.key_directory).list_key_digests()),
         pending_transfer_count: (mempool.ingress + mempool.forwarded).transfer_count as u64,
     }))
 }
@@ -159,6 +159,22 @@ pub(super) async fn get_readiness(context: RequestContext) -> (StatusCode, Json<
         Readiness::Ready => (StatusCode::OK, health),
         _ => (StatusCode::SERVICE_UNAVAILABLE, health),
     }
+}
+
+/// Returns the network, ID and keys with which the process runs, also before it is a member.
+#[utoipa::path(get, path = paths::IDENTITY, security(()),
+    responses((status = 200, description = "The identity", body = IdentityResponse)))]
+pub(super) async fn get_identity(context: RequestContext) -> Json<IdentityResponse> {
+    let node = context.node();
+    Json(IdentityResponse {
+        network_id: *node.services.genesis.network_id(),
+        validator: node.own_id,
+        key_digests: node.monitor.lock().key_digests.clone(),
+        protocol_versions: VersionRange {
+            min: ProtocolVersion::SUPPORTED.start().0,
+            max: ProtocolVersion::SUPPORTED.end().0,
+        },
+    })
 }
 
 /// Returns the Prometheus metrics. It needs the scope `metrics` or `operator`.
