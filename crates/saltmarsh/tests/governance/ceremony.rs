@@ -30,6 +30,18 @@ fn assembles_the_same_bytes_for_any_order_and_signatures() {
 }
 
 #[test]
+fn omitted_parameters_have_the_values_of_a_new_network() {
+    let network = Network::run_ceremony(1, Parameters::for_new_network());
+    for parameters in ["", "[parameters]\nblock_interval_ms = 400"] {
+        let text = format!("{}\n{parameters}", include_str!("network.toml"));
+        network.workspace.write_file("network.toml", text);
+        network
+            .workspace
+            .run_command("genesis verify genesis.json --network network.toml signed-0.json");
+    }
+}
+
+#[test]
 fn names_the_invalid_file() {
     let network = Network::run_ceremony(2, Parameters::default());
     let workspace = &network.workspace;
@@ -86,6 +98,11 @@ fn names_the_invalid_file() {
             "max_clock_skew_ms = 5000",
             "max_clock_skew_ms = 0",
             "max_clock_skew_ms 0 is below",
+        ),
+        (
+            "view_timeout_ms = 600",
+            "view_timeout_ms = 10",
+            "view_timeout_ms 10 is below",
         ),
         (
             "currency_scale = 2",

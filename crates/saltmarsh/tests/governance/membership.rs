@@ -184,3 +184,22 @@ fn refuses_to_remove_a_validator_that_the_next_quorum_needs() {
     network.change_membership("--remove 3");
     assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 1);
 }
+
+#[test]
+fn refuses_to_add_a_needed_validator_whose_process_has_other_keys() {
+    let mut network = start_network(16);
+    network.cluster.kill_validator(3);
+    let descriptor = network.sign_entry(4, "join");
+    let approvals = network.approve_proposal(&format!("--add {descriptor}"));
+    let files = format!("proposal.json {}", approvals.join(" "));
+    let key_file = "validators/4/keys/voting-0.key";
+    let other_key = network.workspace.read_file("payee.key");
+    network.workspace.write_file(key_file, other_key);
+    network.prepend_config(4, "validator_id = 4");
+    network.cluster.start_validator(4).unwrap();
+    network.workspace.assert_failure(
+        &format!("governance submit {files}"),
+        "validator 4 (\"bank-004\") runs without its next keys",
+    );
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 0);
+}

@@ -35,18 +35,12 @@ fn changes_the_block_interval_under_load_without_a_gap() {
     load.finish();
 }
 
-#[test]
-fn moves_a_version_1_network_to_version_2() {
-    let parameters = Parameters {
-        block_interval_ms: 50,
-        checkpoint_interval_blocks: 16,
-        checkpoint_delay_blocks: 4,
-        ..Parameters::default()
-    };
-    let mut network = Network::run_ceremony(4, parameters);
+fn start_version_1_network(parameters: Parameters) -> Network {
+    let mut network = Network::run_ceremony(4, Parameters::default());
     let genesis: Genesis = read_json(&network.workspace.get_path("genesis.json")).unwrap();
     let fields = GenesisFields {
         protocol_version: ProtocolVersion::V1,
+        parameters,
         ..genesis.fields().clone()
     };
     let genesis = Genesis::new(fields).unwrap();
@@ -58,6 +52,44 @@ fn moves_a_version_1_network_to_version_2() {
             .write_file(&path, serde_json::to_vec(&genesis).unwrap());
     }
     network.start_validators();
+    network
+}
+
+#[test]
+fn upgrade_accepts_the_fixed_parameters_and_keeps_the_account_limit() {
+    for max_clock_skew_ms in [50, 60_000] {
+        let network = start_version_1_network(Parameters {
+            block_interval_ms: 50,
+            max_clock_skew_ms,
+            ..Parameters::default()
+        });
+        let upgrade = format!("--protocol-version {}", ProtocolVersion::LATEST);
+        let approvals =
+            network.approve_proposal(&format!("{upgrade} --parameter max_accounts=1000"));
+        network.workspace.assert_failure(
+            &format!("governance submit proposal.json {}", approvals.join(" ")),
+            "max_accounts 1000 is below the 1001 existing accounts",
+        );
+        network.change_membership(&upgrade);
+        assert_eq!(network.read_validators().parameters().max_accounts, 1 << 28);
+        network.change_membership("--parameter view_timeout_ms=900");
+        assert_eq!(network.prove_new_transfer("new.proof")["epoch"], 2);
+        network.workspace.assert_failure(
+            "governance propose --parameter view_timeout_ms=20000",
+            "batches would expire",
+        );
+    }
+}
+
+#[test]
+fn moves_a_version_1_network_to_version_2() {
+    let parameters = Parameters {
+        block_interval_ms: 50,
+        checkpoint_interval_blocks: 16,
+        checkpoint_delay_blocks: 4,
+        ..Parameters::default()
+    };
+    let mut network = start_version_1_network(parameters);
     let load = Load::start(&network, 1000);
     network.rotate_keys(0);
     network.prove_new_transfer("old.proof");
@@ -71,6 +103,7 @@ fn moves_a_version_1_network_to_version_2() {
         version: ProtocolVersion::V2,
         parameters: Parameters {
             max_accounts: 5000,
+            term_duration_ms: 60_000,
             ..parameters
         },
     };
@@ -121,6 +154,10 @@ fn refuses_parameters_that_cannot_apply() {
             "more than once",
         ),
         ("--parameter block_interval_ms=400", "keeps the protocol"),
+        (
+            "--parameter view_timeout_ms=10",
+            "honest leaders would time out",
+        ),
         ("--parameter view_timeout_ms=20000", "batches would expire"),
         ("--protocol-version 1", "below the minimum 3"),
         (

@@ -29,7 +29,10 @@ struct NetworkFile {
     #[serde(default = "Scheme::falcon512", with = "json::scheme")]
     scheme: Scheme,
     authority_public_key_file: PathBuf,
-    #[serde(default)]
+    #[serde(
+        default = "Parameters::for_new_network",
+        deserialize_with = "deserialize_parameters"
+    )]
     parameters: Parameters,
     #[serde(default)]
     participants: Vec<ParticipantEntry>,
@@ -50,6 +53,16 @@ struct AccountsEntry {
     account_count: u32,
     /// Minor units in each account.
     initial_balance: u64,
+}
+
+/// Gives each omitted parameter its value for a new network.
+fn deserialize_parameters<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Parameters, D::Error> {
+    let mut table =
+        toml::Table::try_from(Parameters::for_new_network()).expect("parameters are integers");
+    table.extend(toml::Table::deserialize(deserializer)?);
+    table.try_into().map_err(serde::de::Error::custom)
 }
 
 pub fn assemble_genesis(network_file: &Path, descriptor_files: &[PathBuf]) -> Result<Genesis> {

@@ -9,6 +9,8 @@ use crate::output::format_timestamp;
 
 /// Synchronized clocks on different networks differ by tens of milliseconds.
 const MIN_CLOCK_SKEW_MS: u64 = 100;
+/// Even on a local network, a vote waits for syncs and for the execution of a block.
+const MIN_VIEW_TIMEOUT_MS: u64 = 100;
 /// A batch must survive the age of the certified time in its ID, and a failed leader.
 const MIN_TTL_VIEWS: u64 = 4;
 
@@ -33,18 +35,56 @@ pub fn check_usability(genesis: &Genesis) -> Result<()> {
         })
 }
 
-/// Checks that batches can execute before they expire.
-pub fn check_timing(parameters: &Parameters) -> Result<()> {
-    let (ttl_ms, skew_ms) = (parameters.batch_ttl_ms, parameters.max_clock_skew_ms);
+fn check_timing(parameters: &Parameters) -> Result<()> {
+    let skew_ms = parameters.max_clock_skew_ms;
     ensure!(
         skew_ms >= MIN_CLOCK_SKEW_MS,
         "max_clock_skew_ms {skew_ms} is below {MIN_CLOCK_SKEW_MS}, so validators would refuse each other's blocks"
     );
-    let min_ttl_ms =
-        skew_ms + MIN_TTL_VIEWS * (parameters.block_interval_ms + parameters.view_timeout_ms);
+    check_view_timeout(parameters)?;
+    check_batch_ttl(parameters, skew_ms)
+}
+
+/// Checks the values that are worse in `next` than in `current`. The network works with the others,
+/// and some are fixed by a genesis that an earlier release accepted.
+pub fn check_timing_change(current: &Parameters, next: &Parameters) -> Result<()> {
+    if next.view_timeout_ms < current.view_timeout_ms {
+        check_view_timeout(next)?;
+    }
+    if get_max_batch_delay_ms(next) <= get_max_batch_delay_ms(current) {
+        return Ok(());
+    }
+    let has_skew_margin = check_batch_ttl(current, current.max_clock_skew_ms).is_ok();
+    check_batch_ttl(next, u64::from(has_skew_margin) * next.max_clock_skew_ms)
+}
+
+fn check_view_timeout(parameters: &Parameters) -> Result<()> {
+    let timeout_ms = parameters.view_timeout_ms;
+    ensure!(
+        timeout_ms >= MIN_VIEW_TIMEOUT_MS,
+        "view_timeout_ms {timeout_ms} is below {MIN_VIEW_TIMEOUT_MS}, so honest leaders would time out"
+    );
+    Ok(())
+}
+
+fn get_max_batch_delay_ms(parameters: &Parameters) -> u64 {
+    MIN_TTL_VIEWS * (parameters.block_interval_ms + parameters.view_timeout_ms)
+}
+
+/// Checks that batches can execute before they expire, although block time is `skew_ms` ahead.
+fn check_batch_ttl(parameters: &Parameters, skew_ms: u64) -> Result<()> {
+    let (ttl_ms, min_ttl_ms) = (
+        parameters.batch_ttl_ms,
+        skew_ms + get_max_batch_delay_ms(parameters),
+    );
+    let skew_term = if skew_ms > 0 {
+        "max_clock_skew_ms + "
+    } else {
+        ""
+    };
     ensure!(
         ttl_ms >= min_ttl_ms,
-        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, which is max_clock_skew_ms + {MIN_TTL_VIEWS} * (block_interval_ms + view_timeout_ms), so batches would expire before they execute"
+        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, which is {skew_term}{MIN_TTL_VIEWS} * (block_interval_ms + view_timeout_ms), so batches would expire before they execute"
     );
     Ok(())
 }

@@ -16,7 +16,7 @@ use saltmarsh_types::{
 };
 
 use self::protocol::{CurrentSetArguments, print_protocol_changes};
-use super::genesis::usability::check_timing;
+use super::genesis::usability::check_timing_change;
 use super::validator::descriptor::{check_descriptor, print_changes};
 use crate::connection::block_on;
 use crate::output::print_field;
@@ -115,9 +115,7 @@ fn describe_inapplicable(path: &Path, current: &ValidatorSet) -> String {
 fn check_proposal(proposal: &MembershipProposal, current: &ValidatorSet) -> Result<ValidatorSet> {
     let next = proposal.preview_validator_set(current, Height(0))?;
     next.protocol_version().check_supported()?;
-    if proposal.protocol.is_some() {
-        check_timing(next.parameters())?;
-    }
+    check_timing_change(current.parameters(), next.parameters())?;
     let context = DescriptorContext::for_membership(current);
     for descriptor in proposal.list_descriptors() {
         check_descriptor(descriptor, &context).with_context(|| {

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use saltmarsh_api::MemberParticipation;
-use saltmarsh_client::{Client, ClientError};
+use saltmarsh_api::{IdentityResponse, MemberParticipation, VersionRange};
+use saltmarsh_client::Client;
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Digest, Validator, ValidatorId, ValidatorSet};
 
@@ -16,6 +16,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After an epoch change or a restart, a member needs some views to appear as voting.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MISSING_KEYS: &str = "runs without its next keys in its key_directory";
+const UNSUPPORTED_PROTOCOL: &str = "runs a release that does not support the next protocol version";
 
 /// What one validator states about itself and its peers.
 struct Response {
@@ -36,9 +38,10 @@ pub async fn check_next_quorum(
         let responses = collect_responses(client).await;
         let describe_member = async |member: &Validator| {
             let obstacle = match current.find_member(member.id) {
-                Some(entry) => find_obstacle(entry, member, &responses)?,
-                None if is_running(connection, member).await => return None,
-                None => "is new and does not answer at its api_url; start it with validator_id set",
+                Some(entry) => find_obstacle(entry, member, next, &responses)?,
+                None => {
+                    find_candidate_obstacle(member, next, fetch_identity(connection, member).await)?
+                }
             };
             Some(format!(
                 "validator {} ({:?}) {obstacle}",
@@ -80,40 +83,104 @@ async fn collect_responses(client: &Client) -> Vec<Response> {
     responses.into_iter().flatten().collect()
 }
 
-/// Before its admission, a validator answers every request with an error.
-async fn is_running(connection: &ConnectionArguments, candidate: &Validator) -> bool {
-    let Ok(client) = connection.build_candidate_client(candidate) else {
-        return false;
+async fn fetch_identity(
+    connection: &ConnectionArguments,
+    candidate: &Validator,
+) -> Option<IdentityResponse> {
+    let client = connection.build_candidate_client(candidate).ok()?;
+    let result = tokio::time::timeout(RESPONSE_TIMEOUT, client.get_identity()).await;
+    result.ok()?.ok()
+}
+
+fn list_keys(member: &Validator) -> [Digest; 2] {
+    [member.voting_key.as_bytes(), &member.transport_key].map(hash_bytes)
+}
+
+fn supports_protocol(versions: VersionRange, next: &ValidatorSet) -> bool {
+    (versions.min..=versions.max).contains(&next.protocol_version().0)
+}
+
+/// Returns why the process with `identity` cannot vote as the new member `candidate` of `next`.
+fn find_candidate_obstacle(
+    candidate: &Validator,
+    next: &ValidatorSet,
+    identity: Option<IdentityResponse>,
+) -> Option<&'static str> {
+    let Some(identity) = identity else {
+        return Some("is new and does not answer at its api_url; start it with validator_id set");
     };
-    let result = tokio::time::timeout(RESPONSE_TIMEOUT, client.get_status()).await;
-    matches!(result, Ok(Err(ClientError::Api { .. })))
+    if identity.network_id != *next.network_id() {
+        Some("runs with the genesis_file of another network")
+    } else if identity.validator != candidate.id {
+        Some("runs with another validator_id")
+    } else if !list_keys(candidate)
+        .iter()
+        .all(|key| identity.key_digests.contains(key))
+    {
+        Some(MISSING_KEYS)
+    } else {
+        (!supports_protocol(identity.protocol_versions, next)).then_some(UNSUPPORTED_PROTOCOL)
+    }
 }
 
 /// Returns why `member` of the next set, which is `current_entry` now, may be unable to vote.
 fn find_obstacle(
     current_entry: &Validator,
     member: &Validator,
+    next: &ValidatorSet,
     responses: &[Response],
 ) -> Option<&'static str> {
-    let list_keys =
-        |entry: &Validator| [entry.voting_key.as_bytes(), &entry.transport_key].map(hash_bytes);
     let next_keys = list_keys(member);
     let key_digests = responses
         .iter()
         .find(|response| response.validator == member.id)
         .and_then(|response| response.key_digests.as_ref());
-    let is_voting = responses
+    let reports = responses
         .iter()
         .flat_map(|response| &response.members)
-        .any(|reported| reported.id == member.id && reported.is_connected && reported.is_voting);
+        .filter(|reported| reported.id == member.id && reported.is_connected);
+    let is_voting = reports.clone().any(|reported| reported.is_voting);
+    let mut versions = reports.filter_map(|reported| reported.protocol_versions);
+    let is_supported = versions.any(|versions| supports_protocol(versions, next));
     match key_digests {
-        Some(digests) if !next_keys.iter().all(|key| digests.contains(key)) => {
-            Some("runs without its next keys in its key_directory")
-        }
+        Some(digests) if !next_keys.iter().all(|key| digests.contains(key)) => Some(MISSING_KEYS),
         _ if !is_voting => Some("is not voting"),
+        _ if !is_supported => Some(UNSUPPORTED_PROTOCOL),
         None if list_keys(current_entry) != next_keys => {
             Some("did not confirm that it has its next keys; configure an endpoint for it")
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::testing::{TestConfig, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn candidate_must_match_in_every_field_of_its_identity() {
+        let network = TestNetwork::new(&TestConfig::default());
+        let (next, candidate) = (network.validators(), &network.validators().members()[1]);
+        let find_obstacle = |edit_identity: fn(&mut IdentityResponse)| {
+            let mut identity = IdentityResponse {
+                network_id: *next.network_id(),
+                validator: candidate.id,
+                key_digests: list_keys(candidate).into(),
+                protocol_versions: VersionRange {
+                    min: 1,
+                    max: next.protocol_version().0,
+                },
+            };
+            edit_identity(&mut identity);
+            find_candidate_obstacle(candidate, next, Some(identity)).unwrap_or_default()
+        };
+        assert_eq!(find_obstacle(|_| {}), "");
+        assert!(find_obstacle(|identity| identity.network_id.0.0[0] ^= 1).contains("genesis_file"));
+        assert!(find_obstacle(|identity| identity.validator.0 += 1).contains("validator_id"));
+        assert!(find_obstacle(|identity| identity.key_digests[0].0[0] ^= 1).contains("keys"));
+        assert!(find_obstacle(|identity| identity.key_digests[1].0[0] ^= 1).contains("keys"));
+        assert!(find_obstacle(|identity| identity.protocol_versions.max -= 1).contains("release"));
     }
 }

@@ -13,8 +13,9 @@ use saltmarsh_types::{
 };
 use serde_json::{Value, json};
 
-use super::describe_inapplicable;
+use super::protocol::{check_account_limit, check_measured_latency};
 use super::quorum::check_next_quorum;
+use super::{check_timing_change, describe_inapplicable};
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 
@@ -61,7 +62,10 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
             .apply(current, current.get_admission_height(height))
             .with_context(describe_failure)?;
         next.protocol_version().check_supported()?;
+        check_timing_change(current.parameters(), next.parameters())?;
+        check_account_limit(&client, current, &next).await?;
         if !arguments.allow_stall {
+            check_measured_latency(&client, current, &next).await?;
             check_next_quorum(&arguments.connection, &client, current, &next).await?;
         }
         client
