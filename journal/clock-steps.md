@@ -19,3 +19,6 @@ median of the connected peers would let f of them fail an honest validator's rea
 Block time counts as lagging only after 5 s of old blocks, because the first block after a stall is old too.
 
 `crates/saltmarsh/tests/clocks.rs` runs these cases with four processes under libfaketime.
+
+A step was first measured against `CLOCK_MONOTONIC`, which stops during a suspend. Resumed validators
+therefore certified old timestamps until the wait ended. It is now measured against `CLOCK_BOOTTIME`.

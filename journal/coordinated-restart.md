@@ -41,3 +41,17 @@ downloads the chain without voting, so the procedure starts by running it.
 - A signer cannot withdraw its vote, so operators compare the digest before signing.
 - The exhaustive models do not cover this procedure. `saltmarsh-sim/tests/restart.rs` and
   `saltmarsh/tests/cli/disk_loss.rs` do.
+
+## A signer that starts too early
+
+Two signers that started before `finish` voted with a returning validator, and finalized another block at
+the restart height. A marker file or a new record type would have missed votes that 0.2.0 signed. A start
+instead recognizes the vote itself: no other finalize vote is 100 terms above every journaled certificate.
+
+## A survivor of the other history
+
+After a restart with data loss, catch-up showed a survivor the fork only once the new chain was higher, and
+in the same epoch. A stalled validator now also requests finalizations of peers that claim anything else.
+With four processes it exits 3.2 s after its start. Probing every 3 s regardless let two false claimants
+raise the requests of a 40 s stall to 52, against a test limit of 50, so an answered claim is not probed
+again. If every peer's key rotation was reversed, no connection forms, and the survivor only reports a stall.

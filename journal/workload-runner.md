@@ -53,3 +53,12 @@ With a host's history missing, the check treated its validators as down, saw no 
 stall of 27 s with a warning. With the hosts stopped before the ledger was downloaded, it reported the
 missing blocks as lost transfers. Both are now errors without a report. A failed download is recorded
 explicitly, because a ledger that is merely shorter than the acknowledgements is a real violation.
+
+## Who acknowledged a batch
+
+The monotonicity check once reported height 123 after 125 from one validator. The runner credited an
+acknowledgement to the sender of the last 2xx response. While the SDK verifies one, another validator's
+long poll can end with `pending`. With 25 of 76 validators paused for 30 s, 150 acknowledgements went to such
+a validator, for example height 51 to one that had answered with 47; with 11 of 31, two did. No read fell
+into those gaps, and no validator's height decreased. The runner now credits the first validator whose
+response states the execution.
