@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltmarsh_types::{ValidatorIndex, ValidatorSet, View};
 
-use crate::Status;
+use crate::{Status, Term};
 
 /// Each return costs handshakes and a catch-up, and only a faulty peer is ever suspended.
 const FIRST_SUSPENSION: Duration = Duration::from_secs(30);
@@ -21,8 +21,8 @@ struct Peer {
     /// The latest advertisement for this epoch on the current connection.
     status: Option<Status>,
     status_received_at: Duration,
-    /// Whether it has been sent the lottery state on the current connection.
-    has_lottery_state: bool,
+    /// The term in which it was last sent the lottery state on the current connection.
+    lottery_state_term: Option<Term>,
     /// The view of its latest answered probe.
     probed_view: View,
     round_trip: Option<Duration>,
@@ -73,11 +73,12 @@ impl PeerTable {
     }
 
     /// Returns the previous value.
-    pub fn set_has_lottery_state(&mut self, peer: ValidatorIndex, has_state: bool) -> bool {
-        mem::replace(
-            &mut self.peers[peer.as_usize()].has_lottery_state,
-            has_state,
-        )
+    pub fn set_lottery_state_term(
+        &mut self,
+        peer: ValidatorIndex,
+        term: Option<Term>,
+    ) -> Option<Term> {
+        mem::replace(&mut self.peers[peer.as_usize()].lottery_state_term, term)
     }
 
     pub fn clear_status(&mut self, peer: ValidatorIndex) {

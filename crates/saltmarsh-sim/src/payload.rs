@@ -87,7 +87,9 @@ fn describe_body(body: &Body) -> String {
     let details = match body {
         Body::ShardSubscription(is_subscribed) => is_subscribed.to_string(),
         Body::Vote(message) => return describe_vote(&message.signed.vote),
-        Body::Status | Body::RecoveryRequest { .. } => return body.name().to_owned(),
+        Body::Status | Body::LotteryRequest | Body::RecoveryRequest { .. } => {
+            return body.name().to_owned();
+        }
         Body::Proposal(proposal) => format!(
             "{} height={} parent={:.6} parent_view={} payload_size={} is_boundary={} is_last={}",
             describe_vote(&proposal.leader_vote.signed.vote),

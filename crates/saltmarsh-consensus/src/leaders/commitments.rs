@@ -149,6 +149,12 @@ impl CommitmentStore {
         echoes.filter(|&echo| echo == commitment).count() >= self.validators.quorum()
     }
 
+    /// Whether `peer` has echoed fewer commitments for `period` than any voting validator holds.
+    pub fn lacks_echoes(&self, peer: ValidatorIndex, period: Period) -> bool {
+        let table = self.peer_echoes[peer.as_usize()].get(&period);
+        table.is_none_or(|table| table.iter().flatten().count() < self.validators.quorum())
+    }
+
     /// Returns this validator's echoes for `period` and the next one.
     pub fn list_echoes(&self, period: Period) -> [Commitments; RETAINED_PERIOD_COUNT] {
         [period, period.next()].map(|period| {

@@ -107,7 +107,7 @@ impl Consensus {
             .derive_seed(tip.unwrap_or(self.finalized()), term)
     }
 
-    fn has_lottery(&self, term: Term) -> bool {
+    pub(super) fn has_lottery(&self, term: Term) -> bool {
         // Whoever won every term of a period would otherwise choose the next seed, and win again.
         let alternates_with_rotation = get_seeded_period(term) > Period::from_term(term)
             || self.pacemaker.short_term_count() >= SHORT_TERMS_BEFORE_ROTATION;
@@ -152,6 +152,19 @@ impl Consensus {
             let entry = LotteryEntry { term, ticket };
             self.lottery.insert_entry(own_index, entry);
             self.send_to_all(Body::LotteryEntry(entry));
+            if self.has_lottery(term) {
+                self.request_missing_echoes(Period::from_term(term));
+            }
+        }
+    }
+
+    /// Echoes are lost if they arrive before this state machine exists.
+    fn request_missing_echoes(&mut self, period: Period) {
+        for peer in self.config.validators.list_indexes() {
+            if self.peers.get_status(peer).is_some() && self.commitments.lacks_echoes(peer, period)
+            {
+                self.send_to_peer(peer, Body::LotteryRequest);
+            }
         }
     }
 
@@ -171,9 +184,12 @@ impl Consensus {
         }
     }
 
-    /// Sends a newly connected `peer` the echoes and entries that it has missed.
+    /// Sends `peer` the echoes and entries that it may have missed, once per connection and term.
     pub(super) fn send_lottery_state(&mut self, peer: ValidatorIndex) {
         let term = self.pacemaker.term();
+        if self.peers.set_lottery_state_term(peer, Some(term)) == Some(term) {
+            return;
+        }
         for message in self.commitments.list_echoes(Period::from_term(term)) {
             self.send_to_peer(peer, Body::Commitments(message));
         }

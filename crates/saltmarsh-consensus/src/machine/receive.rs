@@ -11,7 +11,7 @@ impl Consensus {
     /// Reports a new connection to `peer`.
     pub fn handle_connected(&mut self, peer: ValidatorIndex) {
         self.handle_disconnected(peer);
-        self.peers.set_has_lottery_state(peer, false);
+        self.peers.set_lottery_state_term(peer, None);
         self.send_to_peer(peer, Body::Status);
     }
 
@@ -40,6 +40,7 @@ impl Consensus {
                 self.commitments
                     .handle_commitments(now.monotonic, term, sender, &commitments)
             }
+            Body::LotteryRequest => return self.send_lottery_state(sender),
             Body::Probe(view) => return self.answer_probe(sender, view),
             Body::ProbeResponse(view) => {
                 return self

@@ -241,9 +241,9 @@ fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
 }
 
 #[test]
-fn leader_uses_the_parent_timestamp_only_after_four_failed_terms() {
-    for (term, expected) in [(4, false), (5, true)] {
-        let mut fixture = Fixture::start_leader(7, term);
+fn leader_uses_the_parent_timestamp_only_in_a_rotation_term_after_six_failed_ones() {
+    for (term, expected) in [(6, false), (7, false), (8, true), (9, false)] {
+        let mut fixture = Fixture::start_leader(13, term);
         fixture.advance_time(FIRST_TIMEOUT);
         (1..term).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
         let timestamp_ms = fixture.take_proposal().unwrap().header.timestamp_ms;
