@@ -82,7 +82,7 @@ impl Consensus {
         if !self.layout.has_stable_leaders()
             || self.lottery.count_entries(term) >= self.config.validators.quorum()
         {
-            self.pacemaker.record_lottery_quorum(now);
+            self.pacemaker.record_lottery_quorum(now, term);
         }
         if self.leader().is_none() && (!self.has_lottery(term) || self.poll_lottery(term)) {
             self.plan.leadership.leader = Some(self.select_leader(term));
@@ -120,6 +120,10 @@ impl Consensus {
     /// Reveals the ticket for the next term once the current one seems to end, and no earlier.
     pub(super) fn enter_next_lottery(&mut self) {
         let next_term = self.pacemaker.term().next();
+        if self.lottery.count_entries(next_term) >= self.config.validators.quorum() {
+            self.pacemaker
+                .record_lottery_quorum(self.clock.now(), next_term);
+        }
         let has_failed = self.get_suspicion().is_some() || self.has_abandoned_term();
         let voted_views = self
             .own_votes

@@ -12,8 +12,8 @@ use crate::fixture::{
 };
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
-/// 2T / 3.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(400);
+/// 3T / 4.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(450);
 /// The time for the first proposal after genesis.
 const FIRST_TIMEOUT: Duration = BLOCK_INTERVAL.saturating_add(HANDOVER_TIMEOUT);
 
