@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use saltmarsh_engine::{BatchRelay, Now, Offer, PeerEvent, RelayChannel, RelayMessage};
+use saltmarsh_engine::{
+    BatchRelay, BatchRequest, Now, Offer, Pace, PeerEvent, RelayChannel, RelayMessage,
+};
 use saltmarsh_ledger::{Mempool, MempoolLimits};
-use saltmarsh_types::{Batch, Decode, Encode, ValidatorId, View};
+use saltmarsh_types::{Decode, Encode, ValidatorId, View};
 
 use crate::{SAMPLE, build_ledger, decode_canonical, get_timestamp_ms};
 
@@ -13,10 +15,16 @@ pub fn check_input(input: &[u8]) {
         return;
     }
     let (ledger, [own_id, peer]) = (build_ledger(), [0, 1].map(ValidatorId));
-    let now = Now { unix_ms: get_timestamp_ms(), ..Now::default() };
+    let now = Now {
+        unix_ms: get_timestamp_ms(),
+        ..Now::default()
+    };
     for leader in [own_id, peer] {
         let mempool = Arc::new(Mempool::new(ledger.get_reader(), MempoolLimits::default()));
-        let channel = RelayChannel { leader: Some(leader), ..RelayChannel::default() };
+        let channel = RelayChannel {
+            leader: Some(leader),
+            ..RelayChannel::default()
+        };
         let mut relay = BatchRelay::new(own_id, mempool.clone(), Arc::new(channel.into()), 0);
         relay.handle_event(PeerEvent::Connected(peer));
         relay.handle_event(PeerEvent::Message(peer, input.to_vec().into()));
@@ -30,12 +38,15 @@ pub fn check_input(input: &[u8]) {
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
     let messages = SAMPLE.chain.blocks.iter().flat_map(|block| {
-        let keys: Vec<_> = block.batches.iter().map(Batch::key).collect();
+        let requests = block.batches.iter().map(|batch| BatchRequest {
+            key: batch.key(),
+            pace: Pace::Granted,
+        });
         [
             RelayMessage::Forwarded(block.batches.clone()),
             RelayMessage::ToRelay(block.batches.clone()),
             RelayMessage::Offers(block.batches.iter().map(Offer::from_batch).collect()),
-            RelayMessage::Request { granted: keys.clone(), paced: keys },
+            RelayMessage::Requests(requests.collect()),
         ]
     });
     messages.map(|message| message.to_bytes()).collect()

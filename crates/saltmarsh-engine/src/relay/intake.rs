@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltmarsh_ledger::{Admission, BatchError, PeerAdmission, Source, SubmitError};
+use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, SubmitError};
 use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
 
 use super::Step;
-use super::message::{Offer, RelayMessage, count_bytes};
+use super::message::{BatchRequest, Offer, Pace, RelayMessage, count_bytes};
 
 /// The batches that are verified together, between two checks of their sender's limits.
 const VERIFICATION_CHUNK_LENGTH: usize = 16;
@@ -147,23 +147,25 @@ impl Intake {
             (usage.granted_bytes, usage.grant_progress_at) = (0, now);
         }
         let inbound_bytes = self.inbound_bytes.set_limit(limits.total_grants(), now);
-        let (mut granted, mut paced) = (Vec::new(), Vec::new());
-        for Offer { key, size } in offers
-            .iter()
-            .filter(|offer| step.mempool.needs_batch(&offer.key, offer.size))
-        {
-            if step.is_leader
-                && (usage.granted_bytes + size.size_bytes) as u64 <= limits.own_grants().burst
-                && inbound_bytes.try_consume_tokens(size.size_bytes, now)
-            {
-                usage.granted_bytes += size.size_bytes;
-                granted.push(*key);
-            } else {
-                paced.push(*key);
-            }
+        let mut requests = Vec::new();
+        for &Offer { key, size } in offers {
+            let may_grant = step.is_leader
+                && (usage.granted_bytes + size.size_bytes) as u64 <= limits.own_grants().burst;
+            let pace = match step.mempool.get_need(&key, size) {
+                Need::None => continue,
+                Need::Later => Pace::Deferred,
+                Need::Now
+                    if may_grant && inbound_bytes.try_consume_tokens(size.size_bytes, now) =>
+                {
+                    usage.granted_bytes += size.size_bytes;
+                    Pace::Granted
+                }
+                Need::Now => Pace::Limited,
+            };
+            requests.push(BatchRequest { key, pace });
         }
-        if !granted.is_empty() || !paced.is_empty() {
-            step.send_message(peer, RelayMessage::Request { granted, paced });
+        if !requests.is_empty() {
+            step.send_message(peer, RelayMessage::Requests(requests));
         }
     }
 }

@@ -63,16 +63,16 @@ impl RelayLimits {
         self.timeout * 8
     }
 
-    /// How long a term that ended with a verdict raises the tolerance for other leaders: 77 s.
-    pub fn backoff_retention(self) -> Duration {
-        self.timeout * 128
+    /// A term without a verdict shows good service if it lasts this long: 2.4 s.
+    pub fn min_stable_term(self) -> Duration {
+        self.timeout * 4
     }
 
-    /// The cost per second that a leader with a backlog must serve: 1.67 MB/s.
+    /// The cost per second that a leader with a backlog must serve: 1.25 MB/s.
     pub fn service_rate(self) -> RateLimit {
         let block_cost = (MAX_TRANSFERS * COST_PER_TRANSFER) as f64;
-        let window_rate = block_cost / (self.timeout / 4).as_secs_f64();
-        RateLimit::new((self.capacity / 6).min(window_rate as u64), 0)
+        let window_rate = block_cost / (self.timeout / 3).as_secs_f64();
+        RateLimit::new((self.capacity / 8).min(window_rate as u64), 0)
     }
 
     fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
@@ -134,7 +134,7 @@ impl RelayLimits {
     /// The bytes of one peer that every validator processes: 66 KB/s.
     pub fn received_bytes(self) -> RateLimit {
         let share = self.build_limit(self.equal_share().per_second, 1.0);
-        RateLimit::new(share.per_second, share.burst + MESSAGE_BYTES as u64)
+        RateLimit::new(share.per_second, share.burst + 2 * MESSAGE_BYTES as u64)
     }
 
     /// The batches that the whole network shares: 1 MB/s.

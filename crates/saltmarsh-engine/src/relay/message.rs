@@ -4,6 +4,7 @@ use saltmarsh_ledger::QueueSize;
 use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
 use saltmarsh_types::{
     Batch, BatchKey, Decode, DecodeError, Encode, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, Reader,
+    impl_struct_codec,
 };
 
 /// Every batch of a message starts within this many bytes.
@@ -17,7 +18,7 @@ const FORWARDED_TAG: u8 = 3;
 const TO_RELAY_TAG: u8 = 4;
 const SHARED_TAG: u8 = 5;
 const OFFERS_TAG: u8 = 6;
-const REQUEST_TAG: u8 = 7;
+pub(super) const REQUESTS_TAG: u8 = 7;
 
 /// A batch that its sender holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,6 +56,42 @@ impl Decode for Offer {
     }
 }
 
+/// When a leader wants a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// At once, because it has spare bandwidth.
+    Granted = 0,
+    /// Within the holder's equal share of the capacity.
+    Limited = 1,
+    /// After a later offer.
+    Deferred = 2,
+}
+
+impl Encode for Pace {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(*self as u8);
+    }
+}
+
+impl Decode for Pace {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        match reader.read::<u8>()? {
+            0 => Ok(Self::Granted),
+            1 => Ok(Self::Limited),
+            2 => Ok(Self::Deferred),
+            tag => Err(DecodeError::unsupported("pace", tag)),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchRequest {
+    pub key: BatchKey,
+    pub pace: Pace,
+}
+
+impl_struct_codec!(BatchRequest { key, pace });
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RelayMessage {
     /// To a leader.
@@ -65,11 +102,8 @@ pub enum RelayMessage {
     Shared(Vec<Batch>),
     /// To a leader, which requests the batches that it lacks.
     Offers(Vec<Offer>),
-    /// From a leader, which has the bandwidth to receive `granted` at once.
-    Request {
-        granted: Vec<BatchKey>,
-        paced: Vec<BatchKey>,
-    },
+    /// From a leader: the offered batches that it lacks.
+    Requests(Vec<BatchRequest>),
 }
 
 impl RelayMessage {
@@ -83,7 +117,7 @@ impl RelayMessage {
         match tag {
             TO_RELAY_TAG | SHARED_TAG => "shared_batches",
             OFFERS_TAG => "batch_offers",
-            REQUEST_TAG => "batch_request",
+            REQUESTS_TAG => "batch_requests",
             _ => "batches",
         }
     }
@@ -94,14 +128,14 @@ impl RelayMessage {
             Self::ToRelay(_) => TO_RELAY_TAG,
             Self::Shared(_) => SHARED_TAG,
             Self::Offers(_) => OFFERS_TAG,
-            Self::Request { .. } => REQUEST_TAG,
+            Self::Requests(_) => REQUESTS_TAG,
         }
     }
 
     pub fn batches(&self) -> &[Batch] {
         match self {
             Self::Forwarded(batches) | Self::ToRelay(batches) | Self::Shared(batches) => batches,
-            Self::Offers(_) | Self::Request { .. } => &[],
+            Self::Offers(_) | Self::Requests(_) => &[],
         }
     }
 }
@@ -117,10 +151,7 @@ impl Encode for RelayMessage {
                 }
             }
             Self::Offers(offers) => write_list(output, offers),
-            Self::Request { granted, paced } => {
-                write_list(output, granted);
-                write_list(output, paced);
-            }
+            Self::Requests(requests) => write_list(output, requests),
         }
     }
 }
@@ -132,10 +163,7 @@ impl Decode for RelayMessage {
             TO_RELAY_TAG => Self::ToRelay(read_batches(reader)?),
             SHARED_TAG => Self::Shared(read_batches(reader)?),
             OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
-            REQUEST_TAG => Self::Request {
-                granted: reader.read_list("granted_count", MAX_OFFER_COUNT)?,
-                paced: reader.read_list("paced_count", MAX_OFFER_COUNT)?,
-            },
+            REQUESTS_TAG => Self::Requests(reader.read_list("request_count", MAX_OFFER_COUNT)?),
             tag => return Err(DecodeError::unsupported("relay message type", tag)),
         })
     }

@@ -14,7 +14,7 @@ use saltmarsh_types::{Batch, BatchKey, Digest, NOMINAL_BLOCK_INTERVAL_MS, View};
 pub(crate) use capacity::get_weight;
 pub use capacity::{COST_PER_TRANSFER, MempoolLimits, QueueSize};
 use pool::Pool;
-pub use pool::{PendingBatch, Source};
+pub use pool::{Need, PendingBatch, Source};
 use selection::Selector;
 
 use crate::admission::{check_admission, is_governance, verify_signatures};
@@ -178,9 +178,9 @@ impl Mempool {
         checks.into_iter().map(complete_check).collect()
     }
 
-    /// Whether a leader needs and has room for a batch with `key` and `size`.
-    pub fn needs_batch(&self, key: &BatchKey, size: QueueSize) -> bool {
-        self.pool.lock().needs_batch(key, size)
+    /// Returns whether a leader needs an offered batch with `key` and `size`.
+    pub fn get_need(&self, key: &BatchKey, size: QueueSize) -> Need {
+        self.pool.lock().get_need(key, size)
     }
 
     /// Records the block `tip` that the current leader extends, and removes the batches that are final
@@ -251,7 +251,7 @@ impl Mempool {
         view: View,
         timestamp_ms: u64,
         max_payload_bytes: usize,
-        mut add_batch: impl FnMut(&VerifiedBatch) -> bool,
+        add_batch: impl FnMut(&VerifiedBatch) -> bool,
     ) {
         let mut pool = self.pool.lock();
         pool.update_chain(ledger, &parent.digest);
@@ -261,19 +261,28 @@ impl Mempool {
         // The timestamp can be behind the clock.
         let arrival_times_ms = candidates.iter().map(|candidate| candidate.arrival_ms);
         let now_ms = arrival_times_ms.fold(timestamp_ms, Ord::max);
-        let candidate_count = candidates.len();
-        self.selector
-            .lock()
-            .sort_candidates(&mut candidates, view, max_payload_bytes);
-        candidates.retain(|candidate| !add_batch(&candidate.verified));
-        let overdue_age_ms = parent.parameters().view_timeout_ms / OVERDUE_AGE_DIVISOR;
+        // A batch that is invalid at this time must not end the round of the others.
         let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
-        let is_overdue = |omitted: &PendingBatch| {
-            omitted.arrival_ms + overdue_age_ms <= now_ms
-                && !is_governance(omitted.batch())
-                && check_admission(parent, omitted.batch(), timestamp_ms).is_ok()
-        };
-        if candidates.len() < candidate_count && candidates.iter().any(is_overdue) {
+        candidates.retain(|candidate| {
+            parent
+                .parameters()
+                .get_validity_range(&candidate.batch().key().id)
+                .contains(&timestamp_ms)
+        });
+        let candidate_count = candidates
+            .iter()
+            .filter(|candidate| !is_governance(candidate.batch()))
+            .count();
+        let omitted =
+            self.selector
+                .lock()
+                .fill_block(candidates, view, max_payload_bytes, add_batch);
+        let overdue_age_ms = parent.parameters().view_timeout_ms / OVERDUE_AGE_DIVISOR;
+        if omitted.len() < candidate_count
+            && omitted
+                .iter()
+                .any(|batch| batch.arrival_ms + overdue_age_ms <= now_ms)
+        {
             self.mark_overdue();
         }
     }

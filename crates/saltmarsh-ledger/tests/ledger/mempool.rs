@@ -3,8 +3,8 @@
 use std::slice::from_ref;
 
 use saltmarsh_ledger::{
-    Admission, BatchError, Mempool, MempoolLimits, MempoolStatistics, QueueSize, RefusalCause,
-    Source, SubmitError,
+    Admission, BatchError, Mempool, MempoolLimits, MempoolStatistics, Need, QueueSize,
+    RefusalCause, Source, SubmitError,
 };
 use saltmarsh_types::{Batch, Height, ParticipantId, View, decode_payload};
 
@@ -129,6 +129,7 @@ fn packs_oldest_first_without_starving_a_large_batch() {
     for _ in 0..100 {
         fixture.submit_sized_batch(&mempool, 1, 100);
     }
+    let block = fixture.propose_block(&block.digest, &mempool);
     assert_eq!(
         fixture.propose_block(&block.digest, &mempool).batches,
         [large]
@@ -140,7 +141,7 @@ fn large_batches_and_fair_shares_alternate_under_contention() {
     let fixture = Fixture::default();
     let mempool = fixture.create_mempool();
     let large = [(); 3].map(|()| fixture.submit_sized_batch(&mempool, 1, 4000));
-    let small = [1, 0].map(|signer| fixture.submit_sized_batch(&mempool, signer, 1));
+    let small = [0, 0].map(|signer| fixture.submit_sized_batch(&mempool, signer, 1));
     let build_batches = |view| {
         let block =
             fixture
@@ -148,8 +149,10 @@ fn large_batches_and_fair_shares_alternate_under_contention() {
                 .build_block(&fixture.get_head(), View(view), 0, &mempool, usize::MAX);
         decode_payload(&block.unwrap().payload).unwrap()
     };
-    assert_eq!(build_batches(7), large[..1]);
-    assert_eq!(build_batches(8), small);
+    for view in [2, 4, 6] {
+        assert_eq!(build_batches(view), small);
+        assert_eq!(build_batches(view + 1), large[..1]);
+    }
 }
 
 #[test]
@@ -228,8 +231,8 @@ fn keeps_the_cheapest_variant_that_a_peer_sends() {
     let mempool = fixture.create_mempool();
     let large = fixture.submit_sized_batch(&mempool, 0, 4000);
     let small = fixture.sign_conflicting_batch(large.key());
-    let is_needed = |batch: &Batch| mempool.needs_batch(&batch.key(), QueueSize::from_batch(batch));
-    assert_eq!([&large, &small].map(is_needed), [false, true]);
+    let get_need = |batch: &Batch| mempool.get_need(&batch.key(), QueueSize::from_batch(batch));
+    assert_eq!([&large, &small].map(get_need), [Need::None, Need::Now]);
     assert_eq!(
         receive_batch(&fixture, &mempool, &small, Source::Peer),
         Ok(Admission::Inserted)

@@ -149,6 +149,11 @@ impl Cluster {
                 let round_trip =
                     propagation_time.unwrap_or_default() + *self.config.message_delay.start() * 2;
                 process.driver.set_round_trip(self.get_id(peer), round_trip);
+                if let Some(wan) = self.config.wan.as_ref().filter(|wan| wan.has_tcp_proxies) {
+                    // The transport's probes pass through the proxies.
+                    let services = &process.driver.components().services;
+                    services.set_round_trip(self.get_id(peer), wan.get_round_trip(node, peer));
+                }
                 self.report_event(process, PeerEvent::Connected(self.get_id(peer)))?;
             }
             Input::Disconnected {
