@@ -14,14 +14,8 @@ use tokio::sync::SetOnce;
 
 use crate::ClientError;
 
-/// This many downloads follow each other after `download_interval`, which covers the validators that
-/// get one batch and its first hedges.
-const FAST_DOWNLOAD_COUNT: u32 = 9;
-/// Each of them starts after at most this many times `download_interval`.
-const MAX_DOWNLOAD_RANK: u32 = 2;
-/// The delay between further downloads. A busy client hears of each block from dozens of validators,
-/// and if it asked them all whenever it is slow, it would become slower still.
-const SLOW_DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
+/// The time that one source of the certificate gets before the next one is asked.
+const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A source's position in the order of downloads, and the lock that its one download holds.
 type Source = (u32, Arc<tokio::sync::Mutex<()>>);
@@ -43,13 +37,10 @@ impl CertificateSlot {
     }
 
     /// Waits for the finalization. `download`, a request to `source`, starts after one
-    /// `download_interval` per earlier source, and one more if `is_attachment_expected`. A
-    /// source that `is_backup` never waits longer, because all others may be in one faulty region.
+    /// [`DOWNLOAD_INTERVAL`] per earlier source, and one more if `is_attachment_expected`.
     pub async fn wait_for_finalization(
         &self,
         source: ValidatorId,
-        is_backup: bool,
-        download_interval: Duration,
         is_attachment_expected: bool,
         download: impl Future<Output = Result<Arc<VerifiedFinalization>, ClientError>>,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
@@ -62,9 +53,7 @@ impl CertificateSlot {
                     .or_insert((rank, Arc::default()))
                     .clone()
             };
-            let fast_rank = (rank + u32::from(is_attachment_expected)).min(MAX_DOWNLOAD_RANK);
-            let slow_rank = (rank + 1).saturating_sub(FAST_DOWNLOAD_COUNT) * u32::from(!is_backup);
-            let delay = download_interval * fast_rank + SLOW_DOWNLOAD_INTERVAL * slow_rank;
+            let delay = DOWNLOAD_INTERVAL * (rank + u32::from(is_attachment_expected));
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
@@ -92,22 +81,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn asks_many_slow_sources_at_a_bounded_rate() {
-        for (elapsed_ms, expected_count) in [(20, 1), (70, 10), (1_100, 20), (4_000, 40)] {
+        for (elapsed_ms, expected_count) in [(20, 1), (70, 1), (1_100, 6), (7_900, 40)] {
             let (slot, download_count) = (CertificateSlot::default(), AtomicU32::new(0));
             let requests = (0..40).map(|id| {
                 let download = async {
                     download_count.fetch_add(1, Ordering::Relaxed);
                     std::future::pending().await
                 };
-                let download_interval = Duration::from_millis(30);
-                let is_backup = id == 39;
-                slot.wait_for_finalization(
-                    ValidatorId(id),
-                    is_backup,
-                    download_interval,
-                    false,
-                    download,
-                )
+                slot.wait_for_finalization(ValidatorId(id), false, download)
             });
             let timeout = Duration::from_millis(elapsed_ms);
             let result = tokio::time::timeout(timeout, join_all(requests)).await;

@@ -155,10 +155,7 @@ impl Client {
         let timeout = self.shared.options.submit_timeout;
         tokio::time::timeout(timeout, Box::pin(wait_for_progress))
             .await
-            .map_err(|_| ClientError::Timeout {
-                timeout,
-                last_error: self.shared.pool.find_down_cause().map(Box::new),
-            })?
+            .map_err(|_| self.shared.dispatch.pool.build_timeout_error(timeout, None))?
     }
 
     fn get_batch_ttl(&self) -> Duration {
@@ -174,10 +171,7 @@ impl Client {
         let timeout = self.shared.options.read_timeout;
         let _guard = tokio::time::timeout(timeout, chain_time.refresh_lock.lock())
             .await
-            .map_err(|_| ClientError::Timeout {
-                timeout,
-                last_error: self.shared.pool.find_down_cause().map(Box::new),
-            })?;
+            .map_err(|_| self.shared.dispatch.pool.build_timeout_error(timeout, None))?;
         if chain_time.get_lag() > max_lag {
             Box::pin(self.unpin_validator().verify_latest_blocks()).await?;
             chain_time
@@ -200,7 +194,7 @@ impl Client {
         let policy = ReadPolicy {
             response_count: SOURCE_COUNT
                 .min(self.get_confirmation_count())
-                .min(self.shared.pool.list_endpoints().len()),
+                .min(self.shared.dispatch.pool.list_endpoints().len()),
             ..ReadPolicy::default()
         };
         let (first_answer, max_height) = (&Notify::new(), &Mutex::new(None));

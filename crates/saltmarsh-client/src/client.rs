@@ -5,16 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_types::{Genesis, Height, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use crate::budget::HedgeBudgets;
+use crate::budget::HedgeBudget;
 use crate::chain_time::ChainTime;
+use crate::dispatch::Dispatch;
 use crate::finality::Finality;
-use crate::pool::Pool;
-use crate::submit::{ExecutionOrder, IngressSet, NetworkLoad};
 use crate::{ClientOptions, ConfigError, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -28,13 +26,10 @@ pub struct Client {
 pub(crate) struct SharedState {
     pub genesis: Genesis,
     pub options: ClientOptions,
-    pub pool: Arc<Pool>,
+    pub dispatch: Arc<Dispatch>,
     pub finality: Finality,
     pub chain_time: ChainTime,
-    pub budgets: HedgeBudgets,
-    pub ingress: Mutex<IngressSet>,
-    pub network_load: Mutex<NetworkLoad>,
-    pub execution_order: Mutex<ExecutionOrder>,
+    pub hedge_budget: HedgeBudget,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -43,15 +38,12 @@ impl Client {
     /// Returns a client that trusts `genesis`. It connects to validators on demand.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ConfigError> {
         let shared = SharedState {
-            pool: Pool::new(genesis.validator_set(), &options)?,
+            dispatch: Dispatch::new(genesis.validator_set(), &options)?,
             finality: Finality::new(genesis.clone()),
             chain_time: ChainTime::default(),
-            network_load: NetworkLoad::new(genesis.parameters().block_interval_ms).into(),
             genesis,
             options,
-            budgets: HedgeBudgets::new(Instant::now()),
-            ingress: Mutex::default(),
-            execution_order: Mutex::default(),
+            hedge_budget: HedgeBudget::new(Instant::now()),
             min_height: AtomicU64::new(0),
         };
         Ok(Self::from_shared_state(Arc::new(shared)))
@@ -90,12 +82,30 @@ impl Client {
         Self::from_shared_state(self.shared.clone())
     }
 
-    /// Connects to every validator and measures its round trip, which otherwise happens gradually
-    /// in the background. It takes at most 5 s.
+    /// Checks every validator and measures its round trip, which takes at most 5 s. A client does not
+    /// need this: its first request finds near validators with a few connections. Unused
+    /// connections are closed within 10 s.
     pub async fn connect_all(&self) {
-        let endpoints = self.shared.pool.list_endpoints();
-        join_all(endpoints.iter().map(|endpoint| endpoint.probe_readiness())).await;
-        self.shared.pool.start_prober();
+        let validators = self.list_validators().into_iter();
+        join_all(validators.map(|validator| self.shared.dispatch.check_health(validator))).await;
+    }
+
+    /// Opens the connections that the first request would otherwise have to wait for. It returns
+    /// when a validator has answered, or after the read timeout.
+    pub async fn connect(&self) {
+        let dispatch = &self.shared.dispatch;
+        let wait_for_validator = async {
+            loop {
+                let health_check = dispatch.wait_for_health_check();
+                match dispatch
+                    .update(|dispatcher, now| dispatcher.select_for_read(now, |_| Some(0)))
+                {
+                    Some(_) => return,
+                    None => health_check.await,
+                }
+            }
+        };
+        let _ = tokio::time::timeout(self.shared.options.read_timeout, wait_for_validator).await;
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -110,6 +120,7 @@ impl Client {
     /// Returns the validators for which this client has an endpoint.
     pub fn list_validators(&self) -> Vec<ValidatorId> {
         self.shared
+            .dispatch
             .pool
             .list_endpoints()
             .iter()

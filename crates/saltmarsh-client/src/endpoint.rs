@@ -1,4 +1,4 @@
-//! One validator's API: sends single requests and records what they show about its health.
+//! One validator's API: its connections, single requests and health checks.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,23 +10,36 @@ use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper_util::client::legacy::connect::capture_connection;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use saltmarsh_api::{
     CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse,
     READINESS_HEADER, Readiness, paths,
 };
 use saltmarsh_types::{Height, ValidatorId};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::connection::{Address, ConnectionSettings, HttpClient, describe_error};
-use crate::health::Health;
+use crate::message::Lane;
 use crate::observer::Observation;
-use crate::retry::get_retry_delay;
 use crate::{ClientError, Observer, Request, Response, TransportError};
 
-/// Silence for this long during a probe replaces the connections, which may be open only on our side.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Silence for this long during a health check replaces the connections, which may be open only on
+/// our side.
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The result of a health check of a validator that serves requests.
+#[derive(Clone, Copy)]
+pub(crate) struct Health {
+    pub is_ready: bool,
+    pub round_trip: Duration,
+}
+
+#[derive(Default)]
+struct LaneConnection {
+    client: Option<HttpClient>,
+    /// Since the last call of [`Endpoint::close_idle_connections`].
+    was_used: bool,
+}
 
 pub(crate) struct Endpoint {
     pub validator: ValidatorId,
@@ -35,12 +48,11 @@ pub(crate) struct Endpoint {
     destination: Result<(Address, Option<HeaderValue>), String>,
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
-    /// By [`Lane`](crate::message::Lane).
-    clients: Mutex<[Option<HttpClient>; 2]>,
-    health: Mutex<Health>,
-    /// Why the validator was last marked down.
-    down_cause: Mutex<Option<ClientError>>,
-    failure_signal: Notify,
+    /// By [`Lane`].
+    connections: Mutex<[LaneConnection; 2]>,
+    last_response_at: Mutex<Option<Instant>>,
+    /// The time and cause, if the latest health check failed.
+    health_failure: Mutex<Option<(Instant, ClientError)>>,
 }
 
 /// Checks that `url` is usable and that `token` may be sent to it.
@@ -77,19 +89,29 @@ impl Endpoint {
             destination: parse_destination(url, token),
             settings,
             observer,
-            clients: Mutex::default(),
-            health: Mutex::default(),
-            down_cause: Mutex::default(),
-            failure_signal: Notify::new(),
+            connections: Mutex::default(),
+            last_response_at: Mutex::default(),
+            health_failure: Mutex::default(),
         }
     }
 
-    pub fn health(&self) -> MutexGuard<'_, Health> {
-        self.health.lock()
+    pub fn has_responded_since(&self, time: Instant) -> bool {
+        *self.last_response_at.lock() >= Some(time)
     }
 
-    pub fn get_down_cause(&self) -> Option<ClientError> {
-        self.down_cause.lock().clone()
+    pub fn get_health_failure(&self) -> Option<(Instant, ClientError)> {
+        self.health_failure.lock().clone()
+    }
+
+    /// Closes the connections that were not used since the previous call, once their requests end.
+    pub fn close_idle_connections(&self, should_keep_interactive: bool) {
+        let mut connections = self.connections.lock();
+        connections[Lane::Interactive as usize].was_used |= should_keep_interactive;
+        for connection in connections.iter_mut() {
+            if !std::mem::take(&mut connection.was_used) {
+                connection.client = None;
+            }
+        }
     }
 
     /// Sends `request` and returns its response if the status is 2xx.
@@ -108,17 +130,16 @@ impl Endpoint {
     ) -> Result<ResponseHead<'a>, ClientError> {
         let validator = self.validator;
         let mut observation = Observation::start(self.observer.as_deref(), validator, request);
-        let response = self.exchange_head(request).await.map_err(|cause| {
+        let (response, round_trip) = self.exchange_head(request).await.map_err(|cause| {
             observation.report_result(Err(&cause));
             ClientError::Transport { validator, cause }
         })?;
-        if response.headers().contains_key(READINESS_HEADER) {
-            self.mark_degraded();
-        }
         let height_header = response.headers().get(FINALIZED_HEIGHT_HEADER);
         Ok(ResponseHead {
             validator,
             status: response.status(),
+            is_ready: !response.headers().contains_key(READINESS_HEADER),
+            round_trip,
             finalized_height: height_header
                 .and_then(|value| value.to_str().ok()?.parse().ok())
                 .unwrap_or_default(),
@@ -131,7 +152,7 @@ impl Endpoint {
     async fn exchange_head(
         &self,
         request: &Request,
-    ) -> Result<http::Response<Incoming>, TransportError> {
+    ) -> Result<(http::Response<Incoming>, Duration), TransportError> {
         let build_error = |reason: String| TransportError::Connect {
             url: self.url.clone(),
             reason,
@@ -140,9 +161,12 @@ impl Endpoint {
             .destination
             .as_ref()
             .map_err(|reason| build_error(reason.clone()))?;
-        let client = self.clients.lock()[request.lane as usize]
-            .get_or_insert_with(|| self.settings.build_client(address))
-            .clone();
+        let client = {
+            let connection = &mut self.connections.lock()[request.lane as usize];
+            connection.was_used = true;
+            let build_client = || self.settings.build_client(address);
+            connection.client.get_or_insert_with(build_client).clone()
+        };
         let mut http_request = build_http_request(address, authorization.as_ref(), request)
             .map_err(|error| build_error(error.to_string()))?;
         let mut connection = capture_connection(&mut http_request);
@@ -166,119 +190,60 @@ impl Endpoint {
             reason => TransportError::Stream(reason),
         })?;
         let now = Instant::now();
-        // Other routes may wait for `min_height` before they send the head.
-        let is_immediate = matches!(request.route, paths::BATCHES | paths::READINESS);
-        self.health()
-            .record_response(now, is_immediate.then(|| now - sent_at));
-        Ok(response)
+        *self.last_response_at.lock() = Some(now);
+        Ok((response, now - sent_at))
     }
 
-    /// Shares with all requests what `error`, which this validator caused, implies.
-    pub fn record_error(&self, error: &ClientError) {
-        match error {
-            ClientError::Transport {
-                cause: TransportError::ResponseTooLarge(_),
-                ..
-            }
-            | ClientError::InvalidResponse { .. } => self.mark_suspected(),
-            ClientError::Transport { .. } => self.mark_down(Some(error.clone())),
-            ClientError::Api { response, .. } => match response.code {
-                ErrorCode::NotReady => self.mark_down(Some(error.clone())),
-                ErrorCode::RateLimited => self
-                    .health()
-                    .mark_throttled(Instant::now() + get_retry_delay(error)),
-                ErrorCode::HeightNotReached
-                | ErrorCode::Internal
-                | ErrorCode::Unauthenticated
-                | ErrorCode::Unrecognized => self.health().mark_slow(Instant::now()),
-                _ => {}
-            },
-            _ => {}
-        }
-    }
-
-    /// Records that a request sent at `sent_at` is overdue. The validator is considered down only
-    /// if it has answered nothing else since then.
-    pub fn record_timeout(&self, sent_at: Instant) {
-        if !self.health().has_responded_since(sent_at) {
-            self.mark_down(None);
-        }
-    }
-
-    fn mark_down(&self, cause: Option<ClientError>) {
-        if cause.is_some() {
-            *self.down_cause.lock() = cause;
-        }
-        if self.health().mark_down(Instant::now()) {
-            self.failure_signal.notify_waiters();
-        }
-    }
-
-    fn mark_degraded(&self) {
-        if self.health().mark_degraded() {
-            self.failure_signal.notify_waiters();
-        }
-    }
-
-    pub fn mark_suspected(&self) {
-        if self.health().mark_suspected(Instant::now()) {
-            self.failure_signal.notify_waiters();
-        }
-    }
-
-    /// Waits until any request finds the validator down or degraded, or suspects it.
-    pub async fn wait_for_failure(&self) {
-        self.failure_signal.notified().await;
-    }
-
-    pub async fn probe_readiness(&self) {
-        let request = Request::new(paths::READINESS, &[], ());
+    /// Returns `None` if the validator serves no requests.
+    pub async fn check_health(&self) -> Option<Health> {
         let started_at = Instant::now();
-        let exchange = async { self.start_request(&request).await?.read_body().await };
-        let result = tokio::time::timeout(PROBE_TIMEOUT, exchange)
-            .await
-            .unwrap_or_else(|_| {
-                // A busy validator still answers the requests ahead of the probe.
-                if !self.health().has_responded_since(started_at) {
-                    *self.clients.lock() = Default::default();
-                }
-                let cause = TransportError::Connect {
-                    url: self.url.clone(),
-                    reason: format!("no response within {PROBE_TIMEOUT:?}"),
-                };
-                Err(ClientError::Transport {
-                    validator: self.validator,
-                    cause,
-                })
-            });
-        let (readiness, cause) =
-            match result.map(|response| (response.parse_json::<HealthResponse>(), response)) {
-                Ok((Ok(health), _)) => {
-                    let reason = health
-                        .reason
-                        .unwrap_or_else(|| health.readiness.to_string());
-                    let response = ErrorResponse::new(ErrorCode::NotReady, reason);
-                    (
-                        Some(health.readiness),
-                        Some(ClientError::Api {
-                            validator: self.validator,
-                            response,
-                        }),
-                    )
-                }
-                // A proxy may expose `/v1` only.
-                Ok((Err(_), response)) if response.status < 500 => (Some(Readiness::Ready), None),
-                Ok((Err(_), response)) => (None, response.check_status().err()),
-                Err(error) => (None, Some(error)),
-            };
-        if self.health().finish_probe(Instant::now(), readiness) {
-            *self.down_cause.lock() = None;
-            if readiness != Some(Readiness::Ready) {
-                self.mark_degraded();
+        let result = tokio::time::timeout(HEALTH_CHECK_TIMEOUT, self.request_health()).await;
+        let result = result.unwrap_or_else(|_| {
+            // A busy validator still answers the requests ahead of the check.
+            if !self.has_responded_since(started_at) {
+                *self.connections.lock() = Default::default();
             }
-        } else {
-            self.mark_down(cause);
+            Err(ClientError::Transport {
+                validator: self.validator,
+                cause: TransportError::Connect {
+                    url: self.url.clone(),
+                    reason: format!("no response within {HEALTH_CHECK_TIMEOUT:?}"),
+                },
+            })
+        });
+        *self.health_failure.lock() = result.clone().err().map(|error| (Instant::now(), error));
+        result.ok()
+    }
+
+    async fn request_health(&self) -> Result<Health, ClientError> {
+        let request = Request::new(paths::READINESS, &[], ());
+        let head = self.start_request(&request).await?;
+        let round_trip = head.round_trip;
+        let response = head.read_body().await?;
+        let Ok(HealthResponse {
+            readiness, reason, ..
+        }) = response.parse_json()
+        else {
+            // A proxy may expose `/v1` only.
+            if response.status >= 500 {
+                response.check_status()?;
+            }
+            return Ok(Health {
+                is_ready: true,
+                round_trip,
+            });
+        };
+        if let Readiness::Recovering | Readiness::CatchingUp | Readiness::ShuttingDown = readiness {
+            let reason = reason.unwrap_or_else(|| readiness.to_string());
+            return Err(ClientError::Api {
+                validator: self.validator,
+                response: ErrorResponse::new(ErrorCode::NotReady, reason),
+            });
         }
+        Ok(Health {
+            is_ready: readiness == Readiness::Ready,
+            round_trip,
+        })
     }
 }
 
@@ -309,6 +274,9 @@ pub(crate) struct ResponseHead<'a> {
     validator: ValidatorId,
     pub status: http::StatusCode,
     pub finalized_height: Height,
+    pub is_ready: bool,
+    /// The time from the request to this head, without the time to connect.
+    pub round_trip: Duration,
     body: Incoming,
     request: &'a Request,
     observation: Observation<'a>,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use saltmarsh_api::{
     ClaimRequest, Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, FeedPage, FeedQuery, paths,
 };
+use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{AccountId, ParticipantId, VerifiedReceipt};
-use tokio::time::Instant;
 
 use crate::hedge::ReadPolicy;
 use crate::participant_filter::ParticipantFilter;
@@ -112,7 +112,7 @@ impl Feed {
         };
         let endpoint_count = client
             .pinned_validator
-            .map_or_else(|| client.shared.pool.list_endpoints().len(), |_| 1);
+            .map_or_else(|| client.shared.dispatch.pool.list_endpoints().len(), |_| 1);
         if endpoint_count < response_count {
             return Err(ClientError::Unconfirmed {
                 actual: endpoint_count,
@@ -134,11 +134,11 @@ impl Feed {
                 verify_entries(client, &page, &response).await?;
             }
             // Idle networks finalize empty blocks, so a cursor that does not advance means lag.
-            if should_wait
-                && page.next_cursor == options.cursor
-                && let Some(endpoint) = client.shared.pool.find_endpoint(response.validator)
-            {
-                endpoint.health().mark_slow(Instant::now());
+            if should_wait && page.next_cursor == options.cursor {
+                client
+                    .shared
+                    .dispatch
+                    .record_failure(response.validator, Failure::Slow);
             }
             Ok(page)
         };

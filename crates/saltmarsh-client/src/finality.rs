@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
@@ -24,11 +23,6 @@ const MAX_CACHED_FINALIZATIONS: usize = 256;
 const MAX_FINALIZATION_BYTES: usize = 2 << 20;
 /// Holds that finalization and the validator set.
 const MAX_TRANSITION_BYTES: usize = 8 << 20;
-
-/// How much later than its neighbors a validator usually finalizes a block, at most.
-const FINALIZATION_SPREAD: Duration = Duration::from_millis(30);
-/// The upper bound of the time that a source of a certificate gets before the next one is asked.
-const MAX_DOWNLOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Finality {
     chain: RwLock<TransitionChain>,
@@ -154,18 +148,17 @@ impl Client {
         let highest = self.shared.finality.highest.lock().clone();
         match highest.filter(|highest| highest.header().height >= height) {
             Some(highest) => Ok(highest),
-            None => self.get_finalization(height, response, false).await,
+            None => self.get_finalization(height, response).await,
         }
     }
 
     /// Returns the verified finalization at `height`, which `response` claims to be final, or a
-    /// higher one if its validator does not retain it. With `is_attachment_expected`, it first
-    /// waits for another response to have the certificate attached.
+    /// higher one if its validator does not retain it. If the validator states that it has attached
+    /// the certificate to another response, it first waits for that one.
     pub(crate) async fn get_finalization(
         &self,
         height: Height,
         response: &Response,
-        is_attachment_expected: bool,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
         let slot = self.shared.finality.get_slot(height);
         let attachment = response.attachment.clone();
@@ -174,23 +167,10 @@ impl Client {
                 Box::pin(self.verify_encoding(encoding, height, response)).await?,
             );
         }
-        // A certificate needs three round trips on a connection that was idle.
-        let transfer_time = self.shared.pool.get_min_round_trip() * 3;
-        let download_interval = match self.shared.network_load.lock().is_loaded() {
-            true => MAX_DOWNLOAD_INTERVAL,
-            false => (FINALIZATION_SPREAD + transfer_time).min(MAX_DOWNLOAD_INTERVAL),
-        };
         // The future is boxed, because it is large and most requests never create it.
         let download = async { Box::pin(self.download_finalization(height, response)).await };
-        let is_backup = self.shared.ingress.lock().is_backup(response.validator);
-        slot.wait_for_finalization(
-            response.validator,
-            is_backup,
-            download_interval,
-            is_attachment_expected,
-            download,
-        )
-        .await
+        slot.wait_for_finalization(response.validator, response.attachment.is_some(), download)
+            .await
     }
 
     async fn download_finalization(
@@ -202,6 +182,7 @@ impl Client {
             .with_bulk_lane(MAX_FINALIZATION_BYTES);
         let endpoint = self
             .shared
+            .dispatch
             .pool
             .find_endpoint(claim.validator)
             .ok_or(ClientError::UnknownValidator(claim.validator))?;
@@ -287,7 +268,7 @@ impl Client {
                 .push(transition)
                 .map_err(|error| response.build_error(error))?;
             self.shared
-                .pool
+                .dispatch
                 .set_validators(chain.latest_validator_set());
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::ErrorCode;
+use saltmarsh_dispatch::Failure;
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
@@ -15,6 +16,10 @@ use crate::{Client, ClientError, Request, Response};
 
 /// Equal errors that end a read whose successful response would be unauthenticated anyway.
 const DEFAULT_ERROR_CONFIRMATIONS: usize = 3;
+/// A read is hedged after this time plus two round trips.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// The round trip of a validator that has not answered yet, and the limit for all others.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// Each hedged request of a read waits this much longer than the previous one.
 const HEDGE_DELAY_INCREMENT: Duration = Duration::from_millis(100);
 
@@ -95,8 +100,8 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let pool = &self.shared.pool;
-        let mut retry = RetryState::new(pool, policy.preferred);
+        let pool = &self.shared.dispatch.pool;
+        let mut retry = RetryState::new(&self.shared.dispatch, policy.preferred);
         let read = async {
             let Some(validator) = self.pinned_validator else {
                 return self
@@ -132,7 +137,8 @@ impl Client {
         let error_confirmations = policy
             .error_confirmations
             .min(self.get_confirmation_count());
-        self.shared.budgets.reads.record_request();
+        let dispatch = &self.shared.dispatch;
+        self.shared.hedge_budget.record_read(policy.response_count);
         let mut attempts = FuturesUnordered::new();
         let mut timely: Vec<TimelyAttempt> = Vec::new();
         let mut results = Vec::new();
@@ -140,6 +146,7 @@ impl Client {
         let (mut hedge_count, mut failure_count) = (0, 0);
         let mut next_attempt_at = Instant::now();
         let mut final_error = None;
+        let mut lacks_endpoint = false;
         loop {
             if let Some(error) = final_error.take_if(|_| attempts.is_empty()) {
                 return Err(error);
@@ -150,11 +157,11 @@ impl Client {
                 .max(definitive_errors.len().min(missing_confirmations))
                 .min(policy.max_failures.saturating_sub(failure_count));
             let now = Instant::now();
+            let health_check = dispatch.wait_for_health_check();
             while timely.len() < parallelism && next_attempt_at <= now {
                 let Some(endpoint) = retry.select_endpoint() else {
                     // Unless enough validators have refused, an unavailable one may still answer.
-                    let spare_count = self
-                        .shared
+                    let spare_count = dispatch
                         .pool
                         .list_endpoints()
                         .len()
@@ -167,9 +174,14 @@ impl Client {
                         return Err(error.clone());
                     }
                     next_attempt_at = retry.defer_selection();
+                    lacks_endpoint = true;
                     break;
                 };
-                let delay = endpoint.health().get_response_timeout()
+                lacks_endpoint = false;
+                let round_trip =
+                    dispatch.update(|dispatcher, _| dispatcher.get_round_trip(endpoint.validator));
+                let delay = MIN_HEDGE_DELAY
+                    + 2 * round_trip.unwrap_or(Duration::MAX).min(MAX_ROUND_TRIP)
                     + request.service_time
                     + HEDGE_DELAY_INCREMENT * hedge_count;
                 timely.push(TimelyAttempt {
@@ -192,6 +204,10 @@ impl Client {
             let (endpoint, result) = tokio::select! {
                 biased;
                 Some(completed) = attempts.next() => completed,
+                () = health_check, if lacks_endpoint => {
+                    next_attempt_at = now;
+                    continue;
+                }
                 () = tokio::time::sleep_until(wake_at), if has_deadline => {
                     let timely_count = timely.len();
                     timely.retain_mut(|attempt| attempt.deadline > wake_at || !self.permit_hedge(attempt, policy));
@@ -214,8 +230,7 @@ impl Client {
             match error.code().filter(|code| !code.is_retryable()) {
                 None => next_attempt_at = retry.record_failure(&endpoint, error.clone()),
                 Some(code) => {
-                    endpoint.record_error(&error);
-                    retry.set_last_error(error.clone());
+                    retry.record_error(&endpoint, error.clone());
                     definitive_errors.push(error.clone());
                     // The preferred validator claimed to have the result, and the others may lag.
                     let is_conclusive = !is_validator_specific(code) && policy.preferred.is_none();
@@ -236,13 +251,14 @@ impl Client {
     fn permit_hedge(&self, attempt: &mut TimelyAttempt, policy: ReadPolicy) -> bool {
         let now = Instant::now();
         // A healthy validator may be waiting for `min_height`, so it is not marked down.
-        let mut health = attempt.endpoint.health();
-        if !health.has_responded_since(attempt.started_at) {
-            health.mark_slow(now);
+        if !attempt.endpoint.has_responded_since(attempt.started_at) {
+            self.shared
+                .dispatch
+                .record_failure(attempt.endpoint.validator, Failure::Slow);
         }
         attempt.deadline = now + (now - attempt.started_at);
         // Many acknowledgements can wait for one download from a preferred validator.
-        policy.preferred.is_some() || self.shared.budgets.reads.take_token(now)
+        policy.preferred.is_some() || self.shared.hedge_budget.take_token(now)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Which validator one read or submission tries next, and when.
+//! Which validator one read tries next, and when.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,20 +11,18 @@ use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::ClientError;
+use crate::dispatch::{Dispatch, classify_failure};
 use crate::endpoint::Endpoint;
-use crate::pool::Pool;
 
 /// Failures that are followed by another validator without delay. With a third of the validators
 /// down and no health information, 1 request in 2,000 has more consecutive failures.
 const IMMEDIATE_FAILOVER_COUNT: u32 = 6;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
-const DEFAULT_RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const DEFAULT_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// One validator's `retry_after_ms` delays the others by at most this much, doubled per refusal.
 const MIN_OVERLOAD_BACKOFF: Duration = Duration::from_millis(200);
-/// Exceeds every health penalty, so that retries reach every validator.
-const REPEAT_COST: Duration = Duration::from_secs(10);
 
 /// Returns how long the validator that caused `error` must not get the same request.
 pub(crate) fn get_retry_delay(error: &ClientError) -> Duration {
@@ -38,7 +36,7 @@ pub(crate) fn get_retry_delay(error: &ClientError) -> Duration {
 }
 
 /// Whether `error` is a refusal because a validator or the network lacks capacity.
-pub(crate) fn is_overload(error: &ClientError) -> bool {
+fn is_overload(error: &ClientError) -> bool {
     matches!(
         error.code(),
         Some(ErrorCode::Overloaded | ErrorCode::RateLimited)
@@ -52,7 +50,7 @@ pub(crate) fn create_generator() -> StdRng {
 }
 
 /// Returns `initial * 2^exponent`, at most `limit`, plus up to 25% of jitter.
-pub(crate) fn compute_backoff(initial: Duration, exponent: u32, limit: Duration) -> Duration {
+fn compute_backoff(initial: Duration, exponent: u32, limit: Duration) -> Duration {
     initial
         .saturating_mul(2u32.saturating_pow(exponent))
         .min(limit)
@@ -67,7 +65,7 @@ struct Usage {
 }
 
 pub(crate) struct RetryState<'a> {
-    pool: &'a Pool,
+    dispatch: &'a Arc<Dispatch>,
     preferred: Option<ValidatorId>,
     usage: BTreeMap<ValidatorId, Usage>,
     failure_count: u32,
@@ -77,10 +75,9 @@ pub(crate) struct RetryState<'a> {
 }
 
 impl<'a> RetryState<'a> {
-    pub fn new(pool: &'a Arc<Pool>, preferred: Option<ValidatorId>) -> Self {
-        pool.start_prober();
+    pub fn new(dispatch: &'a Arc<Dispatch>, preferred: Option<ValidatorId>) -> Self {
         Self {
-            pool,
+            dispatch,
             preferred,
             usage: BTreeMap::new(),
             failure_count: 0,
@@ -90,34 +87,24 @@ impl<'a> RetryState<'a> {
         }
     }
 
-    /// Returns the next endpoint, which is not returned again before [`Self::allow_retry`].
+    /// Returns the next endpoint, which is not returned again before [`Self::record_failure`].
     pub fn select_endpoint(&mut self) -> Option<Arc<Endpoint>> {
         let now = Instant::now();
-        let get_extra_cost = |validator| match self.usage.get(&validator) {
-            None => Some(Duration::ZERO),
-            Some(usage) => (usage.retry_at? <= now).then(|| REPEAT_COST * usage.attempt_count),
+        let get_attempt_count = |validator| match self.usage.get(&validator) {
+            None => Some(0),
+            Some(usage) => (usage.retry_at? <= now).then_some(usage.attempt_count),
         };
-        let first = self
-            .usage
-            .is_empty()
-            .then(|| self.pool.select_first_endpoint(self.preferred, now));
-        let endpoint = first
-            .flatten()
-            .or_else(|| self.pool.select_endpoint(self.preferred, get_extra_cost))?;
-        self.record_attempt(endpoint.validator);
+        let validator = self.dispatch.update(|dispatcher, now| {
+            self.preferred
+                .filter(|&validator| self.usage.is_empty() && dispatcher.is_healthy(now, validator))
+                .or_else(|| dispatcher.select_for_read(now, get_attempt_count))
+        })?;
+        let endpoint = self.dispatch.pool.find_endpoint(validator)?;
+        self.record_attempt(validator);
         Some(endpoint)
     }
 
-    /// Like [`Self::select_endpoint`], but prefers a random unused endpoint to a near one.
-    pub fn select_random_endpoint(&mut self) -> Option<Arc<Endpoint>> {
-        let is_unused = |validator| !self.usage.contains_key(&validator);
-        self.pool
-            .select_random_endpoint(Instant::now(), is_unused)
-            .inspect(|endpoint| self.record_attempt(endpoint.validator))
-            .or_else(|| self.select_endpoint())
-    }
-
-    pub fn record_attempt(&mut self, validator: ValidatorId) {
+    fn record_attempt(&mut self, validator: ValidatorId) {
         let usage = self.usage.entry(validator).or_default();
         *usage = Usage {
             attempt_count: usage.attempt_count + 1,
@@ -137,17 +124,16 @@ impl<'a> RetryState<'a> {
             )
     }
 
-    pub fn allow_retry(&mut self, validator: ValidatorId, delay: Duration) {
+    fn allow_retry(&mut self, validator: ValidatorId, delay: Duration) {
         self.usage.entry(validator).or_default().retry_at = Some(Instant::now() + delay);
     }
 
     /// Records a failed attempt at `endpoint`, and returns when to try another validator.
     pub fn record_failure(&mut self, endpoint: &Endpoint, error: ClientError) -> Instant {
-        endpoint.record_error(&error);
         let retry_delay = get_retry_delay(&error);
         self.allow_retry(endpoint.validator, retry_delay);
         let is_overload = is_overload(&error);
-        self.last_error = Some(error);
+        self.record_error(endpoint, error);
         if !is_overload {
             return self.compute_failover_time();
         }
@@ -161,7 +147,7 @@ impl<'a> RetryState<'a> {
     }
 
     /// Counts an attempt without a result, and returns when to try another validator.
-    pub fn compute_failover_time(&mut self) -> Instant {
+    fn compute_failover_time(&mut self) -> Instant {
         let exponent = self.failure_count.checked_sub(IMMEDIATE_FAILOVER_COUNT);
         self.failure_count += 1;
         Instant::now()
@@ -170,18 +156,17 @@ impl<'a> RetryState<'a> {
             })
     }
 
-    pub fn set_last_error(&mut self, error: ClientError) {
+    /// Shares with all requests what `error`, which `endpoint` caused, implies.
+    pub fn record_error(&mut self, endpoint: &Endpoint, error: ClientError) {
+        if let Some(failure) = classify_failure(&error) {
+            self.dispatch.record_failure(endpoint.validator, failure);
+        }
         self.last_error = Some(error);
     }
 
-    pub fn build_timeout_error(&mut self, timeout: Duration) -> ClientError {
-        let last_error = self
-            .last_error
-            .take()
-            .or_else(|| self.pool.find_down_cause());
-        ClientError::Timeout {
-            timeout,
-            last_error: last_error.map(Box::new),
-        }
+    pub fn build_timeout_error(self, timeout: Duration) -> ClientError {
+        self.dispatch
+            .pool
+            .build_timeout_error(timeout, self.last_error)
     }
 }

@@ -1,64 +1,76 @@
 //! One attempt of a submission: sends the request to one validator and checks its answer.
 
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
 use futures_util::FutureExt;
 use saltmarsh_api::{
-    BatchResponse, BatchStatus, ClaimRequest, ErrorCode, ErrorResponse, Execution,
+    BatchResponse, BatchStatus, ClaimRequest, ErrorCode, ErrorResponse, Execution, SubmitQuery,
 };
+use saltmarsh_dispatch::{Acceptance, AttemptId};
 use saltmarsh_types::{Claims, Decode, Height};
 use tokio::time::Instant;
 
-use super::Target;
-use crate::endpoint::Endpoint;
+use super::{LONG_POLL_TIME, Target};
+use crate::reads::build_submit_request;
 use crate::{ClientError, Request, Response};
 
-/// The arrival of a successful response head.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Acceptance {
-    pub finalized_height: Height,
-}
-
-pub(super) enum Answer {
+pub(super) enum Status {
     /// A batch with the key executed. It is proven unless verification is off.
     Executed(Execution),
     /// The validator states that none executed. Only the end of the validity range is proven.
     Expired,
-    NotFinal,
+    NotFinal {
+        /// Whether the validator waited about as long as the request asked for.
+        has_waited: bool,
+    },
 }
 
 impl Target<'_> {
-    /// Sets `acceptance` when the response head arrives, and then waits for the body.
-    pub(super) async fn run_attempt(
+    /// Tells the dispatcher when the response head arrives, and then waits for the body.
+    async fn send_request(
         &self,
-        endpoint: &Endpoint,
-        attaches_certificate: bool,
-        acceptance: &OnceLock<Acceptance>,
-    ) -> Result<Answer, ClientError> {
-        let session_id = self.client.shared.finality.session_id;
-        let request = Request {
-            certificate_session: attaches_certificate.then_some(session_id),
-            ..self.request.clone()
-        };
-        let head = endpoint.start_request(&request).await?;
+        id: AttemptId,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        let dispatch = &self.client.shared.dispatch;
+        let endpoint = dispatch.pool.find_endpoint(id.validator);
+        let endpoint = endpoint.ok_or(ClientError::UnknownValidator(id.validator))?;
+        let head = endpoint.start_request(request).await?;
         if head.status.is_success() {
-            acceptance.get_or_init(|| Acceptance {
+            self.is_accepted.store(true, Ordering::Relaxed);
+            let acceptance = Acceptance {
                 finalized_height: head.finalized_height,
+                is_ready: head.is_ready,
+            };
+            dispatch.update(|dispatcher, now| {
+                dispatcher.record_round_trip(id.validator, head.round_trip);
+                dispatcher.handle_acceptance(now, id, acceptance);
             });
         }
-        let response = head.read_body().await?.check_status()?;
+        head.read_body().await?.check_status()
+    }
+
+    pub(super) async fn run_attempt(
+        &self,
+        id: AttemptId,
+        is_copy: bool,
+    ) -> Result<Status, ClientError> {
+        let started_at = Instant::now();
+        let copied_batch = self.batch.filter(|_| is_copy);
+        let copy = copied_batch.map(|batch| build_submit_request(batch, SubmitQuery::default()));
+        let response = self
+            .send_request(id, copy.as_ref().unwrap_or(&self.request))
+            .await?;
+        if is_copy {
+            return Ok(Status::NotFinal { has_waited: true });
+        }
         let body: BatchResponse = response.parse_json()?;
         let should_verify = self.client.shared.options.verify_proofs;
         let code = match &body.status {
             BatchStatus::Final(stated) | BatchStatus::Conflict(stated) => {
                 if should_verify {
-                    let other_attachment_count = self.attachment_count.load(Ordering::Relaxed)
-                        - usize::from(attaches_certificate);
-                    let is_attachment_expected =
-                        response.attachment.is_some() || other_attachment_count > 0;
                     // Boxed, so that an attempt is small while it waits.
-                    self.verify_execution(stated, &body, &response, is_attachment_expected)
+                    self.verify_execution(stated, &body, &response)
                         .boxed()
                         .await?;
                 }
@@ -70,7 +82,7 @@ impl Target<'_> {
                         "the number of outcomes differs from the number of transfers",
                     ));
                 }
-                return Ok(Answer::Executed(stated.clone()));
+                return Ok(Status::Executed(stated.clone()));
             }
             BatchStatus::Expired => {
                 if should_verify {
@@ -78,9 +90,12 @@ impl Target<'_> {
                         .boxed()
                         .await?;
                 }
-                return Ok(Answer::Expired);
+                return Ok(Status::Expired);
             }
-            BatchStatus::Pending | BatchStatus::Unknown => return Ok(Answer::NotFinal),
+            BatchStatus::Pending | BatchStatus::Unknown => {
+                let has_waited = started_at.elapsed() >= LONG_POLL_TIME / 2;
+                return Ok(Status::NotFinal { has_waited });
+            }
             BatchStatus::HistoryPruned => ErrorCode::HistoryPruned,
             BatchStatus::HistoryUnavailable => ErrorCode::HistoryUnavailable,
         };
@@ -89,7 +104,7 @@ impl Target<'_> {
             ..ErrorResponse::new(code, "it lacks blocks in which the batch may have executed")
         };
         Err(ClientError::Api {
-            validator: endpoint.validator,
+            validator: id.validator,
             response,
         })
     }
@@ -99,7 +114,6 @@ impl Target<'_> {
         stated: &Execution,
         body: &BatchResponse,
         response: &Response,
-        is_attachment_expected: bool,
     ) -> Result<(), ClientError> {
         let claims = (!body.claims.is_empty())
             .then(|| Claims::from_bytes(body.claims.clone()))
@@ -110,7 +124,7 @@ impl Target<'_> {
             .map_or(stated.height, |claims| claims.certified_height);
         let finalization = self
             .client
-            .get_finalization(certified_height, response, is_attachment_expected)
+            .get_finalization(certified_height, response)
             .await?;
         let proof = match claims.filter(|_| finalization.header().height == certified_height) {
             Some(claims) => finalization
@@ -140,8 +154,6 @@ impl Target<'_> {
                 self.key.id
             )));
         }
-        let mut network_load = self.client.shared.network_load.lock();
-        network_load.record_block(finalization.header(), Instant::now());
         Ok(())
     }
 

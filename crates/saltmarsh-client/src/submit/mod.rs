@@ -4,22 +4,16 @@
 //! retries and hedged requests are safe.
 
 mod attempt;
-mod ingress;
-mod load;
-mod order;
+mod driver;
 mod reports;
-mod schedule;
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use saltmarsh_api::{BatchQuery, Execution, SubmitQuery};
 use saltmarsh_types::{Batch, BatchKey, ValidatorId};
 
-pub(crate) use ingress::IngressSet;
-pub(crate) use load::NetworkLoad;
-pub(crate) use order::ExecutionOrder;
-use schedule::Submission;
+use driver::SubmissionDriver;
 
 use crate::reads::{build_status_request, build_submit_request};
 use crate::{Client, Request, SubmitError};
@@ -29,8 +23,8 @@ const LONG_POLL_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SubmitOptions {
-    /// A validator that gets the batch first, unless it is known to be unhealthy. The client's near
-    /// and backup validators get it too.
+    /// A validator that gets the batch first, unless it is known to be unhealthy. The client's
+    /// primary validator gets it too, so this costs a second request, and possibly a connection.
     pub first_validator: Option<ValidatorId>,
     /// Overrides [`ClientOptions::submit_timeout`](crate::ClientOptions::submit_timeout).
     pub timeout: Option<Duration>,
@@ -43,8 +37,8 @@ struct Target<'a> {
     /// `None` if only the status is requested.
     batch: Option<&'a Batch>,
     request: Request,
-    /// The outstanding attempts that asked for the certificate.
-    attachment_count: AtomicUsize,
+    /// Whether any validator has accepted the request.
+    is_accepted: AtomicBool,
 }
 
 impl Client {
@@ -109,15 +103,23 @@ impl Client {
             client: self.unpin_validator(),
             key,
             batch,
-            request,
-            attachment_count: AtomicUsize::new(0),
+            request: Request {
+                certificate_session: self
+                    .shared
+                    .options
+                    .verify_proofs
+                    .then_some(self.shared.finality.session_id),
+                ..request
+            },
+            is_accepted: AtomicBool::new(false),
         };
         let timeout = options
             .timeout
             .unwrap_or(self.shared.options.submit_timeout);
-        let execution = Submission::new(&target, options.first_validator.or(self.pinned_validator))
-            .resolve_status(timeout)
-            .await?;
+        let execution =
+            SubmissionDriver::new(&target, options.first_validator.or(self.pinned_validator))
+                .resolve_status(timeout)
+                .await?;
         self.raise_min_height(execution.height);
         Ok(execution)
     }

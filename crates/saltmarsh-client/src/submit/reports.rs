@@ -1,5 +1,7 @@
 //! The unproven statements that end a submission without an execution, once enough validators agree.
 
+use std::collections::BTreeSet;
+
 use saltmarsh_api::ErrorCode;
 use saltmarsh_types::ValidatorId;
 
@@ -9,6 +11,8 @@ use crate::{ClientError, SubmitError};
 
 #[derive(Default)]
 pub(super) struct Reports {
+    /// Only the first statement of each validator counts.
+    reporters: BTreeSet<ValidatorId>,
     expiry_reporters: Vec<ValidatorId>,
     /// The validators that report the batch itself as invalid.
     invalidity_reporters: Vec<ValidatorId>,
@@ -18,23 +22,24 @@ pub(super) struct Reports {
 
 impl Reports {
     pub fn record_expiry(&mut self, validator: ValidatorId) {
-        self.expiry_reporters.push(validator);
+        if self.reporters.insert(validator) {
+            self.expiry_reporters.push(validator);
+        }
     }
 
     pub fn record_refusal(&mut self, validator: ValidatorId, error: ClientError) {
+        if !self.reporters.insert(validator) {
+            return;
+        }
         if !error.code().is_some_and(is_validator_specific) {
             self.invalidity_reporters.push(validator);
         }
         self.refusals.push(error);
     }
 
-    /// Returns the validators whose report is false if the batch executes.
+    /// If the batch executes, each of these validators has lied or cannot serve this client.
     pub fn list_reporters(&self) -> impl Iterator<Item = ValidatorId> {
-        let reporters = self
-            .invalidity_reporters
-            .iter()
-            .chain(&self.expiry_reporters);
-        reporters.copied()
+        self.reporters.iter().copied()
     }
 
     /// Returns how many validators to ask at a time. It doubles with each round of reports that
@@ -57,6 +62,9 @@ impl Reports {
     /// Returns the error that the reports establish. `is_accepted` is whether any validator
     /// has accepted the batch.
     pub fn find_failure(&self, target: &Target<'_>, is_accepted: bool) -> Option<SubmitError> {
+        if self.reporters.is_empty() {
+            return None;
+        }
         let (client, key) = (&target.client, target.key);
         let (validators, required) = (client.validator_set(), client.get_confirmation_count());
         let count_members = |reporters: &[ValidatorId]| {
@@ -70,7 +78,7 @@ impl Reports {
             return Some(SubmitError::Expired(key));
         }
         let is_exhausted = self.expiry_reporters.len() + self.refusals.len()
-            >= client.shared.pool.list_endpoints().len();
+            >= client.shared.dispatch.pool.list_endpoints().len();
         let is_invalid = count_members(&self.invalidity_reporters) >= required && !is_accepted;
         if !is_exhausted && !is_invalid {
             return None;

@@ -1,0 +1,614 @@
+//! The rules C1 to C3, for all submissions of one client.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use saltmarsh_types::{Height, LeakyBucket, ValidatorId};
+
+use crate::detector::{ACKNOWLEDGEMENT_SPREAD, FaultDetector, REORDERING_MARGIN};
+use crate::submission::{Attempt, Role, Submission, Timer};
+use crate::validators::ValidatorTable;
+use crate::{
+    Acceptance, Action, Answer, AttemptId, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
+    Time,
+};
+
+/// The time for a response head, in addition to the validator's round trip.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Added to the block interval: the time to reach a leader and finalize a block across continents,
+/// with a third of the validators down. No validator can lengthen the finality timeout.
+const FINALITY_ALLOWANCE: Duration = Duration::from_millis(400);
+/// Timeouts allow for a rate of 1 MB/s.
+const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_micros(1);
+const COPY_RECIPIENT_COUNT: usize = 2;
+/// Beyond this, the oldest hedge of a submission is cancelled.
+const MAX_OPEN_HEDGES: usize = 5;
+/// The interval between hedges grows up to this multiple of the finality timeout.
+const MAX_HEDGE_INTERVAL_FACTOR: u32 = 4;
+/// The delay after a submission was declined twice. It doubles with each further time.
+const MIN_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_BACKOFF: Duration = Duration::from_millis(3200);
+/// Health checks continue for this long after a read.
+const READ_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
+
+/// One batch per second is copied, and this many more after a pause.
+const COPY_BURST: u64 = 3;
+/// A batch counts as one more for each multiple of this size.
+const COPY_COST_BYTES: usize = 32 << 10;
+/// One batch per second is hedged, and this many more after a pause.
+const HEDGE_BURST: u64 = 7;
+/// How many batches of a suspected validator are hedged at once, in case its successor is faulty.
+const MAX_HEDGES_PER_SUSPICION: usize = 32;
+
+/// One validator is suspected without proof per this many seconds.
+const SUSPICION_INTERVAL_S: u64 = 4;
+/// With a third of the validators faulty, 1 client in 59,000 draws ten faulty primaries in a row.
+const SUSPICION_BURST: u64 = 9;
+/// An overloaded network declines many batches, which must not use up the whole burst.
+const DECLINE_SUSPICION_BURST: u64 = 3;
+
+/// After each call that takes `&mut self`, the caller performs the actions of
+/// [`Self::poll_action`], and arranges a call of [`Self::handle_timeout`] at [`Self::get_deadline`].
+/// Events of an attempt or submission that has ended are ignored.
+pub struct Dispatcher {
+    config: NetworkConfig,
+    random: ChaCha8Rng,
+    validators: ValidatorTable,
+    submissions: BTreeMap<SubmissionId, Submission>,
+    next_id: SubmissionId,
+    pending_bytes: usize,
+    timers: BTreeSet<(Time, SubmissionId)>,
+    /// The late submissions, by their hedge count and then newest first.
+    late: BTreeSet<(u32, Reverse<SubmissionId>)>,
+    /// The late submissions that count against their validator if they are overtaken.
+    monitored: BTreeSet<SubmissionId>,
+    next_hedge_at: Time,
+    /// The interval before `next_hedge_at`; `None` if no hedge is outstanding.
+    hedge_interval: Option<Duration>,
+    detector: FaultDetector,
+    copy_limiter: LeakyBucket,
+    hedge_limiter: LeakyBucket,
+    suspicion_limiter: LeakyBucket,
+    reads_active_until: Time,
+    actions: VecDeque<Action>,
+}
+
+impl Dispatcher {
+    /// Returns a dispatcher without validators. Faulty validators must not know `seed`.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            config: NetworkConfig::default(),
+            random: ChaCha8Rng::from_seed(seed),
+            validators: ValidatorTable::default(),
+            submissions: BTreeMap::new(),
+            next_id: SubmissionId(0),
+            pending_bytes: 0,
+            timers: BTreeSet::new(),
+            late: BTreeSet::new(),
+            monitored: BTreeSet::new(),
+            next_hedge_at: Time::ZERO,
+            hedge_interval: None,
+            detector: FaultDetector::default(),
+            copy_limiter: LeakyBucket::default(),
+            hedge_limiter: LeakyBucket::default(),
+            suspicion_limiter: LeakyBucket::default(),
+            reads_active_until: Time::ZERO,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn set_config(&mut self, config: NetworkConfig) {
+        self.validators
+            .set_validators(&config.validators, &mut self.random);
+        for submission in self.submissions.values_mut() {
+            submission
+                .demote_attempts(|attempt| !config.validators.contains(&attempt.id.validator));
+        }
+        self.config = config;
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front();
+        action.or_else(|| self.validators.poll_check().map(Action::CheckHealth))
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        let next_round_at = self.validators.next_round_at();
+        let is_active = !self.submissions.is_empty() || next_round_at < self.reads_active_until;
+        let deadlines = [
+            self.timers.first().map(|&(time, _)| time),
+            self.late.first().map(|_| self.next_hedge_at),
+            self.monitored.first().and(self.detector.get_deadline()),
+            is_active.then_some(next_round_at),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn get_primary(&self) -> Option<ValidatorId> {
+        self.validators.primary()
+    }
+
+    /// Returns the primary and the backups, whose connections should stay open.
+    pub fn list_members(&self, now: Time) -> Vec<ValidatorId> {
+        self.validators.list_members(now)
+    }
+
+    pub fn get_round_trip(&self, validator: ValidatorId) -> Option<Duration> {
+        self.validators.get_round_trip(validator)
+    }
+
+    /// Whether `validator` is neither down, throttled nor suspected, as far as the client knows.
+    pub fn is_healthy(&self, now: Time, validator: ValidatorId) -> bool {
+        self.validators.is_healthy(now, validator)
+    }
+
+    /// Returns the validator for a read, or `None` if none is available before a health check ends
+    /// or time passes. `get_attempt_count` returns how often a validator has got that read, or
+    /// `None` to exclude it.
+    pub fn select_for_read(
+        &mut self,
+        now: Time,
+        get_attempt_count: impl Fn(ValidatorId) -> Option<u32>,
+    ) -> Option<ValidatorId> {
+        self.reads_active_until = now + READ_ACTIVITY_DURATION;
+        self.update_validators(now, |_| {});
+        self.validators.select_validator(now, get_attempt_count)
+    }
+
+    pub fn start_submission(&mut self, now: Time, request: SubmissionRequest) -> SubmissionId {
+        self.update_validators(now, |_| {});
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        self.pending_bytes += request.batch_size_bytes.unwrap_or(0);
+        let transmission_time = TRANSMISSION_TIME_PER_BYTE.mul_f64(self.pending_bytes as f64);
+        let submission = Submission::new(id, now, request.batch_size_bytes, transmission_time);
+        self.submissions.insert(id, submission);
+        if let Some(validator) = request.first_validator
+            && self.validators.is_healthy(now, validator)
+        {
+            let has_other_primary = self.get_primary().is_some_and(|id| id != validator);
+            match has_other_primary && request.batch_size_bytes.is_some() {
+                true => self.start_attempt(now, id, validator, Role::Copy),
+                false => self.start_main_attempt(now, id, validator),
+            }
+        }
+        self.start_main_attempts(now, id);
+        id
+    }
+
+    /// Forgets a submission. The caller cancels its open requests.
+    pub fn remove_submission(&mut self, id: SubmissionId) {
+        self.take_submission(id);
+    }
+
+    fn take_submission(&mut self, id: SubmissionId) -> Option<Submission> {
+        let submission = self.submissions.remove(&id)?;
+        self.pending_bytes -= submission.batch_size_bytes.unwrap_or(0);
+        if let Some((time, _)) = submission.timer {
+            self.timers.remove(&(time, id));
+        }
+        self.late.remove(&(submission.hedge_count, Reverse(id)));
+        self.monitored.remove(&id);
+        Some(submission)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while let Some(&(time, id)) = self.timers.first()
+            && time <= now
+        {
+            self.timers.pop_first();
+            match self.get_submission(id).timer.take() {
+                Some((_, Timer::Acceptance)) => self.handle_acceptance_timeout(now, id),
+                Some((_, Timer::Finality)) => self.handle_finality_timeout(id),
+                Some((_, Timer::Backoff)) | None => {}
+            }
+            self.start_main_attempts(now, id);
+        }
+        self.check_oldest_batch(now);
+        if self.next_hedge_at <= now {
+            self.hedge_late_submission(now);
+        }
+        self.update_validators(now, |_| {});
+    }
+
+    /// Records the time that `validator` took for a request which it answers without waiting.
+    pub fn record_round_trip(&mut self, validator: ValidatorId, round_trip: Duration) {
+        self.validators.record_round_trip(validator, round_trip);
+    }
+
+    /// Ends a health check. `is_ready` is `None` if the validator serves no requests.
+    pub fn handle_health(&mut self, now: Time, validator: ValidatorId, is_ready: Option<bool>) {
+        self.validators.end_check(validator);
+        match is_ready {
+            Some(is_ready) => {
+                self.update_validators(now, |table| table.record_health(now, validator, is_ready))
+            }
+            None => self.handle_failure(now, validator, Failure::Down),
+        }
+    }
+
+    /// Ends a health check that has no result.
+    pub fn cancel_health_check(&mut self, validator: ValidatorId) {
+        self.validators.end_check(validator);
+    }
+
+    pub fn handle_failure(&mut self, now: Time, validator: ValidatorId, failure: Failure) {
+        if self.validators.record_failure(now, validator, failure) {
+            for submission in self.submissions.values_mut() {
+                submission.demote_attempts(|attempt| attempt.id.validator == validator);
+            }
+            self.validators.run_round(now);
+            self.start_all_main_attempts(now);
+        }
+    }
+
+    pub fn handle_acceptance(&mut self, now: Time, id: AttemptId, acceptance: Acceptance) {
+        let Some(submission) = self.submissions.get_mut(&id.submission) else {
+            return;
+        };
+        let Some(attempt) = submission.attempts.iter_mut().find(|other| other.id == id) else {
+            return;
+        };
+        attempt.acceptance = Some(acceptance);
+        if !acceptance.is_ready {
+            return self.validators.record_not_ready(now, id.validator);
+        }
+        self.validators.record_acceptance(now, id.validator);
+        let (role, sent_at) = (attempt.role, attempt.sent_at);
+        if let Some(main) = submission.find_main_attempt()
+            && role == Role::Hedge
+            && !main.is_accepted()
+            && self
+                .validators
+                .get_silence_start(main.id.validator, main.sent_at)
+                + ACCEPTANCE_TIMEOUT
+                <= sent_at
+        {
+            // A later request was answered first, so the silence is not the client's own.
+            let validator = main.id.validator;
+            if self.admit_suspicion(now, SUSPICION_BURST) {
+                self.handle_failure(now, validator, Failure::Down);
+            }
+        } else if let Some(primary) = self.validators.primary()
+            && role == Role::Main
+            && primary != id.validator
+            && submission.report_parallelism.is_none()
+            && submission.was_excluded(primary)
+            && self.admit_suspicion(now, DECLINE_SUSPICION_BURST)
+        {
+            // The primary declined what another validator accepts. It keeps its pending batches.
+            self.update_validators(now, |table| {
+                table.record_failure(now, primary, Failure::Down);
+            });
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Time, id: AttemptId, answer: Answer) {
+        let Some(submission) = self.submissions.get_mut(&id.submission) else {
+            return;
+        };
+        let Some(attempt) = submission.remove_attempt(id) else {
+            return;
+        };
+        match answer {
+            Answer::Executed(height) => return self.handle_execution(now, &attempt, height),
+            Answer::NotFinal => {}
+            Answer::Declined { retry_delay } => {
+                submission.exclude_validator(id.validator, now + retry_delay);
+                match attempt.role {
+                    Role::Main => self.start_backoff(now, id.submission),
+                    Role::Hedge | Role::Copy => self.validators.remove_backup(id.validator),
+                }
+            }
+            Answer::Reported { parallelism } => {
+                submission.exclude_validator(id.validator, Time::MAX);
+                submission.report_parallelism = Some(parallelism);
+            }
+            Answer::Failed(failure) => {
+                if failure != Failure::Down {
+                    submission.exclude_validator(id.validator, now + MIN_BACKOFF);
+                }
+                self.handle_failure(now, id.validator, failure);
+            }
+        }
+        self.start_main_attempts(now, id.submission);
+    }
+
+    fn get_submission(&mut self, id: SubmissionId) -> &mut Submission {
+        let submission = self.submissions.get_mut(&id);
+        submission.expect("a submission is removed together with its timer and late entry")
+    }
+
+    fn get_finality_timeout(&self) -> Duration {
+        self.config.block_interval + FINALITY_ALLOWANCE
+    }
+
+    fn set_timer(&mut self, id: SubmissionId, time: Time, timer: Timer) {
+        if let Some((previous_time, _)) = self.get_submission(id).timer.replace((time, timer)) {
+            self.timers.remove(&(previous_time, id));
+        }
+        self.timers.insert((time, id));
+    }
+
+    /// Applies `update`, starts due health checks, and gives a new primary the waiting batches.
+    fn update_validators(&mut self, now: Time, update: impl FnOnce(&mut ValidatorTable)) {
+        let previous_primary = self.get_primary();
+        update(&mut self.validators);
+        self.validators.run_round(now);
+        if self.get_primary() != previous_primary {
+            self.start_all_main_attempts(now);
+        }
+    }
+
+    fn start_all_main_attempts(&mut self, now: Time) {
+        if self.get_primary().is_some() {
+            for id in Vec::from_iter(self.submissions.keys().copied()) {
+                self.start_main_attempts(now, id);
+            }
+        }
+    }
+
+    /// C1. Other validators are used only if the primary has declined or answered the request.
+    fn start_main_attempts(&mut self, now: Time, id: SubmissionId) {
+        while let Some(primary) = self.get_primary()
+            && let submission = &self.submissions[&id]
+            && submission.needs_main_attempt()
+        {
+            let get_attempt_count = |validator| submission.get_attempt_count(now, validator);
+            let mut hedges = submission.list_attempts(Role::Hedge);
+            let is_primary_usable = hedges.any(|hedge| hedge.id.validator == primary)
+                || (get_attempt_count(primary).is_some()
+                    && !submission.was_excluded(primary)
+                    && self.validators.is_available(now, primary));
+            drop(hedges);
+            let validator = match is_primary_usable {
+                true => Some(primary),
+                false => self.validators.select_validator(now, get_attempt_count),
+            };
+            match validator {
+                Some(validator) if !submission.is_sent => {
+                    self.start_main_attempt(now, id, validator);
+                    self.copy_batch(now, id);
+                }
+                Some(validator) => self.start_main_attempt(now, id, validator),
+                None => self.set_timer(id, now + ACKNOWLEDGEMENT_SPREAD, Timer::Backoff),
+            }
+        }
+    }
+
+    /// The timeouts start again, because `validator` is not responsible for the time that has passed.
+    fn start_main_attempt(&mut self, now: Time, id: SubmissionId, validator: ValidatorId) {
+        let submission = self.get_submission(id);
+        submission.is_sent = true;
+        let (hedge_count, transmission_time) =
+            (submission.hedge_count, submission.transmission_time);
+        match submission.find_attempt(validator) {
+            Some(attempt) if attempt.role == Role::Hedge => {
+                (attempt.role, attempt.sent_at) = (Role::Main, now)
+            }
+            _ => self.start_attempt(now, id, validator, Role::Main),
+        }
+        self.late.remove(&(hedge_count, Reverse(id)));
+        self.monitored.remove(&id);
+        let round_trip = self.get_round_trip(validator).unwrap_or(Duration::MAX);
+        // A faulty validator can inflate its round trip.
+        let timeout = ACCEPTANCE_TIMEOUT + round_trip.min(ACCEPTANCE_TIMEOUT);
+        self.set_timer(id, now + transmission_time + timeout, Timer::Acceptance);
+    }
+
+    fn start_attempt(&mut self, now: Time, id: SubmissionId, validator: ValidatorId, role: Role) {
+        let actions = self.get_submission(id).start_attempt(now, validator, role);
+        self.actions.extend(actions);
+        let hedges = self.submissions[&id].list_attempts(Role::Hedge);
+        let hedge_ids: Vec<_> = hedges.map(|hedge| hedge.id).collect();
+        for &hedge_id in hedge_ids.iter().rev().skip(MAX_OPEN_HEDGES) {
+            self.cancel_attempt(hedge_id);
+        }
+    }
+
+    fn cancel_attempt(&mut self, id: AttemptId) {
+        self.get_submission(id.submission).remove_attempt(id);
+        self.actions.push_back(Action::Cancel(id));
+    }
+
+    /// One decline may be a busy or lying validator. Several suggest a saturated network.
+    fn start_backoff(&mut self, now: Time, id: SubmissionId) {
+        let submission = self.get_submission(id);
+        submission.decline_count += 1;
+        if let Some(exponent) = submission.decline_count.checked_sub(2) {
+            let delay = MIN_BACKOFF
+                .saturating_mul(2u32.saturating_pow(exponent))
+                .min(MAX_BACKOFF)
+                .mul_f64(self.random.random_range(1.0..1.25));
+            self.set_timer(id, now + delay, Timer::Backoff);
+        }
+    }
+
+    /// C2.
+    fn copy_batch(&mut self, now: Time, id: SubmissionId) {
+        let Some(size_bytes) = self.submissions[&id].batch_size_bytes else {
+            return;
+        };
+        let cost = 1 + size_bytes / COPY_COST_BYTES;
+        if self.config.are_validators_trusted
+            || self
+                .copy_limiter
+                .admit_cost(now, 1, COPY_BURST, cost)
+                .is_err()
+        {
+            return;
+        }
+        self.get_submission(id).is_copied = true;
+        let recipients = self.list_unused_members(now, id);
+        for &validator in recipients.iter().take(COPY_RECIPIENT_COUNT) {
+            if self.get_submission(id).find_attempt(validator).is_none() {
+                self.start_attempt(now, id, validator, Role::Copy);
+            }
+        }
+    }
+
+    fn list_unused_members(&self, now: Time, id: SubmissionId) -> Vec<ValidatorId> {
+        let get_attempt_count = |validator| self.submissions[&id].get_attempt_count(now, validator);
+        let mut members = self.list_members(now);
+        members.retain(|&validator| get_attempt_count(validator).is_some());
+        if members.is_empty() {
+            // In a small network, all other validators may be penalized.
+            members.extend(self.validators.select_validator(now, get_attempt_count));
+        }
+        members
+    }
+
+    fn handle_acceptance_timeout(&mut self, now: Time, id: SubmissionId) {
+        let (primary, finality_timeout) = (self.get_primary(), self.get_finality_timeout());
+        let submission = self.get_submission(id);
+        if submission.report_parallelism.is_some() {
+            // A confirmation needs many validators, so each silent one is replaced.
+            submission.demote_attempts(|attempt| {
+                attempt.acceptance.is_none() && Some(attempt.id.validator) != primary
+            });
+        }
+        let submission = &self.submissions[&id];
+        let Some(main) = submission.find_main_attempt() else {
+            return;
+        };
+        let silent_since = self
+            .validators
+            .get_silence_start(main.id.validator, main.sent_at);
+        let deadline = main.sent_at + submission.transmission_time + finality_timeout;
+        if !main.is_accepted() && silent_since + ACCEPTANCE_TIMEOUT <= now {
+            self.mark_late(id);
+        }
+        self.set_timer(id, deadline, Timer::Finality);
+    }
+
+    fn handle_finality_timeout(&mut self, id: SubmissionId) {
+        self.mark_late(id);
+        let submission = &self.submissions[&id];
+        if submission.batch_size_bytes.is_some() && !submission.is_moved {
+            self.monitored.insert(id);
+        }
+    }
+
+    fn mark_late(&mut self, id: SubmissionId) {
+        if self.late.is_empty() {
+            (self.next_hedge_at, self.hedge_interval) = (Time::ZERO, None);
+        }
+        self.late
+            .insert((self.submissions[&id].hedge_count, Reverse(id)));
+    }
+
+    /// C3.
+    fn check_oldest_batch(&mut self, now: Time) {
+        self.detector.advance_time(now);
+        if let Some(submission) = self.monitored.first().map(|id| &self.submissions[id])
+            && let Some(main) = submission.find_main_attempt()
+            && self
+                .detector
+                .is_overtaken(main.sent_at + submission.transmission_time)
+        {
+            self.suspect_validator(now, main.id.validator);
+        }
+    }
+
+    /// C3.
+    fn hedge_late_submission(&mut self, now: Time) {
+        let Some(&(hedge_count, Reverse(id))) = self.late.first() else {
+            return;
+        };
+        if let Err(ready_at) = self.hedge_limiter.admit_cost(now, 1, HEDGE_BURST, 1) {
+            self.next_hedge_at = ready_at;
+            return;
+        }
+        let max_interval = self.get_finality_timeout() * MAX_HEDGE_INTERVAL_FACTOR;
+        let interval = match self.hedge_interval {
+            None => self.get_finality_timeout() / 2,
+            Some(previous) => {
+                // The previous hedge had no result, so the backups may be faulty too.
+                self.validators.replace_backups(now);
+                max_interval.min(previous * 3 / 2)
+            }
+        };
+        (self.next_hedge_at, self.hedge_interval) = (now + interval, Some(interval));
+        self.late.pop_first();
+        self.late.insert((hedge_count + 1, Reverse(id)));
+        let submission = self.get_submission(id);
+        submission.hedge_count += 1;
+        // A validator may have evicted the batch since it accepted it.
+        let is_stale =
+            |hedge: &&Attempt| hedge.acceptance.is_some() && hedge.sent_at + max_interval < now;
+        let stale_hedges = submission.list_attempts(Role::Hedge).filter(is_stale);
+        for hedge_id in Vec::from_iter(stale_hedges.map(|hedge| hedge.id)) {
+            self.cancel_attempt(hedge_id);
+        }
+        self.start_hedges(now, id);
+    }
+
+    fn start_hedges(&mut self, now: Time, id: SubmissionId) {
+        for validator in self.list_unused_members(now, id) {
+            self.start_attempt(now, id, validator, Role::Hedge);
+        }
+    }
+
+    /// C3. `attempt` has ended with the proof of an execution at `height`.
+    fn handle_execution(&mut self, now: Time, attempt: &Attempt, height: Height) {
+        let Some(submission) = self.take_submission(attempt.id.submission) else {
+            return;
+        };
+        let was_final = attempt
+            .acceptance
+            .is_some_and(|acceptance| acceptance.finalized_height >= height);
+        let main = submission.find_main_attempt().unwrap_or(attempt);
+        let is_new_batch = submission.batch_size_bytes.is_some() && !was_final;
+        if is_new_batch {
+            self.detector.record_execution(now, submission.started_at);
+        }
+        let late_at = main.sent_at + submission.transmission_time + self.get_finality_timeout();
+        let independent_before = if was_final && main.sent_at < attempt.sent_at {
+            // No stall explains an acknowledgement that a backup already had.
+            now
+        } else if is_new_batch && late_at + REORDERING_MARGIN < now {
+            main.sent_at
+        } else {
+            if is_new_batch && !submission.is_copied && now < late_at {
+                self.detector.record_delivery();
+            }
+            return;
+        };
+        if self
+            .detector
+            .record_miss(now, main.id.validator, independent_before)
+        {
+            self.suspect_validator(now, main.id.validator);
+        }
+    }
+
+    fn suspect_validator(&mut self, now: Time, validator: ValidatorId) {
+        if !self.admit_suspicion(now, SUSPICION_BURST) {
+            return;
+        }
+        let mut moved_ids = Vec::new();
+        for (&id, submission) in &mut self.submissions {
+            if submission
+                .find_main_attempt()
+                .is_some_and(|main| main.id.validator == validator)
+            {
+                submission.is_moved = true;
+                self.monitored.remove(&id);
+                moved_ids.push(id);
+            }
+        }
+        self.handle_failure(now, validator, Failure::Faulty);
+        for &id in moved_ids.iter().take(MAX_HEDGES_PER_SUSPICION) {
+            self.start_hedges(now, id);
+        }
+    }
+
+    fn admit_suspicion(&mut self, now: Time, burst: u64) -> bool {
+        let (burst, cost) = (burst * SUSPICION_INTERVAL_S, SUSPICION_INTERVAL_S as usize);
+        let admission = self.suspicion_limiter.admit_cost(now, 1, burst, cost);
+        admission.is_ok()
+    }
+}

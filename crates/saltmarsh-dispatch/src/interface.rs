@@ -1,0 +1,89 @@
+//! The inputs and outputs of a [`Dispatcher`](crate::Dispatcher).
+
+use std::time::Duration;
+
+use saltmarsh_types::{Height, ValidatorId};
+
+/// The time since an arbitrary origin. It never decreases from one call to the next.
+pub type Time = Duration;
+
+#[derive(Debug, Clone, Default)]
+pub struct NetworkConfig {
+    /// The validators that the client can contact.
+    pub validators: Vec<ValidatorId>,
+    pub block_interval: Duration,
+    /// Whether the client assumes that they are honest, and so copies no batch.
+    pub are_validators_trusted: bool,
+}
+
+/// A later submission has a higher ID.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SubmissionId(pub(crate) u64);
+
+/// One request of a submission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AttemptId {
+    pub submission: SubmissionId,
+    pub validator: ValidatorId,
+    /// The number of earlier requests of `submission` to `validator`.
+    pub(crate) index: u32,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SubmissionRequest {
+    /// `None` if only the status of a batch is requested.
+    pub batch_size_bytes: Option<usize>,
+    /// A validator that gets the batch at once, unless it is known to be unhealthy.
+    pub first_validator: Option<ValidatorId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    /// Sends the request, and waits for a terminal status and its proof.
+    Submit(AttemptId),
+    /// Sends the batch, and waits for its acceptance only. The answer is [`Answer::NotFinal`].
+    Copy(AttemptId),
+    Cancel(AttemptId),
+    /// Asks whether the validator is ready. It must end in
+    /// [`handle_health`](crate::Dispatcher::handle_health).
+    CheckHealth(ValidatorId),
+}
+
+/// The head of a successful response.
+#[derive(Debug, Clone, Copy)]
+pub struct Acceptance {
+    pub finalized_height: Height,
+    pub is_ready: bool,
+}
+
+/// How an attempt ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    /// The batch executed at this height. This ends the submission.
+    Executed(Height),
+    /// The validator waited as long as it was asked to.
+    NotFinal,
+    /// The validator declined the request, and may accept it after `retry_delay`.
+    Declined {
+        retry_delay: Duration,
+    },
+    /// The validator stated a result that others must confirm, and is not asked again.
+    /// `parallelism` is the number of validators to ask at a time from now on.
+    Reported {
+        parallelism: usize,
+    },
+    Failed(Failure),
+}
+
+/// What a request shows about a validator as a whole.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// It is unreachable, or serves no requests.
+    Down,
+    /// It sent a false or malformed response.
+    Faulty,
+    /// It accepts no request of this client for this long.
+    Throttled(Duration),
+    /// It answered a read late, or from an old state.
+    Slow,
+}
