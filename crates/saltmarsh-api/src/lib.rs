@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 /// The response header with the validator's finalized height when it sent the response head.
 pub const FINALIZED_HEIGHT_HEADER: &str = "saltmarsh-finalized-height";
 /// The request header, a random 64-bit decimal number, with which a submission or status request
-/// with `include_claims` asks for the block's certificate. A response that waited for the block
+/// with `include_claims` asks for the block's certificate. A response with claims
 /// then continues after its JSON with a line feed and the encoded `Finalization`. The latter is
 /// empty if an earlier response with the same header value had it.
 pub const CERTIFICATE_SESSION_HEADER: &str = "saltmarsh-certificate-session";

@@ -71,6 +71,29 @@ impl NodeState {
         }
     }
 
+    /// Returns the reason for refusing submissions, until a validator that has started or fallen
+    /// behind is within one block of its peers. It could not acknowledge them promptly.
+    pub fn describe_lag(&self) -> Option<String> {
+        if self.has_reached_peers.load(Ordering::Relaxed) {
+            return None;
+        }
+        let state = self.services.ledger.get_state();
+        let positions = self.services.get_peer_positions();
+        let members = state.validator_set().members().iter();
+        let mut heights: Vec<_> = members
+            .filter_map(|member| Some(positions.get(&member.id)?.finalized_height))
+            .collect();
+        heights.sort_unstable();
+        // An honest peer has reached the (f + 1)-th highest claim.
+        let peer_height = heights.iter().nth_back(state.validator_set().max_faulty());
+        let behind_count = peer_height?.0.saturating_sub(state.height().0);
+        if behind_count <= 1 {
+            self.has_reached_peers.store(true, Ordering::Relaxed);
+            return None;
+        }
+        Some(format!("catching up: {behind_count} blocks behind"))
+    }
+
     fn describe_peers(&self) -> String {
         let (state, positions) = (
             self.services.ledger.get_state(),
@@ -149,8 +172,9 @@ impl NodeState {
             match is_recovering {
                 true => Some(self.describe_recovery()),
                 false => self
-                    .describe_stall()
-                    .map(|reason| (Readiness::Stalled, reason)),
+                    .describe_lag()
+                    .map(|reason| (Readiness::CatchingUp, reason))
+                    .or_else(|| Some((Readiness::Stalled, self.describe_stall()?))),
             },
             self.describe_low_disk_space()
                 .map(|reason| (Readiness::LowDiskSpace, reason)),

@@ -86,6 +86,8 @@ pub(crate) struct NodeState {
     pub recent_blocks: Mutex<VecDeque<RecentBlock>>,
     /// Present while catch-up is in progress.
     pub catch_up: Mutex<Option<CatchUpProgress>>,
+    /// Whether the validator has reached its peers' height since its start and its last catch-up.
+    pub has_reached_peers: AtomicBool,
     /// `None` while the engine is not serving. Receivers are also notified at shutdown, and when
     /// [`Services::has_connected_quorum`] changes.
     pub snapshot: watch::Sender<Option<Arc<ChainSnapshot>>>,

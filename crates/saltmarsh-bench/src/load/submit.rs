@@ -103,7 +103,8 @@ impl Session {
             .clock
             .get_duration_until(self.workload.get_drain_deadline_us());
         let options = SubmitOptions {
-            first_validator: Some(ValidatorId(first_validator as u32)),
+            first_validator: (is_duplicate || !self.workload.traffic.sdk_selects_ingress)
+                .then_some(ValidatorId(first_validator as u32)),
             timeout: Some(remaining_time.min(ClientOptions::default().submit_timeout)),
         };
         let region = self.workload.get_region(plan.ingress);

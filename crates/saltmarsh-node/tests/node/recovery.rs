@@ -295,3 +295,37 @@ fn write_error_stops_the_node() {
     );
     assert_eq!(error.get_exit_code(), 74);
 }
+
+#[tokio::test]
+async fn returning_validator_accepts_no_batch_until_it_has_caught_up() {
+    let mut cluster = TestCluster::start(4, |_| {}).await;
+    let (endpoint, returning) = (cluster.get_endpoint(0), cluster.get_endpoint(3));
+    returning.wait_for_height(1).await;
+    cluster.stop_validator(3);
+    let stopped_height = endpoint.get_health().await.finalized_height.unwrap();
+    let peer_height = stopped_height.0 + 20;
+    for index in 0..3 {
+        cluster
+            .get_endpoint(index)
+            .wait_for_height(peer_height)
+            .await;
+    }
+
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    cluster.start_validator(3);
+    let submit_until_accepted = async {
+        loop {
+            let response = returning.build_submission(&batch, 0).send().await.unwrap();
+            if response.status() != ErrorCode::NotReady.http_status() {
+                return response.json::<BatchResponse>().await.unwrap();
+            }
+        }
+    };
+    let timeout = std::time::Duration::from_secs(60);
+    let response = tokio::time::timeout(timeout, submit_until_accepted).await;
+    let accepted_height = response.unwrap().finalized_height.0;
+    assert!(
+        accepted_height + 1 >= peer_height,
+        "{accepted_height} of {peer_height}"
+    );
+}

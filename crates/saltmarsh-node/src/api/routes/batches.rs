@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use saltmarsh_api::{
@@ -23,7 +23,7 @@ use super::extract::{Binary, Path, Query, match_content_type};
 use super::streaming::build_streamed_response;
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::batch_status::{EncodedStatus, StatusRequest, can_change_soon};
-use crate::api::services::body::{ReservedBytes, wrap_json};
+use crate::api::services::body::ReservedBytes;
 use crate::api::services::context::RequestContext;
 use crate::api::state::capacity::Permit;
 use crate::clock::get_unix_time_ms;
@@ -80,7 +80,7 @@ pub(super) async fn submit_batch(
     if !is_pending {
         let response = get_repeated_batch_status(&context, request, &batch).await?;
         if timeout.is_zero() || !can_change_soon(&response.status) {
-            return Ok(wrap_json(response.json));
+            return build_complete_response(&context, session_id, response);
         }
     }
     Ok(stream_status(
@@ -125,7 +125,7 @@ pub(super) async fn get_batch(
         .get_status(context.wait_for_height(query.min_height).await?)
         .await?;
     if timeout.is_zero() || !can_change_soon(&response.status) {
-        return Ok(wrap_json(response.json));
+        return build_complete_response(&context, session_id, response);
     }
     Ok(stream_status(
         context.clone(),
@@ -155,6 +155,22 @@ fn reserve_waiter(context: &RequestContext, wait_ms: Option<u64>) -> ApiResult<(
     Ok((Duration::from_millis(wait_ms), permit))
 }
 
+fn get_content_type(session_id: Option<u64>) -> [(HeaderName, &'static str); 1] {
+    [(
+        CONTENT_TYPE,
+        session_id.map_or(JSON_CONTENT_TYPE, |_| BINARY_CONTENT_TYPE),
+    )]
+}
+
+fn build_complete_response(
+    context: &RequestContext,
+    session_id: Option<u64>,
+    status: EncodedStatus,
+) -> ApiResult<Response> {
+    let body = status.attach_certificate(context, session_id)?;
+    Ok((get_content_type(session_id), body).into_response())
+}
+
 /// Returns a response whose head is sent at once. If `status` fails, as it does when the validator
 /// is catching up at the deadline, the body is aborted.
 fn stream_status(
@@ -173,8 +189,7 @@ fn stream_status(
             .and_then(|status| status.attach_certificate(&context, session_id))
             .map_err(|error| error.0)
     }));
-    let content_type = session_id.map_or(JSON_CONTENT_TYPE, |_| BINARY_CONTENT_TYPE);
-    ([(CONTENT_TYPE, content_type)], readiness_header, body).into_response()
+    (get_content_type(session_id), readiness_header, body).into_response()
 }
 
 fn decode_batch(content_type: &str, body: &ReservedBytes) -> ApiResult<Batch> {
@@ -190,7 +205,10 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
     if node.services.ledger.find_batch(&batch.key()).status != ExecutionStatus::NotExecuted {
         return Ok(false);
     }
-    if let Some(reason) = node.describe_low_disk_space() {
+    if let Some(reason) = node
+        .describe_low_disk_space()
+        .or_else(|| node.describe_lag())
+    {
         return Err(ApiError::new(ErrorCode::NotReady, reason));
     }
     let error = match insert_batch(node, batch) {
