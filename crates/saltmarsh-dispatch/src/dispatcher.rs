@@ -41,7 +41,7 @@ const COPY_COST_BYTES: usize = 32 << 10;
 /// One batch per second is hedged, and this many more after a pause.
 const HEDGE_BURST: u64 = 7;
 /// How many batches of a suspected validator are hedged at once, in case its successor is faulty.
-const MAX_HEDGES_PER_SUSPICION: usize = 32;
+const MAX_HEDGES_PER_SUSPICION: usize = 256;
 
 /// One validator is suspected without proof per this many seconds.
 const SUSPICION_INTERVAL_S: u64 = 4;
@@ -168,9 +168,9 @@ impl Dispatcher {
         self.submissions.insert(id, submission);
         if let Some(validator) = request.first_validator
             && self.validators.is_healthy(now, validator)
+            && self.get_primary() != Some(validator)
         {
-            let has_other_primary = self.get_primary().is_some_and(|id| id != validator);
-            match has_other_primary && request.batch_size_bytes.is_some() {
+            match self.get_primary().is_some() && request.batch_size_bytes.is_some() {
                 true => self.start_attempt(now, id, validator, Role::Copy),
                 false => self.start_main_attempt(now, id, validator),
             }
@@ -273,7 +273,6 @@ impl Dispatcher {
                 self.handle_failure(now, validator, Failure::Down);
             }
         } else if let Some(primary) = self.validators.primary()
-            && role == Role::Main
             && primary != id.validator
             && submission.report_parallelism.is_none()
             && submission.was_excluded(primary)
@@ -414,7 +413,8 @@ impl Dispatcher {
         self.actions.push_back(Action::Cancel(id));
     }
 
-    /// One decline may be a busy or lying validator. Several suggest a saturated network.
+    /// One decline may be a busy or lying validator. Several suggest a saturated network, so
+    /// only the rate-limited hedges test whether they all lie.
     fn start_backoff(&mut self, now: Time, id: SubmissionId) {
         let submission = self.get_submission(id);
         submission.decline_count += 1;
@@ -424,6 +424,7 @@ impl Dispatcher {
                 .min(MAX_BACKOFF)
                 .mul_f64(self.random.random_range(1.0..1.25));
             self.set_timer(id, now + delay, Timer::Backoff);
+            self.mark_late(id);
         }
     }
 
@@ -509,7 +510,7 @@ impl Dispatcher {
                 .detector
                 .is_overtaken(main.sent_at + submission.transmission_time)
         {
-            self.suspect_validator(now, main.id.validator);
+            self.suspect_validator(now, main.id.validator, MAX_HEDGES_PER_SUSPICION);
         }
     }
 
@@ -581,11 +582,17 @@ impl Dispatcher {
             .detector
             .record_miss(now, main.id.validator, independent_before)
         {
-            self.suspect_validator(now, main.id.validator);
+            // Two slow batches can also mean an overload, to which hedges would add.
+            let max_hedge_count = if was_final {
+                MAX_HEDGES_PER_SUSPICION
+            } else {
+                0
+            };
+            self.suspect_validator(now, main.id.validator, max_hedge_count);
         }
     }
 
-    fn suspect_validator(&mut self, now: Time, validator: ValidatorId) {
+    fn suspect_validator(&mut self, now: Time, validator: ValidatorId, max_hedge_count: usize) {
         if !self.admit_suspicion(now, SUSPICION_BURST) {
             return;
         }
@@ -601,7 +608,7 @@ impl Dispatcher {
             }
         }
         self.handle_failure(now, validator, Failure::Faulty);
-        for &id in moved_ids.iter().take(MAX_HEDGES_PER_SUSPICION) {
+        for &id in moved_ids.iter().take(max_hedge_count) {
             self.start_hedges(now, id);
         }
     }

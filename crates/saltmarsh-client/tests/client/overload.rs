@@ -7,7 +7,7 @@ use saltmarsh_client::{Client, ClientOptions, generate_batch_id};
 use tokio::task::JoinSet;
 
 use crate::mock::{Behavior, MockNetwork};
-use crate::support::Fixture;
+use crate::support::{Fixture, start_clock_ticks};
 
 const VALIDATOR_COUNT: usize = 10;
 const CLIENT_COUNT: usize = 4;
@@ -18,12 +18,7 @@ const BATCHES_PER_CLIENT: usize = 240;
 /// Submits batches between `set_overloaded(true)` and `set_overloaded(false)`, and returns the
 /// requests per batch. Asserts that all batches execute, and that copies resume.
 async fn measure_amplification(set_overloaded: impl Fn(&MockNetwork, bool)) -> f64 {
-    // Paused time advances to the next timer while bytes cross a socket, so each crossing takes 1 ms.
-    tokio::spawn(async {
-        loop {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    });
+    start_clock_ticks();
     let fixture = Fixture::start_with(&[10; VALIDATOR_COUNT], |_| {}).await;
     let mut clients = vec![fixture.client.clone()];
     clients.resize_with(CLIENT_COUNT, || {
@@ -52,10 +47,8 @@ async fn measure_amplification(set_overloaded: impl Fn(&MockNetwork, bool)) -> f
     set_overloaded(&fixture.network, false);
     submissions.join_all().await;
 
-    // The first of these batches are prompt, which pays for the copies of the last.
-    for _ in 0..3 {
-        fixture.settle_amounts(&[1]).await;
-    }
+    // One batch per second is copied.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let previous_count = count_requests();
     fixture.settle_amounts(&[1]).await;
     assert!(count_requests() - previous_count >= 3);

@@ -84,7 +84,7 @@ impl Fixture {
             .await
     }
 
-    /// Starts a client that sends each batch to one validator at a time, as it does under high load.
+    /// Starts a client that copies no batch to its backups.
     pub async fn start_without_backups(validator_count: usize) -> Self {
         Self::start_with(&vec![0; validator_count], |options| {
             options.confirmation_count = std::num::NonZeroUsize::new(1);
@@ -186,6 +186,15 @@ impl Fixture {
             () = wait_until(|| self.list_requests(route).len() >= count) => {}
         }
     }
+}
+
+/// Paused time advances to the next timer while bytes cross a socket. This limits each crossing to 1 ms.
+pub fn start_clock_ticks() {
+    tokio::spawn(async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
 }
 
 pub async fn wait_until(mut condition: impl FnMut() -> bool) {

@@ -83,10 +83,12 @@ pub struct MockNetwork {
     pub keys: TestNetwork,
     pub ledger: Arc<Ledger>,
     pub validators: Vec<Arc<MockValidator>>,
+    /// Each open connection and each listener holds a reference.
+    connection_counter: Arc<()>,
     _tasks: JoinSet<()>,
 }
 
-async fn serve_connections(listener: TcpListener, router: axum::Router) {
+async fn serve_connections(listener: TcpListener, router: axum::Router, counter: Arc<()>) {
     const MAX_STREAMS: u32 = 16_384;
     loop {
         let (stream, _) = listener.accept().await.unwrap();
@@ -97,11 +99,13 @@ async fn serve_connections(listener: TcpListener, router: axum::Router) {
             .max_concurrent_streams(MAX_STREAMS)
             .max_pending_accept_reset_streams(MAX_STREAMS as usize);
         let service = TowerToHyperService::new(router.clone());
-        tokio::spawn(
+        let counter = counter.clone();
+        tokio::spawn(async move {
+            let _counter = counter;
             builder
                 .serve_connection(TokioIo::new(stream), service)
-                .into_owned(),
-        );
+                .await
+        });
     }
 }
 
@@ -116,7 +120,7 @@ impl MockNetwork {
         let ledger = Arc::new(Ledger::new(&keys.genesis, timing));
         let mut tasks = JoinSet::new();
         tasks.spawn(ledger.clone().produce_blocks());
-        let mut validators = Vec::new();
+        let (mut validators, connection_counter) = (Vec::new(), Arc::new(()));
         for &round_trip in round_trips {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let validator = Arc::new(MockValidator {
@@ -129,15 +133,24 @@ impl MockNetwork {
                 authorizations: Mutex::default(),
             });
             let router = routes::build_router(validator.clone());
-            tasks.spawn(serve_connections(listener, router));
+            tasks.spawn(serve_connections(
+                listener,
+                router,
+                connection_counter.clone(),
+            ));
             validators.push(validator);
         }
         Self {
             keys,
             ledger,
             validators,
+            connection_counter,
             _tasks: tasks,
         }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        Arc::strong_count(&self.connection_counter) - 1 - self.validators.len()
     }
 
     pub fn set_behavior(&self, indexes: impl IntoIterator<Item = usize>, behavior: Behavior) {

@@ -124,7 +124,9 @@ impl SdkClients {
         let create_client = |_| {
             let mut dispatcher = Dispatcher::new(random.random());
             dispatcher.set_config(NetworkConfig {
-                validators: (0..scenario.validator_count as u32).map(ValidatorId).collect(),
+                validators: (0..scenario.validator_count as u32)
+                    .map(ValidatorId)
+                    .collect(),
                 block_interval: Duration::from_millis(scenario.block_interval_ms),
                 are_validators_trusted: false,
             });
@@ -141,7 +143,11 @@ impl SdkClients {
         let onset_time = STARTUP_DURATION + Duration::from_secs(scenario.onset_s);
         Some(Self {
             servers: ApiServers::new(scenario, onset_time, &mut random),
-            deadlines: clients.iter().map(|client| client.deadline).zip(0..).collect(),
+            deadlines: clients
+                .iter()
+                .map(|client| client.deadline)
+                .zip(0..)
+                .collect(),
             random,
             wan: WanConfig::default(),
             clients,
@@ -164,7 +170,10 @@ impl SdkClients {
     pub fn get_deadline(&self) -> Duration {
         let event_at = self.events.keys().next().map(|key| key.0);
         let timer_at = self.deadlines.first().map(|entry| entry.0);
-        event_at.into_iter().chain(timer_at).fold(self.next_poll_at, Duration::min)
+        event_at
+            .into_iter()
+            .chain(timer_at)
+            .fold(self.next_poll_at, Duration::min)
     }
 
     pub fn submit_batch(&mut self, now: Duration, batch: Batch) {
@@ -187,10 +196,16 @@ impl SdkClients {
             self.next_poll_at = now + SERVER_POLL_INTERVAL;
             self.servers.poll(cluster);
         }
-        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= now) {
+        while let Some(entry) = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= now)
+        {
             let (index, node, event) = entry.remove();
             match event {
-                Event::Request(request) => self.servers.handle_request(cluster, index, node, request),
+                Event::Request(request) => {
+                    self.servers.handle_request(cluster, index, node, request)
+                }
                 Event::Response(response) => self.handle_response(now, index, node, response),
                 Event::HealthCheckTimeout => {
                     if self.clients[index].pending_checks.get(&node) == Some(&now) {
@@ -217,10 +232,17 @@ impl SdkClients {
 
     fn push_event(&mut self, time: Duration, index: ClientIndex, node: NodeIndex, event: Event) {
         self.event_count += 1;
-        self.events.insert((time, self.event_count), (index, node, event));
+        self.events
+            .insert((time, self.event_count), (index, node, event));
     }
 
-    fn handle_response(&mut self, now: Duration, index: ClientIndex, node: NodeIndex, response: Response) {
+    fn handle_response(
+        &mut self,
+        now: Duration,
+        index: ClientIndex,
+        node: NodeIndex,
+        response: Response,
+    ) {
         let (client, validator) = (&mut self.clients[index], ValidatorId(node as u32));
         match response {
             Response::Health(None) | Response::Body(_, Answer::Failed(Failure::Down)) => {
@@ -237,14 +259,18 @@ impl SdkClients {
                 client.pending_checks.remove(&node);
                 client.dispatcher.handle_health(now, validator, is_ready);
             }
-            Response::Head(id, acceptance) => client.dispatcher.handle_acceptance(now, id, acceptance),
+            Response::Head(id, acceptance) => {
+                client.dispatcher.handle_acceptance(now, id, acceptance)
+            }
             Response::Body(id, answer) => {
                 client.dispatcher.handle_answer(now, id, answer);
                 if let Answer::Executed(_) = answer
                     && let Some((batch, submitted_at)) = client.batches.remove(&id.submission)
                 {
+                    client.dispatcher.remove_submission(id.submission);
                     self.acknowledged_keys.push(batch.key());
-                    self.summary.slow_batch_count += usize::from((now - submitted_at).as_secs() >= 1);
+                    self.summary.slow_batch_count +=
+                        usize::from((now - submitted_at).as_secs() >= 1);
                 }
             }
         }
@@ -283,15 +309,34 @@ impl SdkClients {
             self.summary.primary_change_count += usize::from(now >= self.onset_time);
         }
         self.deadlines.remove(&(client.deadline, index));
-        client.deadline = client.dispatcher.get_deadline().map_or(Duration::MAX, |time| time.max(now));
+        client.deadline = client
+            .dispatcher
+            .get_deadline()
+            .map_or(Duration::MAX, |time| time.max(now));
         self.deadlines.insert((client.deadline, index));
     }
 
-    fn send_request(&mut self, now: Duration, index: ClientIndex, node: NodeIndex, request: Request) {
-        let (client, round_trip) = (&mut self.clients[index], self.wan.get_round_trip(index, node));
-        let is_member = || client.dispatcher.list_members(now).contains(&ValidatorId(node as u32));
+    fn send_request(
+        &mut self,
+        now: Duration,
+        index: ClientIndex,
+        node: NodeIndex,
+        request: Request,
+    ) {
+        let (client, round_trip) = (
+            &mut self.clients[index],
+            self.wan.get_round_trip(index, node),
+        );
+        let is_member = || {
+            client
+                .dispatcher
+                .list_members(now)
+                .contains(&ValidatorId(node as u32))
+        };
         let established_at = match client.connections.get(&node) {
-            Some(&(established_at, used_at)) if now < used_at + IDLE_TIMEOUT || is_member() => established_at,
+            Some(&(established_at, used_at)) if now < used_at + IDLE_TIMEOUT || is_member() => {
+                established_at
+            }
             _ => {
                 self.summary.handshake_count += usize::from(now >= self.onset_time);
                 now + 2 * round_trip

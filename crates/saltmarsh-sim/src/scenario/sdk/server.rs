@@ -50,7 +50,11 @@ pub enum IngressFault {
 
 pub(super) enum Request {
     Health,
-    Submit { id: AttemptId, batch: Batch, should_wait: bool },
+    Submit {
+        id: AttemptId,
+        batch: Batch,
+        should_wait: bool,
+    },
     Cancel(AttemptId),
 }
 
@@ -117,10 +121,19 @@ impl ApiServers {
         let now = cluster.get_time();
         if self.outage.take_if(|outage| outage.end <= now).is_some() {
             cluster.start_all_nodes();
-        } else if self.outage.as_ref().is_some_and(|outage| outage.contains(&now)) {
-            cluster.list_nodes().for_each(|node| cluster.kill_node(node));
+        } else if self
+            .outage
+            .as_ref()
+            .is_some_and(|outage| outage.contains(&now))
+        {
+            cluster
+                .list_nodes()
+                .for_each(|node| cluster.kill_node(node));
         }
-        while self.delayed_batches.front().is_some_and(|entry| entry.0 <= now)
+        while self
+            .delayed_batches
+            .front()
+            .is_some_and(|entry| entry.0 <= now)
             && let Some((_, node, batch)) = self.delayed_batches.pop_front()
         {
             cluster.submit_batch(node, &batch);
@@ -136,10 +149,19 @@ impl ApiServers {
         }
     }
 
-    fn answer_or_wait(&mut self, cluster: &Cluster, index: ClientIndex, id: AttemptId, key: BatchKey) {
+    fn answer_or_wait(
+        &mut self,
+        cluster: &Cluster,
+        index: ClientIndex,
+        id: AttemptId,
+        key: BatchKey,
+    ) {
         use IngressFault::{Ignore, Reset, Silent, Withhold, WithholdOnly};
         let node = id.validator.0 as NodeIndex;
-        let answer = match (self.get_fault(cluster, node), cluster.chain().find_batch(&key)) {
+        let answer = match (
+            self.get_fault(cluster, node),
+            cluster.chain().find_batch(&key),
+        ) {
             _ if !cluster.is_running(node) => Some(Answer::Failed(Failure::Down)),
             (Some(Reset), _) => Some(Answer::Failed(Failure::Down)),
             (Some(Withhold | WithholdOnly | Ignore | Silent), _) => None,
@@ -148,55 +170,92 @@ impl ApiServers {
                 .map(Answer::Executed),
         };
         match answer {
-            Some(answer) => self.responses.push((index, node, Response::Body(id, answer))),
+            Some(answer) => self
+                .responses
+                .push((index, node, Response::Body(id, answer))),
             None => self.servers[node].waiters.extend([((index, id), key)]),
         }
     }
 
-    pub fn handle_request(&mut self, cluster: &mut Cluster, index: ClientIndex, node: NodeIndex, request: Request) {
+    pub fn handle_request(
+        &mut self,
+        cluster: &mut Cluster,
+        index: ClientIndex,
+        node: NodeIndex,
+        request: Request,
+    ) {
         let fault = self.get_fault(cluster, node);
         self.fault_action_count += usize::from(fault.is_some());
         if cluster.is_paused(node) || fault == Some(IngressFault::Silent) {
             return;
         }
-        let height = cluster.get_served_height(node).filter(|_| fault != Some(IngressFault::Reset));
-        let acceptance = height.zip(cluster.get_services(node)).map(|(finalized_height, services)| Acceptance {
-            finalized_height,
-            is_ready: services.has_connected_quorum(),
-        });
+        let height = cluster
+            .get_served_height(node)
+            .filter(|_| fault != Some(IngressFault::Reset));
+        let acceptance =
+            height
+                .zip(cluster.get_services(node))
+                .map(|(finalized_height, services)| Acceptance {
+                    finalized_height,
+                    is_ready: services.has_connected_quorum(),
+                });
         match request {
             Request::Health => {
                 let is_ready = acceptance.map(|acceptance| acceptance.is_ready);
-                self.responses.push((index, node, Response::Health(is_ready)));
+                self.responses
+                    .push((index, node, Response::Health(is_ready)));
             }
             Request::Cancel(id) => {
                 self.servers[node].waiters.remove(&(index, id));
             }
             Request::Submit { .. } if fault == Some(IngressFault::Ignore) => {}
-            Request::Submit { id, batch, should_wait } => {
-                let result = acceptance.ok_or(Answer::Failed(Failure::Down)).and_then(|acceptance| {
-                    self.admit_batch(cluster, node, &batch)?;
-                    Ok(acceptance)
-                });
-                let response = result.map_or_else(|answer| Response::Body(id, answer), |head| Response::Head(id, head));
+            Request::Submit {
+                id,
+                batch,
+                should_wait,
+            } => {
+                let result =
+                    acceptance
+                        .ok_or(Answer::Failed(Failure::Down))
+                        .and_then(|acceptance| {
+                            self.admit_batch(cluster, node, &batch)?;
+                            Ok(acceptance)
+                        });
+                let response = result.map_or_else(
+                    |answer| Response::Body(id, answer),
+                    |head| Response::Head(id, head),
+                );
                 self.responses.push((index, node, response));
                 match result {
                     Ok(_) if should_wait => self.answer_or_wait(cluster, index, id, batch.key()),
-                    Ok(_) => self.responses.push((index, node, Response::Body(id, Answer::NotFinal))),
+                    Ok(_) => {
+                        self.responses
+                            .push((index, node, Response::Body(id, Answer::NotFinal)))
+                    }
                     Err(_) => {}
                 }
             }
         }
     }
 
-    fn admit_batch(&mut self, cluster: &mut Cluster, node: NodeIndex, batch: &Batch) -> Result<(), Answer> {
+    fn admit_batch(
+        &mut self,
+        cluster: &mut Cluster,
+        node: NodeIndex,
+        batch: &Batch,
+    ) -> Result<(), Answer> {
         use IngressFault::{Alternate, Decline, Delay, Drop, DropSome, Lie, ShortDelay, Withhold};
         let retry_delay = match self.get_fault(cluster, node) {
             Some(Drop | Alternate | Withhold) => return Ok(()),
             Some(DropSome) if batch.digest().0[0].is_multiple_of(5) => return Ok(()),
             Some(fault @ (Delay | ShortDelay)) => {
-                let delay = if fault == Delay { FAULT_DELAY } else { SHORT_FAULT_DELAY };
-                self.delayed_batches.push_back((cluster.get_time() + delay, node, batch.clone()));
+                let delay = if fault == Delay {
+                    FAULT_DELAY
+                } else {
+                    SHORT_FAULT_DELAY
+                };
+                self.delayed_batches
+                    .push_back((cluster.get_time() + delay, node, batch.clone()));
                 return Ok(());
             }
             Some(Lie) => return Err(Answer::Failed(Failure::Faulty)),
@@ -204,7 +263,9 @@ impl ApiServers {
             _ if cluster.chain().find_batch(&batch.key()).is_some() => return Ok(()),
             _ => match cluster.submit_batch(node, batch) {
                 Some(Ok(_)) => return Ok(()),
-                Some(Err(SubmitError::Overloaded { retry_after_ms, .. })) => Duration::from_millis(retry_after_ms),
+                Some(Err(SubmitError::Overloaded { retry_after_ms, .. })) => {
+                    Duration::from_millis(retry_after_ms)
+                }
                 _ => RETRY_DELAY,
             },
         };

@@ -1,0 +1,307 @@
+//! One client against scripted validators, in virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use saltmarsh_dispatch::*;
+use saltmarsh_types::{Height, ValidatorId};
+
+const VALIDATOR_COUNT: u32 = 151;
+/// Validator `i` is in region `i % 4`.
+const ROUND_TRIPS_MS: [u64; 4] = [2, 60, 80, 160];
+/// From the arrival of a batch at an honest validator to its finality.
+const FINALITY_DELAY_MS: u64 = 400;
+const SEED_COUNT: u8 = 40;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    Down,
+    Silent,
+    Drop,
+    Withhold,
+    Decline,
+}
+
+struct Fixture {
+    dispatcher: Dispatcher,
+    /// It is also the finalized height.
+    time_ms: u64,
+    faults: BTreeMap<ValidatorId, Fault>,
+    is_stalled: bool,
+    /// With the time of their response heads.
+    requests: Vec<(u64, Action)>,
+    waiters: BTreeSet<AttemptId>,
+    finality_times_ms: BTreeMap<SubmissionId, u64>,
+    start_times_ms: BTreeMap<SubmissionId, u64>,
+    latencies_ms: Vec<u64>,
+    batch_request_count: usize,
+    checked_validators: Vec<ValidatorId>,
+}
+
+fn get_validator(action: Action) -> ValidatorId {
+    match action {
+        Action::CheckHealth(validator) => validator,
+        Action::Submit(id) | Action::Copy(id) | Action::Cancel(id) => id.validator,
+    }
+}
+
+fn get_round_trip_ms(validator: ValidatorId) -> u64 {
+    ROUND_TRIPS_MS[validator.0 as usize % ROUND_TRIPS_MS.len()]
+}
+
+impl Fixture {
+    /// Returns a client that has submitted for a while, and then been idle.
+    fn start(seed: u8) -> Self {
+        let mut dispatcher = Dispatcher::new([seed; 32]);
+        dispatcher.set_config(NetworkConfig {
+            validators: (0..VALIDATOR_COUNT).map(ValidatorId).collect(),
+            block_interval: Duration::from_millis(400),
+            are_validators_trusted: false,
+        });
+        let mut fixture = Self {
+            dispatcher,
+            time_ms: 0,
+            faults: BTreeMap::new(),
+            is_stalled: false,
+            requests: Vec::new(),
+            waiters: BTreeSet::new(),
+            finality_times_ms: BTreeMap::new(),
+            start_times_ms: BTreeMap::new(),
+            latencies_ms: Vec::new(),
+            batch_request_count: 0,
+            checked_validators: Vec::new(),
+        };
+        fixture.submit_batches(10, 500);
+        fixture.advance_time(10_000);
+        fixture.latencies_ms.clear();
+        fixture.checked_validators.clear();
+        fixture.batch_request_count = 0;
+        fixture
+    }
+
+    fn get_time(&self) -> Time {
+        Time::from_millis(self.time_ms)
+    }
+
+    fn get_primary(&self) -> ValidatorId {
+        self.dispatcher.get_primary().unwrap()
+    }
+
+    fn submit_batches(&mut self, count: usize, interval_ms: u64) {
+        let request = SubmissionRequest {
+            batch_size_bytes: Some(700),
+            first_validator: None,
+        };
+        for _ in 0..count {
+            let id = self.dispatcher.start_submission(self.get_time(), request);
+            self.start_times_ms.insert(id, self.time_ms);
+            self.advance_time(interval_ms);
+        }
+    }
+
+    /// Returns the highest latency, after all batches are acknowledged.
+    fn drain_batches(&mut self) -> u64 {
+        self.advance_time(10_000);
+        assert!(self.start_times_ms.is_empty());
+        assert_eq!(self.dispatcher.get_deadline(), None);
+        self.latencies_ms.drain(..).max().unwrap()
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            while let Some(action) = self.dispatcher.poll_action() {
+                match action {
+                    Action::CheckHealth(validator) => self.checked_validators.push(validator),
+                    Action::Submit(_) | Action::Copy(_) => self.batch_request_count += 1,
+                    Action::Cancel(_) => {}
+                }
+                self.requests.push((
+                    self.time_ms + get_round_trip_ms(get_validator(action)),
+                    action,
+                ));
+            }
+            self.time_ms += 1;
+            let now = self.get_time();
+            let due = self
+                .requests
+                .extract_if(.., |request| request.0 <= self.time_ms);
+            for (_, action) in Vec::from_iter(due) {
+                self.answer_request(action);
+            }
+            self.acknowledge_batches();
+            if self
+                .dispatcher
+                .get_deadline()
+                .is_some_and(|deadline| deadline <= now)
+            {
+                self.dispatcher.handle_timeout(now);
+                assert!(
+                    self.dispatcher
+                        .get_deadline()
+                        .is_none_or(|deadline| deadline > now)
+                );
+            }
+        }
+    }
+
+    fn answer_request(&mut self, action: Action) {
+        let (now, validator) = (self.get_time(), get_validator(action));
+        let dispatcher = &mut self.dispatcher;
+        match (action, self.faults.get(&validator).copied()) {
+            (_, Some(Fault::Silent)) => {}
+            (Action::Cancel(id), _) => self.waiters.retain(|&other| other != id),
+            (Action::CheckHealth(_), Some(Fault::Down)) => {
+                dispatcher.handle_health(now, validator, None)
+            }
+            (Action::CheckHealth(_), _) => {
+                dispatcher.record_round_trip(
+                    validator,
+                    Duration::from_millis(get_round_trip_ms(validator)),
+                );
+                dispatcher.handle_health(now, validator, Some(true));
+            }
+            (Action::Submit(id) | Action::Copy(id), Some(Fault::Down)) => {
+                dispatcher.handle_answer(now, id, Answer::Failed(Failure::Down));
+            }
+            (Action::Submit(id) | Action::Copy(id), Some(Fault::Decline)) => {
+                let retry_delay = Duration::from_millis(100);
+                dispatcher.handle_answer(now, id, Answer::Declined { retry_delay });
+            }
+            (Action::Submit(id) | Action::Copy(id), fault) => {
+                if fault != Some(Fault::Drop) {
+                    self.finality_times_ms
+                        .entry(id.submission)
+                        .or_insert(self.time_ms + FINALITY_DELAY_MS);
+                }
+                let finalized_height = Height(if self.is_stalled { 0 } else { self.time_ms });
+                dispatcher.handle_acceptance(
+                    now,
+                    id,
+                    Acceptance {
+                        finalized_height,
+                        is_ready: true,
+                    },
+                );
+                match action {
+                    Action::Copy(_) => dispatcher.handle_answer(now, id, Answer::NotFinal),
+                    _ => self.waiters.extend([id]),
+                }
+            }
+        }
+    }
+
+    fn acknowledge_batches(&mut self) {
+        let now = self.get_time();
+        self.waiters.retain(|&id| {
+            let answer = match (
+                self.faults.get(&id.validator),
+                self.finality_times_ms.get(&id.submission),
+            ) {
+                (Some(Fault::Down), _) => Answer::Failed(Failure::Down),
+                (Some(Fault::Silent | Fault::Withhold), _) => return true,
+                (_, Some(&final_ms)) if final_ms <= self.time_ms && !self.is_stalled => {
+                    let started_ms = self.start_times_ms.remove(&id.submission);
+                    self.latencies_ms
+                        .extend(started_ms.map(|started_ms| self.time_ms - started_ms));
+                    Answer::Executed(Height(final_ms))
+                }
+                _ => return true,
+            };
+            self.dispatcher.handle_answer(now, id, answer);
+            false
+        });
+    }
+}
+
+#[test]
+fn uses_a_near_validator_and_copies_one_batch_per_second() {
+    for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+        assert_eq!(get_round_trip_ms(fixture.get_primary()), 2);
+        assert_eq!(fixture.dispatcher.list_members(fixture.get_time()).len(), 4);
+        fixture.submit_batches(1000, 10);
+        assert_eq!(fixture.drain_batches(), FINALITY_DELAY_MS + 2);
+        // A burst of four, and one after each of nine seconds.
+        assert_eq!(fixture.batch_request_count, 1000 + 2 * 13);
+        assert_eq!(fixture.checked_validators, []);
+    }
+}
+
+#[test]
+fn occasional_batches_need_no_timeout_when_the_primary_drops_them() {
+    let mut fixture = Fixture::start(0);
+    fixture.faults.insert(fixture.get_primary(), Fault::Drop);
+    fixture.submit_batches(20, 1000);
+    assert_eq!(fixture.drain_batches(), FINALITY_DELAY_MS + 2);
+}
+
+#[test]
+fn busy_client_replaces_a_faulty_primary() {
+    use Fault::*;
+    for fault in [Down, Silent, Drop, Withhold, Decline] {
+        for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+            fixture.submit_batches(200, 10);
+            let primary = fixture.get_primary();
+            fixture.faults.insert(primary, fault);
+            fixture.submit_batches(500, 10);
+            assert!(fixture.drain_batches() <= 2000, "{fault:?}");
+            assert_ne!(fixture.get_primary(), primary, "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn occasional_payer_replaces_a_primary_that_withholds_two_acknowledgements() {
+    let mut fixture = Fixture::start(0);
+    fixture
+        .faults
+        .insert(fixture.get_primary(), Fault::Withhold);
+    fixture.submit_batches(2, 5000);
+    assert!(fixture.drain_batches() < 1000);
+    fixture.submit_batches(2, 5000);
+    assert_eq!(fixture.drain_batches(), FINALITY_DELAY_MS + 2);
+}
+
+#[test]
+fn finds_an_honest_validator_when_the_primary_and_all_backups_collude() {
+    for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+        for validator in fixture.dispatcher.list_members(fixture.get_time()) {
+            fixture.faults.insert(validator, Fault::Drop);
+        }
+        fixture.submit_batches(500, 10);
+        assert!(fixture.drain_batches() <= 3000);
+    }
+}
+
+#[test]
+fn stall_changes_no_primary_and_multiplies_no_requests() {
+    for mut fixture in (0..4).map(Fixture::start) {
+        let primary = fixture.get_primary();
+        fixture.is_stalled = true;
+        fixture.submit_batches(1500, 10);
+        fixture.is_stalled = false;
+        fixture.drain_batches();
+        assert_eq!(fixture.get_primary(), primary);
+        assert!(
+            fixture.batch_request_count < 1600,
+            "{}",
+            fixture.batch_request_count
+        );
+        assert!(fixture.checked_validators.len() <= 2 * 15);
+    }
+}
+
+#[test]
+fn outage_of_all_validators_costs_a_bounded_rate_of_health_checks() {
+    for mut fixture in (0..SEED_COUNT).map(Fixture::start) {
+        fixture
+            .faults
+            .extend((0..VALIDATOR_COUNT).map(|id| (ValidatorId(id), Fault::Down)));
+        fixture.submit_batches(1500, 10);
+        assert!(fixture.checked_validators.len() <= 41 + 4 * 15);
+        assert!(fixture.batch_request_count <= 3);
+        fixture.faults.clear();
+        fixture.advance_time(1000);
+        assert_eq!(fixture.latencies_ms.len(), 1500);
+        assert!(fixture.batch_request_count < 1520);
+    }
+}
