@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_types::{Genesis, Height, ValidatorId, ValidatorSet};
+use saltmarsh_types::{Genesis, Height, TokenBucket, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
-use crate::budget::HedgeBudget;
 use crate::chain_time::ChainTime;
 use crate::dispatch::Dispatch;
 use crate::finality::Finality;
+use crate::hedge::READ_HEDGE_LIMIT;
 use crate::{ClientOptions, ConfigError, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -29,7 +30,7 @@ pub(crate) struct SharedState {
     pub dispatch: Arc<Dispatch>,
     pub finality: Finality,
     pub chain_time: ChainTime,
-    pub hedge_budget: HedgeBudget,
+    pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -43,7 +44,7 @@ impl Client {
             chain_time: ChainTime::default(),
             genesis,
             options,
-            hedge_budget: HedgeBudget::new(Instant::now()),
+            read_hedge_limiter: Mutex::new(TokenBucket::new(READ_HEDGE_LIMIT)),
             min_height: AtomicU64::new(0),
         };
         Ok(Self::from_shared_state(Arc::new(shared)))

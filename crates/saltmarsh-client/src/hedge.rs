@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_dispatch::Failure;
-use saltmarsh_types::ValidatorId;
+use saltmarsh_types::{RateLimit, ValidatorId};
 use tokio::time::Instant;
 
 use crate::endpoint::Endpoint;
@@ -16,6 +16,8 @@ use crate::{Client, ClientError, Request, Response};
 
 /// Equal errors that end a read whose successful response would be unauthenticated anyway.
 const DEFAULT_ERROR_CONFIRMATIONS: usize = 3;
+/// Hedged reads add load to a network that may be slow because it is overloaded.
+pub(crate) const READ_HEDGE_LIMIT: RateLimit = RateLimit::new(20, 200);
 /// A read is hedged after this time plus two round trips.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The round trip of a validator that has not answered yet, and the limit for all others.
@@ -138,7 +140,6 @@ impl Client {
             .error_confirmations
             .min(self.get_confirmation_count());
         let dispatch = &self.shared.dispatch;
-        self.shared.hedge_budget.record_read(policy.response_count);
         let mut attempts = FuturesUnordered::new();
         let mut timely: Vec<TimelyAttempt> = Vec::new();
         let mut results = Vec::new();
@@ -258,7 +259,12 @@ impl Client {
         }
         attempt.deadline = now + (now - attempt.started_at);
         // Many acknowledgements can wait for one download from a preferred validator.
-        policy.preferred.is_some() || self.shared.hedge_budget.take_token(now)
+        policy.preferred.is_some()
+            || self
+                .shared
+                .read_hedge_limiter
+                .lock()
+                .try_consume_tokens(1, now)
     }
 }
 

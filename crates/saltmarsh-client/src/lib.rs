@@ -7,7 +7,6 @@
 //! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping
 //! a future cancels its requests, but a batch that was already sent may still execute.
 
-mod budget;
 mod certificate_slot;
 mod chain_time;
 mod client;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use saltmarsh_types::{Height, LeakyBucket, ValidatorId};
+use saltmarsh_types::{Height, RateLimit, TokenBucket, ValidatorId};
 
 use crate::detector::{ACKNOWLEDGEMENT_SPREAD, FaultDetector, REORDERING_MARGIN};
 use crate::submission::{Attempt, Role, Submission, Timer};
@@ -34,21 +34,21 @@ const MAX_BACKOFF: Duration = Duration::from_millis(3200);
 /// Health checks continue for this long after a read.
 const READ_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
-/// One batch per second is copied, and this many more after a pause.
-const COPY_BURST: u64 = 3;
+/// In batches.
+const COPY_LIMIT: RateLimit = RateLimit::new(1, 4);
 /// A batch counts as one more for each multiple of this size.
 const COPY_COST_BYTES: usize = 32 << 10;
-/// One batch per second is hedged, and this many more after a pause.
-const HEDGE_BURST: u64 = 7;
+/// In batches.
+const HEDGE_LIMIT: RateLimit = RateLimit::new(1, 8);
 /// How many batches of a suspected validator are hedged at once, in case its successor is faulty.
 const MAX_HEDGES_PER_SUSPICION: usize = 256;
 
 /// One validator is suspected without proof per this many seconds.
-const SUSPICION_INTERVAL_S: u64 = 4;
+const SUSPICION_COST: usize = 4;
 /// With a third of the validators faulty, 1 client in 59,000 draws ten faulty primaries in a row.
-const SUSPICION_BURST: u64 = 9;
-/// An overloaded network declines many batches, which must not use up the whole burst.
-const DECLINE_SUSPICION_BURST: u64 = 3;
+const SUSPICION_LIMIT: RateLimit = RateLimit::new(1, 10 * SUSPICION_COST as u64);
+/// An overloaded network declines many batches, which must leave this many suspicions for other causes.
+const RESERVED_SUSPICION_COUNT: usize = 6;
 
 /// After each call that takes `&mut self`, the caller performs the actions of
 /// [`Self::poll_action`], and arranges a call of [`Self::handle_timeout`] at [`Self::get_deadline`].
@@ -69,9 +69,9 @@ pub struct Dispatcher {
     /// The interval before `next_hedge_at`; `None` if no hedge is outstanding.
     hedge_interval: Option<Duration>,
     detector: FaultDetector,
-    copy_limiter: LeakyBucket,
-    hedge_limiter: LeakyBucket,
-    suspicion_limiter: LeakyBucket,
+    copy_limiter: TokenBucket,
+    hedge_limiter: TokenBucket,
+    suspicion_limiter: TokenBucket,
     reads_active_until: Time,
     actions: VecDeque<Action>,
 }
@@ -82,7 +82,7 @@ impl Dispatcher {
         Self {
             config: NetworkConfig::default(),
             random: ChaCha8Rng::from_seed(seed),
-            validators: ValidatorTable::default(),
+            validators: ValidatorTable::new(),
             submissions: BTreeMap::new(),
             next_id: SubmissionId(0),
             pending_bytes: 0,
@@ -92,9 +92,9 @@ impl Dispatcher {
             next_hedge_at: Time::ZERO,
             hedge_interval: None,
             detector: FaultDetector::default(),
-            copy_limiter: LeakyBucket::default(),
-            hedge_limiter: LeakyBucket::default(),
-            suspicion_limiter: LeakyBucket::default(),
+            copy_limiter: TokenBucket::new(COPY_LIMIT),
+            hedge_limiter: TokenBucket::new(HEDGE_LIMIT),
+            suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
             reads_active_until: Time::ZERO,
             actions: VecDeque::new(),
         }
@@ -269,14 +269,14 @@ impl Dispatcher {
         {
             // A later request was answered first, so the silence is not the client's own.
             let validator = main.id.validator;
-            if self.admit_suspicion(now, SUSPICION_BURST) {
+            if self.admit_suspicion(now, 0) {
                 self.handle_failure(now, validator, Failure::Down);
             }
         } else if let Some(primary) = self.validators.primary()
             && primary != id.validator
             && submission.report_parallelism.is_none()
             && submission.was_excluded(primary)
-            && self.admit_suspicion(now, DECLINE_SUSPICION_BURST)
+            && self.admit_suspicion(now, RESERVED_SUSPICION_COUNT)
         {
             // The primary declined what another validator accepts. It keeps its pending batches.
             self.update_validators(now, |table| {
@@ -434,12 +434,7 @@ impl Dispatcher {
             return;
         };
         let cost = 1 + size_bytes / COPY_COST_BYTES;
-        if self.config.are_validators_trusted
-            || self
-                .copy_limiter
-                .admit_cost(now, 1, COPY_BURST, cost)
-                .is_err()
-        {
+        if self.config.are_validators_trusted || !self.copy_limiter.try_consume_tokens(cost, now) {
             return;
         }
         self.get_submission(id).is_copied = true;
@@ -519,10 +514,11 @@ impl Dispatcher {
         let Some(&(hedge_count, Reverse(id))) = self.late.first() else {
             return;
         };
-        if let Err(ready_at) = self.hedge_limiter.admit_cost(now, 1, HEDGE_BURST, 1) {
-            self.next_hedge_at = ready_at;
+        if let Some(refill_time) = self.hedge_limiter.get_refill_time(1, now) {
+            self.next_hedge_at = refill_time;
             return;
         }
+        self.hedge_limiter.consume_tokens(1, now);
         let max_interval = self.get_finality_timeout() * MAX_HEDGE_INTERVAL_FACTOR;
         let interval = match self.hedge_interval {
             None => self.get_finality_timeout() / 2,
@@ -593,7 +589,7 @@ impl Dispatcher {
     }
 
     fn suspect_validator(&mut self, now: Time, validator: ValidatorId, max_hedge_count: usize) {
-        if !self.admit_suspicion(now, SUSPICION_BURST) {
+        if !self.admit_suspicion(now, 0) {
             return;
         }
         let mut moved_ids = Vec::new();
@@ -613,9 +609,12 @@ impl Dispatcher {
         }
     }
 
-    fn admit_suspicion(&mut self, now: Time, burst: u64) -> bool {
-        let (burst, cost) = (burst * SUSPICION_INTERVAL_S, SUSPICION_INTERVAL_S as usize);
-        let admission = self.suspicion_limiter.admit_cost(now, 1, burst, cost);
-        admission.is_ok()
+    fn admit_suspicion(&mut self, now: Time, reserved_count: usize) -> bool {
+        let (limiter, token_count) = (
+            &mut self.suspicion_limiter,
+            (1 + reserved_count) * SUSPICION_COST,
+        );
+        limiter.get_refill_time(token_count, now).is_none()
+            && limiter.try_consume_tokens(SUSPICION_COST, now)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use saltmarsh_types::{LeakyBucket, ValidatorId};
+use saltmarsh_types::{RateLimit, TokenBucket, ValidatorId};
 
 use crate::{Failure, Time};
 
@@ -21,10 +21,10 @@ const CHECKS_PER_ROUND: usize = 4;
 /// A near validator usually answers within this time, so the next round is not needed.
 const ROUND_INTERVAL: Duration = Duration::from_millis(30);
 /// The limit of health checks, each of which may open a connection.
-const CHECKS_PER_S: u64 = 4;
-const CHECK_INTERVAL: Duration = Duration::from_millis(1000 / CHECKS_PER_S);
-/// The burst of health checks. Twice as many are permitted for a missing primary or backup.
-const CHECK_BURST: u64 = 20;
+const CHECK_LIMIT: RateLimit = RateLimit::new(4, 40);
+const CHECK_INTERVAL: Duration = Duration::from_millis(1000 / CHECK_LIMIT.per_second);
+/// The search for near validators leaves this many checks for a missing primary or backup.
+const RESERVED_CHECK_COUNT: usize = 20;
 /// A penalized validator becomes the primary if no other has passed a check within this time.
 const SELECTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A validator that is down is skipped for this long, doubled per consecutive failure.
@@ -91,11 +91,18 @@ pub(crate) struct ValidatorTable {
     selection_started_at: Option<Time>,
     search_paused_until: Time,
     next_round_at: Time,
-    check_limiter: LeakyBucket,
+    check_limiter: TokenBucket,
     unsent_checks: VecDeque<ValidatorId>,
 }
 
 impl ValidatorTable {
+    pub fn new() -> Self {
+        Self {
+            check_limiter: TokenBucket::new(CHECK_LIMIT),
+            ..Self::default()
+        }
+    }
+
     /// Validators that remain keep their state.
     pub fn set_validators(&mut self, validators: &[ValidatorId], random: &mut impl Rng) {
         let mut previous = std::mem::take(&mut self.entries);
@@ -296,7 +303,7 @@ impl ValidatorTable {
             let entry = &self.entries[&validator];
             let is_connected =
                 entry.is_checking || entry.was_checked_within(now, SELECTION_TIMEOUT);
-            if !is_connected && !self.start_check(now, validator, 2 * CHECK_BURST) {
+            if !is_connected && !self.start_check(now, validator, 0) {
                 return;
             }
             self.get_entry(validator).backup_count += 1;
@@ -314,11 +321,12 @@ impl ValidatorTable {
         self.add_backups(now, RANDOM_BACKUP_COUNT);
         self.next_round_at = now + CHECK_INTERVAL;
         for _ in 0..CHECKS_PER_ROUND {
-            let (validator, burst) = match self.primary {
-                None => (self.find_possible_primary(now), 2 * CHECK_BURST),
-                Some(_) => (self.find_possibly_near_validator(now), CHECK_BURST),
+            let (validator, reserved_count) = match self.primary {
+                None => (self.find_possible_primary(now), 0),
+                Some(_) => (self.find_possibly_near_validator(now), RESERVED_CHECK_COUNT),
             };
-            if !validator.is_some_and(|validator| self.start_check(now, validator, burst)) {
+            if !validator.is_some_and(|validator| self.start_check(now, validator, reserved_count))
+            {
                 return;
             }
         }
@@ -326,14 +334,19 @@ impl ValidatorTable {
     }
 
     /// Returns whether the rate limit permitted the check.
-    fn start_check(&mut self, now: Time, validator: ValidatorId, burst: u64) -> bool {
-        let admission = self.check_limiter.admit_cost(now, CHECKS_PER_S, burst, 1);
-        if admission.is_ok() {
-            let entry = self.get_entry(validator);
-            (entry.is_checking, entry.checked_at) = (true, Some(now));
-            self.unsent_checks.push_back(validator);
+    fn start_check(&mut self, now: Time, validator: ValidatorId, reserved_count: usize) -> bool {
+        if self
+            .check_limiter
+            .get_refill_time(1 + reserved_count, now)
+            .is_some()
+        {
+            return false;
         }
-        admission.is_ok()
+        self.check_limiter.consume_tokens(1, now);
+        let entry = self.get_entry(validator);
+        (entry.is_checking, entry.checked_at) = (true, Some(now));
+        self.unsent_checks.push_back(validator);
+        true
     }
 
     fn get_entry(&mut self, validator: ValidatorId) -> &mut Entry {
