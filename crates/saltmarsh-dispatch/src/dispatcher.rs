@@ -167,8 +167,8 @@ impl Dispatcher {
         let submission = Submission::new(id, now, request.batch_size_bytes, transmission_time);
         self.submissions.insert(id, submission);
         if let Some(validator) = request.first_validator
-            && self.validators.is_healthy(now, validator)
             && self.get_primary() != Some(validator)
+            && self.validators.admit_named_validator(now, validator)
         {
             match self.get_primary().is_some() && request.batch_size_bytes.is_some() {
                 true => self.start_attempt(now, id, validator, Role::Copy),
@@ -253,26 +253,31 @@ impl Dispatcher {
             return;
         };
         attempt.acceptance = Some(acceptance);
-        if !acceptance.is_ready {
-            return self.validators.record_not_ready(now, id.validator);
+        let sent_at = attempt.sent_at;
+        submission.is_accepted |= acceptance.is_ready;
+        match acceptance.is_ready {
+            true => self.validators.record_acceptance(now, id.validator),
+            false => self.validators.record_not_ready(now, id.validator),
         }
-        self.validators.record_acceptance(now, id.validator);
-        let (role, sent_at) = (attempt.role, attempt.sent_at);
-        if let Some(main) = submission.find_main_attempt()
-            && role == Role::Hedge
-            && !main.is_accepted()
-            && self
-                .validators
-                .get_silence_start(main.id.validator, main.sent_at)
-                + ACCEPTANCE_TIMEOUT
-                <= sent_at
+        let is_out_of_service = |main: &&Attempt| match main.acceptance {
+            Some(acceptance) => !acceptance.is_ready,
+            None => {
+                self.validators
+                    .get_silence_start(main.id.validator, main.sent_at)
+                    + ACCEPTANCE_TIMEOUT
+                    <= sent_at
+            }
+        };
+        if let Some(main) = submission.find_main_attempt().filter(is_out_of_service)
+            && submission.is_accepted
         {
-            // A later request was answered first, so the silence is not the client's own.
+            // Another validator works, so the cause is neither a stall nor the client's own delay.
             let validator = main.id.validator;
             if self.admit_suspicion(now, 0) {
                 self.handle_failure(now, validator, Failure::Down);
             }
         } else if let Some(primary) = self.validators.primary()
+            && acceptance.is_ready
             && primary != id.validator
             && submission.report_parallelism.is_none()
             && submission.was_excluded(primary)
@@ -386,7 +391,12 @@ impl Dispatcher {
             (submission.hedge_count, submission.transmission_time);
         match submission.find_attempt(validator) {
             Some(attempt) if attempt.role == Role::Hedge => {
-                (attempt.role, attempt.sent_at) = (Role::Main, now)
+                (attempt.role, attempt.sent_at) = (Role::Main, now);
+                // It has passed a health check since it reported any stall.
+                attempt
+                    .acceptance
+                    .iter_mut()
+                    .for_each(|acceptance| acceptance.is_ready = true);
             }
             _ => self.start_attempt(now, id, validator, Role::Main),
         }

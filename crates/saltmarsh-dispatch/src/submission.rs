@@ -61,6 +61,8 @@ pub(crate) struct Submission {
     /// Whether a main attempt has started.
     pub is_sent: bool,
     pub is_copied: bool,
+    /// Whether any validator has accepted it while being ready.
+    pub is_accepted: bool,
     /// Whether it was pending at a validator that became suspected. It then counts against no
     /// other, because the delay may have a cause in the batch itself.
     pub is_moved: bool,
@@ -86,6 +88,7 @@ impl Submission {
             timer: None,
             is_sent: false,
             is_copied: false,
+            is_accepted: false,
             is_moved: false,
             hedge_count: 0,
             decline_count: 0,

@@ -46,6 +46,8 @@ struct Entry {
     /// The start of its last health check, or its last failure.
     checked_at: Option<Time>,
     is_checking: bool,
+    /// Whether it has been down or not ready, and has not reported that it is ready since.
+    needs_check: bool,
     /// When it last accepted a submission while it was ready.
     accepted_at: Time,
     /// Whether it has passed a health check since the last primary was lost.
@@ -140,6 +142,20 @@ impl ValidatorTable {
         entry.is_some_and(|entry| entry.is_healthy(now))
     }
 
+    /// Returns whether a validator that the caller names gets the batch. One that has failed gets a
+    /// health check instead, when its penalty has expired.
+    pub fn admit_named_validator(&mut self, now: Time, validator: ValidatorId) -> bool {
+        let entry = self.entries.get(&validator);
+        let Some(entry) = entry.filter(|entry| entry.is_healthy(now)) else {
+            return false;
+        };
+        let needs_check = entry.needs_check;
+        if needs_check && !entry.is_checking {
+            self.start_check(now, validator, RESERVED_CHECK_COUNT);
+        }
+        !needs_check
+    }
+
     pub fn get_round_trip(&self, validator: ValidatorId) -> Option<Duration> {
         self.entries.get(&validator)?.round_trip
     }
@@ -199,7 +215,7 @@ impl ValidatorTable {
 
     pub fn record_acceptance(&mut self, now: Time, validator: ValidatorId) {
         if let Some(entry) = self.entries.get_mut(&validator) {
-            entry.accepted_at = now;
+            (entry.accepted_at, entry.needs_check) = (now, false);
         }
     }
 
@@ -220,7 +236,7 @@ impl ValidatorTable {
         let Some(entry) = self.entries.get_mut(&validator) else {
             return;
         };
-        entry.is_candidate = true;
+        (entry.is_candidate, entry.needs_check) = (true, false);
         (entry.down_until, entry.down_duration) = (now, Duration::ZERO);
         if !is_ready {
             self.record_not_ready(now, validator);
@@ -236,6 +252,7 @@ impl ValidatorTable {
     pub fn record_not_ready(&mut self, now: Time, validator: ValidatorId) {
         if let Some(entry) = self.entries.get_mut(&validator) {
             entry.penalized_until = entry.penalized_until.max(now + MIN_DOWN_DURATION);
+            entry.needs_check = true;
         }
     }
 
@@ -252,7 +269,7 @@ impl ValidatorTable {
             Failure::Down => {
                 entry.down_duration =
                     (entry.down_duration * 2).clamp(MIN_DOWN_DURATION, MAX_DOWN_DURATION);
-                entry.down_until = now + entry.down_duration;
+                (entry.down_until, entry.needs_check) = (now + entry.down_duration, true);
             }
             Failure::Faulty => {
                 entry.penalized_until = now + PENALTY_DURATION;

@@ -45,10 +45,12 @@ fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_fault
     }
 }
 
+/// The backlog is 12 MB, which each validator sends three times as shards.
 #[test]
 fn new_batches_are_prompt_five_seconds_after_an_outage_of_all_validators() {
-    let (report, sdk) =
-        run_scenario("none --duration-s 40 --outage-s 15 --transfers-per-s 5000 --batch-size 5");
+    let (report, sdk) = run_scenario(
+        "none --duration-s 40 --outage-s 15 --transfers-per-s 5000 --batch-size 5 --link-mbit-s 1000",
+    );
     let after_outage = report.timeline.iter().skip(20);
     let seconds: Vec<_> = after_outage
         .skip_while(|second| second.block_count == 0)

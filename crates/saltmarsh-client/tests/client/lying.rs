@@ -163,8 +163,9 @@ async fn does_not_report_a_refusal_after_a_validator_accepted_the_batch() {
     fixture.client.connect_all().await;
     fixture.network.ledger.set_stalled(true);
     let mut submission = pin!(fixture.settle_amounts(&[1]));
+    // The fourth request is a hedge, which follows the acceptance of the others.
     fixture
-        .assert_retrying(&mut submission, paths::BATCHES, 3)
+        .assert_retrying(&mut submission, paths::BATCHES, 4)
         .await;
     fixture
         .network
