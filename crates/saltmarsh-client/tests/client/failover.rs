@@ -9,7 +9,7 @@ use saltmarsh_client::*;
 use saltmarsh_types::testing::build_transfer;
 
 use crate::mock::Behavior;
-use crate::support::{Fixture, PAYEE, wait_until};
+use crate::support::{Fixture, PAYEE, start_clock_ticks, wait_until};
 
 #[tokio::test]
 async fn resends_identical_bytes_when_the_first_validator_fails() {
@@ -89,8 +89,9 @@ async fn skips_a_silent_validator_until_a_probe_succeeds() {
         .unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn avoids_a_validator_after_its_first_report_of_a_stall() {
+    start_clock_ticks();
     let fixture = Fixture::start(4).await;
     fixture.client.connect_all().await;
     fixture.network.set_behavior([0], Behavior::Isolated);
@@ -113,8 +114,9 @@ async fn reads_and_submits_while_every_validator_reports_a_stall() {
     submission.await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn avoids_a_validator_that_dropped_a_batch_while_later_ones_became_final() {
+    start_clock_ticks();
     let fixture = Fixture::start_without_backups(4).await;
     fixture.network.set_behavior([0], Behavior::DropBatches);
     let submit_elsewhere = async {

@@ -28,8 +28,9 @@ async fn needs_no_timeout_when_a_validator_that_behaved_well_turns_malicious() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn leaves_a_near_validator_that_withholds_acknowledgements_or_certificates() {
+    start_clock_ticks();
     for behavior in [
         Behavior::WithholdAcknowledgements,
         Behavior::WithholdCertificates,
