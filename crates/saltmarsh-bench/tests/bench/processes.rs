@@ -22,8 +22,12 @@ const SMALL_NETWORK: [&str; 7] = [
     "phase=[{duration_s=5,transfers_per_s=250}]",
 ];
 
+/// No term ends by itself during a test, not even the shorter one of a distant leader.
+const LONG_TERMS: &str = "network.term_duration_ms=600000";
+
 /// The validator that leads when the load starts has the first fault.
-const FAULTY_LEADER: [&str; 4] = [
+const FAULTY_LEADER: [&str; 5] = [
+    LONG_TERMS,
     "fault.0.at_s=0",
     "fault.0.validators=0",
     "fault.0.include_leader=true",
@@ -346,6 +350,7 @@ fn survives_combined_byzantine_behaviors() {
         })
         .chain([
             "network.validators=10".into(),
+            LONG_TERMS.into(),
             "phase.0.duration_s=16".into(),
         ])
         .collect();
