@@ -91,18 +91,18 @@ impl Adversary {
         consensus.step(now, &mut application)
     }
 
-    /// Returns the round trip within which enough honest validators lie that the others are no majority.
-    fn get_decisive_round_trip(&self) -> Duration {
+    /// Returns the median round trip to the honest validators. The more distant half may suspect a
+    /// late leader: that is no majority, even if jitter adds a few others.
+    fn get_median_round_trip(&self) -> Duration {
         let honest_peers = self
             .round_trips
             .iter()
             .filter(|(peer, _)| !self.faults.accomplices.contains(&(peer.0 as usize)));
         let mut round_trips = Vec::from_iter(honest_peers.map(|entry| *entry.1));
         round_trips.sort_unstable();
-        let max_accuser_count = self.round_trips.len().div_ceil(2);
         round_trips
-            .into_iter()
-            .nth_back(max_accuser_count)
+            .get(round_trips.len() / 2)
+            .copied()
             .unwrap_or_default()
     }
 
@@ -135,7 +135,7 @@ impl FaultyApplication<'_, '_> {
         }
         // A voter saw a quorum enter the lottery at most half a round trip before this validator did.
         self.view_deadline
-            .saturating_sub(self.adversary.get_decisive_round_trip())
+            .saturating_sub(self.adversary.get_median_round_trip())
     }
 
     /// Returns the latest time at which the leader proposes `request`.
