@@ -86,7 +86,7 @@ fn every_way_of_entering_a_view_starts_its_timer() {
         (
             |fixture, _| fixture.deliver_quorum(build_nullify_vote(1)),
             get_view(2, 0),
-            FIRST_TIMEOUT,
+            HANDOVER_TIMEOUT,
         ),
         // Without the block, the validator cannot know that it ends the term.
         (

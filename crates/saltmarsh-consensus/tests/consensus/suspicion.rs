@@ -112,6 +112,7 @@ fn leader_is_not_live_after_the_status_interval_and_a_quarter_of_t() {
     fixture.deliver_quorum(build_nullify_vote(1));
     fixture.deliver_abstentions(Term(2));
     fixture.deliver_from_all(Body::ProbeResponse(get_view(2, 0)));
+    fixture.deliver_proposal(&fixture.build_block(&fixture.genesis, 2, b""));
     for (delay_ms, expected) in [(700, None), (1, Some(FailureCause::LeaderNotLive))] {
         fixture.advance_time(delay_ms * MILLISECOND);
         fixture.run_step();
