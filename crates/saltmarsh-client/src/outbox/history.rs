@@ -3,10 +3,11 @@
 //! Invariant: a lookup's guard counts exactly the payments that the same lookup searched. So if
 //! the record is replaced, deleted or shared, the guard changes with it, and the chain judges it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::path::Path;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use saltmarsh_types::{Guard, Height, Reference};
 
@@ -81,7 +82,7 @@ impl History {
         let mut view = View {
             reader: Record::new(path.into()),
             blocks: BTreeMap::new(),
-            results: HashMap::new(),
+            results: HashMap::default(),
             base_height: Height(0),
             complete_height: Height(0),
             accepted_guard: Guard::default(),

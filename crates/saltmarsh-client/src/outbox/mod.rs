@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use saltmarsh_crypto::SecretKey;
@@ -148,7 +148,17 @@ impl Outbox {
 
     /// Pays `payment` unless its reference is paid already, and returns the result in either case.
     pub async fn send_payment(&self, payment: Payment) -> PaymentResult {
-        self.enqueue_payments(&[payment]).await?.remove(0).await
+        let Sender {
+            pending, client, ..
+        } = &*self.0.sender;
+        let (mut futures, storage) = pending
+            .add_payments(&[payment], client.min_height())
+            .await?;
+        // The chain has stored a final payment, so its result does not wait for the local disk.
+        match futures.remove(0).await {
+            Err(error @ OutboxError::Pending(_)) => storage.await.and(Err(error)),
+            result => result,
+        }
     }
 
     /// Pays any number of `payments` in bounded memory, and yields their results in order. Each
@@ -174,15 +184,16 @@ impl Outbox {
         &self,
         payments: &[Payment],
     ) -> Result<Vec<PendingPayment>, OutboxError> {
-        let (sender, mut futures) = (&self.0.sender, Vec::with_capacity(payments.len()));
+        let Sender {
+            pending, client, ..
+        } = &*self.0.sender;
+        let (mut futures, mut writes) = (Vec::with_capacity(payments.len()), Vec::new());
         for chunk in payments.chunks(PAYMENTS_PER_BATCH) {
-            futures.extend(
-                sender
-                    .pending
-                    .add_payments(chunk, sender.client.min_height())
-                    .await?,
-            );
+            let (results, storage) = pending.add_payments(chunk, client.min_height()).await?;
+            futures.extend(results);
+            writes.push(storage);
         }
+        try_join_all(writes).await?;
         Ok(futures)
     }
 

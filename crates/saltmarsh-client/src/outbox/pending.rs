@@ -1,11 +1,11 @@
 //! The payments that have no result yet, and the callers that wait for them.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use saltmarsh_types::{Height, Reference};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -90,39 +90,44 @@ fn add_waiters(
 impl PendingSet {
     pub fn new(queue: Option<Queue>, groups: mpsc::UnboundedSender<Vec<Instruction>>) -> Self {
         Self {
-            entries: Mutex::new(Some(HashMap::new())),
+            entries: Mutex::new(Some(HashMap::default())),
             capacity: Semaphore::new(MAX_PENDING_PAYMENTS),
             queue,
             groups,
         }
     }
 
-    /// Adds `payments` as one group, and returns once they are stored. They are sent meanwhile,
-    /// because no safety depends on the queue.
+    /// Adds `payments` as one group. The second future completes once they are stored. They are
+    /// sent meanwhile, because no safety depends on the queue.
     pub async fn add_payments(
         &self,
         payments: &[Payment],
         height: Height,
-    ) -> Result<Vec<PendingPayment>, OutboxError> {
+    ) -> Result<
+        (
+            Vec<PendingPayment>,
+            impl Future<Output = Result<(), OutboxError>> + use<>,
+        ),
+        OutboxError,
+    > {
         let permits = self.capacity.acquire_many(payments.len() as u32).await;
         permits.map_err(|_| OutboxError::Closed)?.forget();
-        let (futures, completion) = {
-            let mut entries = self.entries.lock();
-            let entries = entries.as_mut().ok_or(OutboxError::Closed)?;
-            let (futures, new_payments) = add_waiters(entries, payments, true);
-            self.capacity
-                .add_permits(payments.len() - new_payments.len());
-            let queue = self.queue.as_ref().filter(|_| !new_payments.is_empty());
-            let (row_id, completion) = queue
-                .map(|queue| queue.insert_row(height, &new_payments))
-                .unzip();
-            self.send_group(entries, &new_payments, row_id, None);
-            (futures, completion)
-        };
-        if let Some(completion) = completion {
-            completion.await.unwrap_or(Err(OutboxError::Closed))?;
-        }
-        Ok(futures)
+        let mut entries = self.entries.lock();
+        let entries = entries.as_mut().ok_or(OutboxError::Closed)?;
+        let (futures, new_payments) = add_waiters(entries, payments, true);
+        self.capacity
+            .add_permits(payments.len() - new_payments.len());
+        let queue = self.queue.as_ref().filter(|_| !new_payments.is_empty());
+        let (row_id, completion) = queue
+            .map(|queue| queue.insert_row(height, &new_payments))
+            .unzip();
+        self.send_group(entries, &new_payments, row_id, None);
+        Ok((futures, async move {
+            match completion {
+                Some(completion) => completion.await.unwrap_or(Err(OutboxError::Closed)),
+                None => Ok(()),
+            }
+        }))
     }
 
     /// Adds the payments of a stored `row`.

@@ -7,6 +7,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use rusqlite::{Connection, TransactionBehavior, params};
 use saltmarsh_types::codec::write_list;
@@ -20,6 +21,8 @@ const SCHEMA: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     CREATE TABLE IF NOT EXISTS queue (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;";
+/// How long a change waits for others to share its sync.
+const COMMIT_DELAY: Duration = Duration::from_millis(2);
 /// A row's slot is its ID shifted by this many bits.
 const SLOT_SHIFT: u32 = 48;
 
@@ -166,6 +169,7 @@ fn run_writer(mut database: Database, slot_lock: File, receiver: &mpsc::Receiver
     while closure.is_none()
         && let Ok(first) = receiver.recv()
     {
+        std::thread::sleep(COMMIT_DELAY);
         let commands: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
         let result = database.run_transaction(TransactionBehavior::Immediate, |connection| {
             let mut deletion = connection.prepare_cached("DELETE FROM queue WHERE id = ?1")?;

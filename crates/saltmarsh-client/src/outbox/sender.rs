@@ -19,7 +19,7 @@ use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt, run_blocking};
 use crate::{Client, Participant, SubmitError, TransferReceipt};
 
 /// How long a payment waits for others to share its batch.
-const BATCH_DELAY: Duration = Duration::from_millis(3);
+const BATCH_DELAY: Duration = Duration::from_millis(2);
 /// Ten full blocks, which is below the backlog at which validators refuse a participant.
 const MAX_PAYMENTS_IN_FLIGHT: usize = 40_000;
 const MAX_BATCHES_IN_FLIGHT: usize = 400;
