@@ -3,7 +3,6 @@
 //! The chain has the same payments unless it is pruned. A batch without a result in that record has
 //! no guard and may still execute, so it is awaited before anything is paid.
 
-use std::fs;
 use std::path::Path;
 
 use rusqlite::{Connection, Row};
@@ -18,10 +17,12 @@ use super::history::History;
 use super::{OutboxError, Payment, PaymentReceipt, run_blocking};
 use crate::{Participant, SubmitError, TransferReceipt};
 
+/// Release 0.2.0 refuses a record with this version, and so cannot repeat a newer payment.
+const MIGRATED_VERSION: i64 = 2;
 /// Bounds the memory of the import.
 const PAYMENTS_PER_TRANSACTION: usize = 1 << 18;
 
-/// Imports the record at `path` if it exists, and then renames it to `NAME.migrated`.
+/// Imports the record at `path` if it exists, unless that is done.
 pub(super) async fn migrate_record(
     path: &Path,
     participant: &Participant,
@@ -53,7 +54,7 @@ pub(super) async fn migrate_record(
     }
     follower
         .access_history(move |history, log_start| {
-            import_payments(connection, &path, signer, history, log_start)
+            import_payments(&connection, &path, signer, history, log_start)
         })
         .await
 }
@@ -65,19 +66,23 @@ fn open_record(path: &Path) -> Result<Option<(Connection, Vec<BatchId>)>, Databa
     }
     let connection = Connection::open(path)?;
     let list_ids = || {
+        let version: i64 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if version >= MIGRATED_VERSION {
+            return Ok(None);
+        }
         let mut statement = connection.prepare("SELECT id FROM batches WHERE outcomes IS NULL")?;
         let ids = statement.query_and_then([], |row| decode_column(row, "id"))?;
-        ids.collect::<Result<Vec<_>, DatabaseError>>()
+        ids.collect::<Result<Vec<_>, DatabaseError>>().map(Some)
     };
     match list_ids() {
         // The chain replaces a truncated record.
         Err(error) if error.is_corruption() => Ok(None),
-        result => Ok(Some((connection, result?))),
+        result => Ok(result?.map(|ids| (connection, ids))),
     }
 }
 
 fn import_payments(
-    connection: Connection,
+    connection: &Connection,
     path: &Path,
     signer: ParticipantId,
     history: &History,
@@ -92,19 +97,18 @@ fn import_payments(
         .map_err(add_path)?
         .peekable();
     while rows.peek().is_some() {
-        let payments: Result<Vec<_>, _> = rows.by_ref().take(PAYMENTS_PER_TRANSACTION).collect();
-        history.edit_record(
-            &payments.map_err(|error| error.add_path(path))?,
-            log_start,
-            |_| {},
-        )?;
+        let mut payments = Vec::new();
+        for row in rows.by_ref().take(PAYMENTS_PER_TRANSACTION) {
+            match row {
+                Err(error) if error.is_corruption() => {}
+                row => payments.push(row.map_err(|error| error.add_path(path))?),
+            }
+        }
+        history.edit_record(&payments, log_start, |_| {})?;
     }
-    drop(rows);
-    drop(statement);
-    drop(connection);
-    // The import is idempotent, so a failure only makes the next process repeat it.
-    let _ = fs::rename(path, path.with_extension("migrated"));
-    Ok(())
+    connection
+        .pragma_update(None, "user_version", MIGRATED_VERSION)
+        .map_err(add_path)
 }
 
 fn decode_column<T: Decode>(row: &Row<'_>, name: &str) -> Result<T, DatabaseError> {

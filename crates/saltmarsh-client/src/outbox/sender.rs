@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, Execution};
-use saltmarsh_types::{BatchContent, BatchKey, Guard, Height, MAX_TRANSFERS, Outcome};
+use saltmarsh_types::{
+    BatchContent, BatchKey, Guard, Height, MAX_TRANSFERS, Outcome, ProtocolVersion,
+};
 use tokio::sync::{RwLock, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -271,10 +273,13 @@ impl BatchJob {
             id,
             participant: signer,
         };
-        match self.submit_batch(key, checked.height, None).await {
+        // After the upgrade, the history relies on counts, which only a guard confirms.
+        let upgrade = client.shared.finality.find_upgrade(ProtocolVersion::V3);
+        let guard = upgrade.map(|_| checked);
+        match self.submit_batch(key, checked.height, guard).await {
             Ok(Some(execution)) if execution.height > checked.height => {
                 sequence.record_execution(execution.height, true);
-                self.record_execution(key, None, &execution).await
+                self.record_execution(key, guard, &execution).await
             }
             Ok(Some(execution))
             | Err(OutboxError::Submit(SubmitError::Conflict { execution, .. })) => {
@@ -317,9 +322,9 @@ impl BatchJob {
             Err(SubmitError::Expired(_)) => return Ok(None),
             Err(SubmitError::Unresolved { ref cause, .. }) => {
                 self.unresolved_keys.push(key);
-                // A validator that prunes cannot confirm an expiry, which the next attempt does not need.
+                // The batch's status is pruned, but an attempt under a later ID does not need it.
                 if cause.code() == Some(ErrorCode::HistoryPruned)
-                    && has_validity_ended(&sender.client, key).await?
+                    && wait_for_expiry(&sender.client, key).await?
                 {
                     return Ok(None);
                 }
@@ -393,8 +398,16 @@ impl BatchJob {
     }
 }
 
-async fn has_validity_ended(client: &Client, key: BatchKey) -> Result<bool, OutboxError> {
-    client.unpin_validator().get_finalized_height().await?;
+/// Returns whether `key` expired within the submission timeout.
+async fn wait_for_expiry(client: &Client, key: BatchKey) -> Result<bool, OutboxError> {
     let validity = client.genesis().parameters().get_validity_range(&key.id);
-    Ok(client.get_certified_time_ms().await? > *validity.end())
+    let started_at = Instant::now();
+    while started_at.elapsed() < client.shared.options.submit_timeout {
+        client.unpin_validator().get_finalized_height().await?;
+        if client.get_certified_time_ms().await? > *validity.end() {
+            return Ok(true);
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    Ok(false)
 }

@@ -297,3 +297,19 @@ fn pays_no_text_reference_that_release_0_2_0_ignored_again() {
     }
     fixture.assert_balance(704, INITIAL_BALANCE + 150);
 }
+
+#[test]
+fn answers_from_the_migrated_payment_record_without_a_validator() {
+    let mut fixture = Fixture::start("0.2.0");
+    for (name, amount) in [("sealed", 1), ("open", 20), ("unflushed", 300)] {
+        let report = fixture.get_json(&format!(
+            "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
+        ));
+        let expected = fixture.read_acknowledgement(name);
+        for field in ["batch_id", "index", "height", "timestamp_ms", "outcome"] {
+            assert_eq!(report[field], expected[field], "{field} of {name}");
+        }
+        // Only the migration reads the chain's time, to see that the unresolved batches have expired.
+        fixture.cluster.stop_all();
+    }
+}
