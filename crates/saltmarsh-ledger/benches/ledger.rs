@@ -14,7 +14,7 @@ use hash_scheme::register_hash_scheme;
 use saltmarsh_crypto::{Scheme, hash_bytes, merkle};
 use saltmarsh_ledger::{Ledger, Mempool, MempoolLimits};
 use saltmarsh_types::{AccountId, MAX_TRANSFERS, Parameters, View, decode_payload, hash_receipts};
-use traffic::Traffic;
+use traffic::{Guards, Traffic};
 
 #[derive(Default)]
 struct Timings(BTreeMap<&'static str, Vec<Duration>>);
@@ -48,13 +48,19 @@ fn read_resident_memory() -> Option<String> {
 
 /// Runs `block_count` full blocks, of which the last is a checkpoint. The follower validates with
 /// its own balances, so that building the block does not load them into the cache.
-fn run_chain(scheme: Scheme, account_count: u32, batch_size: usize, block_count: u64) {
+fn run_chain(
+    scheme: Scheme,
+    account_count: u32,
+    batch_size: usize,
+    block_count: u64,
+    guards: Guards,
+) {
     let parameters = Parameters {
         checkpoint_interval_blocks: block_count,
         checkpoint_delay_blocks: 1,
         ..Parameters::default()
     };
-    let mut traffic = Traffic::new(scheme, account_count, parameters);
+    let mut traffic = Traffic::new(scheme, account_count, parameters, guards);
     let mut timings = Timings::default();
     let [mut leader, mut follower, mut replayer] =
         [(); 3].map(|()| timings.measure_call("from_genesis", || traffic.build_ledger()));
@@ -145,13 +151,20 @@ fn main() {
     let falcon = Scheme::falcon512();
     for (name, scheme, account_count, batch_size, block_count) in [
         ("reference", falcon, 2_000_000, 40, 60),
+        ("version_2", falcon, 2_000_000, 40, 60),
+        ("oldest_guards", falcon, 2_000_000, 40, 60),
         ("large_state", falcon, 20_000_000, 40, 60),
         ("single_transfers", falcon, 2_000_000, 1, 5),
         ("full_window", register_hash_scheme(), 2_000_000, 1, 300),
     ] {
         if name.contains(&filter) {
             println!("{name}: {account_count} accounts, batches of {batch_size}, {scheme}");
-            run_chain(scheme, account_count, batch_size, block_count);
+            let guards = match name {
+                "version_2" => Guards::Unsupported,
+                "oldest_guards" => Guards::Oldest,
+                _ => Guards::Unused,
+            };
+            run_chain(scheme, account_count, batch_size, block_count, guards);
         }
     }
 }

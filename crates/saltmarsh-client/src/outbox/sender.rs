@@ -365,17 +365,19 @@ impl BatchJob {
         let results: Vec<_> = results
             .filter(|result| !result.receipt.outcome.is_guard_rejection())
             .collect();
-        // A caller that repeats a payment as soon as it has the result must find it in the history.
-        let results = follower
-            .access_history(move |history, _| {
-                history.add_payments(&results, guard.filter(|_| !results.is_empty()));
-                Ok(results)
-            })
-            .await?;
-        executed_height.send_modify(|height| *height = execution.height.max(*height));
-        for result in results {
-            pending.finish_payment(result.payment.reference, Ok(result));
-        }
+        let (payments, accepted_guard) = (results.clone(), guard.filter(|_| !results.is_empty()));
+        let insertion = follower.access_history(move |history, _| {
+            history.add_payments(&payments, accepted_guard);
+            Ok(())
+        });
+        // The callers do not wait for the history: the chain rejects a repetition that precedes it.
+        let report_results = async {
+            executed_height.send_modify(|height| *height = execution.height.max(*height));
+            for result in results {
+                pending.finish_payment(result.payment.reference, Ok(result));
+            }
+        };
+        tokio::join!(insertion, report_results).0?;
         let mut outcomes = execution.outcomes.iter();
         self.instructions.retain(|_| {
             outcomes

@@ -8,22 +8,39 @@ use rand_distr::Zipf;
 use saltmarsh_crypto::Scheme;
 use saltmarsh_ledger::Ledger;
 use saltmarsh_types::testing::{TestConfig, TestNetwork, build_transfer};
-use saltmarsh_types::{Batch, BatchId, Decode, Parameters, ParticipantId, Reference, Transfer};
+use saltmarsh_types::{
+    Batch, BatchContent, BatchId, Decode, Guard, Parameters, ParticipantId, ProtocolVersion,
+    Reference, Transfer,
+};
 
 const PARTICIPANT_COUNT: u32 = 200;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Guards {
+    /// Protocol version 2, which has no reference logs.
+    Unsupported,
+    Unused,
+    /// Every guard is that of the genesis, so each reference is checked against every block.
+    Oldest,
+}
 
 /// Generates batches whose participants, payers and payees have Zipf exponent 1.
 pub struct Traffic {
     pub network: TestNetwork,
     account_count: u32,
+    guards: Guards,
     rng: ChaCha8Rng,
 }
 
 impl Traffic {
-    pub fn new(scheme: Scheme, account_count: u32, parameters: Parameters) -> Self {
+    pub fn new(scheme: Scheme, account_count: u32, parameters: Parameters, guards: Guards) -> Self {
         let network = TestNetwork::new(&TestConfig {
             scheme,
             parameters,
+            protocol_version: match guards {
+                Guards::Unsupported => ProtocolVersion::V2,
+                _ => ProtocolVersion::LATEST,
+            },
             participant_count: PARTICIPANT_COUNT,
             account_count,
             initial_balance: 10_000_000_000,
@@ -32,6 +49,7 @@ impl Traffic {
         Self {
             network,
             account_count,
+            guards,
             rng: ChaCha8Rng::seed_from_u64(1),
         }
     }
@@ -64,7 +82,14 @@ impl Traffic {
         };
         let transfers = (0..transfer_count).map(generate_transfer).collect();
         let id = BatchId::new(now_ms, self.rng.random());
+        let content = match self.guards {
+            Guards::Oldest => BatchContent::GuardedTransfers {
+                guard: Guard::default(),
+                transfers,
+            },
+            _ => BatchContent::Transfers(transfers),
+        };
         self.network
-            .sign_transfers(ParticipantId(participant), id, transfers)
+            .sign_batch(ParticipantId(participant), id, &content)
     }
 }
