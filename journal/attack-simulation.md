@@ -109,3 +109,21 @@ Four of the 55 mutations for terms survived 4,000 seeds: a doubled lookahead, a 
 completion, and both allowances of R4 for optimistic votes. They harm only rare schedules, or another
 timer limits the harm. The checker now tests S3, L3 and R4 directly, and each fails within 100 seeds.
 The rarest is S2 after an import, at about one seed in 6,000.
+
+## Attacks on suspicions and the lottery
+
+Each attack kept its name and aim. These found defects in the first version of the rules, at n = 13:
+
+| Attack | Result | Cause |
+|---|---|---|
+| `raise-alert` | Faulty validators led 80% of the time | By disconnecting from the honest leader alone, they made it distant, which shortened its term |
+| `unpaced-blocks` | 66 blocks/s; 118 after the first fix | 2,000 minimal transfers, about 8 KB, exempted a block from pacing |
+| `consecutive-failures` | Four honest terms failed in one run; gap of 8.5 s | After four failures a leader reused its parent's timestamp, which the service rule took for censorship |
+| `split-handover` | The honest successor's term failed | Honest validators entered the term up to 480 ms apart, and the early ones were a majority with the faulty accusers |
+
+In about 2,400 lotteries at n = 31, faulty validators won 41 to 45% after a successful honest term, when distant
+validators abstain, and 32 to 39% after a failed faulty one.
+
+A ticket that only some honest validators see splits their votes. The report first blamed such a term on the
+honest leader of the majority. It now counts as faulty, because the faulty validator won the lottery and could
+as well have failed the term itself.

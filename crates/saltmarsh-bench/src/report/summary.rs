@@ -47,7 +47,7 @@ impl Display for LeadershipReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         write!(
             formatter,
-            "{} failed terms; {} demoted, {} honest, {} without a fault; time share max {}, Byzantine {}",
+            "{} failed terms of {} leaders, {} honest, {} without a fault; time share max {}, Byzantine {}",
             self.failed_term_count,
             self.demoted_validators.len(),
             self.honest_demoted_count,

@@ -165,7 +165,7 @@ impl FaultyApplication<'_, '_> {
         {
             return self.honest.build_block(request);
         }
-        // A smaller budget would omit batches that the padding leaves no excuse for (L7).
+        // A smaller budget would omit batches, which breaks the service rule.
         request.max_payload_bytes = request.max_payload_bytes.max(MIN_FULL_BUDGET_BYTES);
         let block = self.honest.build_block(request)?;
         self.adversary
