@@ -1,4 +1,4 @@
-//! Censorship detection (L7) on four regions, in virtual time.
+//! The relay and its service rule on four regions, in virtual time.
 
 use std::time::Duration;
 

@@ -43,9 +43,15 @@ impl RelayLimits {
         self.timeout / 12
     }
 
-    /// The time that a leader has to take a batch, and to build and send a block: 150 ms.
+    /// The time that a leader has to take a batch and build a block: 150 ms.
     pub fn processing_time(self) -> Duration {
         self.timeout / 4
+    }
+
+    /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 150 ms.
+    pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
+        let duration = RateLimit::new(self.capacity / 4, 0).get_duration(payload_bytes);
+        duration.min(self.processing_time())
     }
 
     /// A leader gains no more by answering probes late: 200 ms.
@@ -140,6 +146,14 @@ impl RelayLimits {
     /// The batches that the whole network shares: 1 MB/s.
     pub fn sharing_budget(self) -> RateLimit {
         self.build_limit(self.capacity / 10, 1.0)
+    }
+
+    /// The own batches that a validator shares while the leader serves it: 0.8 KB/s.
+    pub fn sampling_limit(self) -> RateLimit {
+        RateLimit::new(
+            self.sharing_budget().per_second / 8 / self.validator_count,
+            1,
+        )
     }
 
     /// The batches that one of `group_count` relays passes on: 80 KB/s.
