@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use clap::Parser;
-use saltmarsh_sim::{Scenario, ScenarioReport};
+use saltmarsh_sim::{Cluster, ClusterConfig, LinkState, Scenario, ScenarioReport, WanConfig};
+use saltmarsh_types::Parameters;
+use saltmarsh_types::testing::build_transfer;
 
 /// Short terms let the faulty validators lead within a short run.
 fn run_scenario(arguments: &str) -> ScenarioReport {
@@ -26,9 +28,12 @@ fn censoring_leaders_are_replaced() {
 }
 
 #[test]
-fn leader_that_includes_only_demanded_batches_is_replaced() {
+fn leader_that_includes_only_demanded_batches_is_bypassed() {
     let report = run_scenario("censor-undemanded --transfers-per-s 3000 --duration-s 20");
-    assert!(report.count_failed_faulty_terms() > 0, "{report}");
+    assert!(
+        report.terms.iter().any(|term| term.is_leader_faulty),
+        "{report}"
+    );
     assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
     assert!(report.list_violations().is_empty(), "{report}");
 }
@@ -48,4 +53,37 @@ fn overload_is_not_censorship() {
         !report.abandonment_counts.contains_key("censorship"),
         "{report}"
     );
+}
+
+#[test]
+fn batches_are_relayed_around_a_failed_link_to_the_leader() {
+    for validator_count in [4, 7, 31] {
+        let mut config = ClusterConfig::new(validator_count);
+        config.wan = Some(WanConfig {
+            round_trips: vec![vec![Duration::from_millis(100)]],
+            ..WanConfig::default()
+        });
+        config.genesis.parameters = Parameters {
+            term_duration_ms: 60_000,
+            ..Parameters::default()
+        };
+        let mut cluster = Cluster::new(config);
+        cluster.start_all_nodes();
+        cluster.run_for(Duration::from_secs(5));
+        cluster.take_sent_messages();
+        let leader = cluster.get_leader(0).unwrap();
+        let ingress = (leader + 1) % validator_count;
+        cluster.set_link_state(ingress, leader, LinkState::Disconnected);
+        for _ in 0..20 {
+            let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+            cluster.submit_batch(ingress, &batch).unwrap().unwrap();
+            cluster.wait_until(Duration::from_secs(1), |cluster| {
+                cluster.chain().find_batch(&batch.key()).is_some()
+            });
+            cluster.run_for(Duration::from_millis(
+                20 * cluster.chain().get_height().0 % 400,
+            ));
+        }
+        assert_eq!(cluster.get_leader(leader), Some(leader));
+    }
 }

@@ -12,6 +12,7 @@ use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
 pub(super) struct RelayLimits {
     /// T, as consensus has currently raised it.
     pub timeout: Duration,
+    pub is_timeout_raised: bool,
     capacity: u64,
     validator_count: u64,
 }
@@ -19,8 +20,10 @@ pub(super) struct RelayLimits {
 impl RelayLimits {
     pub fn new(validators: &ValidatorSet, timeout: Duration) -> Self {
         let parameters = validators.parameters();
+        let base_timeout = Duration::from_millis(parameters.view_timeout_ms);
         Self {
-            timeout: timeout.max(Duration::from_millis(parameters.view_timeout_ms)),
+            timeout: timeout.max(base_timeout),
+            is_timeout_raised: timeout > base_timeout,
             capacity: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count() as u64,
         }
@@ -48,10 +51,10 @@ impl RelayLimits {
         self.timeout / 4
     }
 
-    /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 150 ms.
+    /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 75 ms.
     pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
         let duration = RateLimit::new(self.capacity / 4, 0).get_duration(payload_bytes);
-        duration.min(self.processing_time())
+        duration.min(self.timeout / 8)
     }
 
     /// A leader gains no more by answering probes late: 200 ms.
@@ -67,6 +70,11 @@ impl RelayLimits {
     /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
     pub fn retention(self) -> Duration {
         self.timeout * 8
+    }
+
+    /// How long a validator shares all of its batches after a leader has withheld one: 5 minutes.
+    pub fn sharing_retention(self) -> Duration {
+        self.timeout * 500
     }
 
     /// A term without a verdict shows good service if it lasts this long: 2.4 s.

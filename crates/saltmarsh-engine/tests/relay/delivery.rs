@@ -1,0 +1,102 @@
+//! How batches reach leaders, and how many copies that takes.
+
+use saltmarsh_engine::RelayMessage;
+use saltmarsh_ledger::Admission;
+
+use crate::network::{DELAY_MS, Network};
+
+#[test]
+fn leader_gets_each_batch_at_once_and_the_others_only_a_sample() {
+    let mut network = Network::new(151);
+    let [sampled, other] = [(); 2].map(|()| network.submit_batch(5, 0, 40));
+    network.run_for(10 + DELAY_MS);
+    assert_eq!(network.nodes[0].mempool.get_statistics().batch_count, 2);
+    network.run_for(100);
+    assert_eq!(network.count_holders(&sampled), 151);
+    assert_eq!(
+        network.nodes[9]
+            .mempool
+            .submit_batch(&sampled, network.now_ms),
+        Ok(Admission::AlreadyPending)
+    );
+    // A late block causes no further copies.
+    assert_eq!(network.propose_honestly(5000), 0);
+    assert_eq!(network.list_recipients(&other), [0]);
+    assert!(network.list_recipients(&sampled).len() <= 1 + 12 + 151);
+}
+
+#[test]
+fn relays_pass_on_one_of_several_simultaneous_submissions() {
+    let mut network = Network::new(151);
+    let batch = network.submit_batch(5, 0, 1);
+    network.nodes[9]
+        .mempool
+        .submit_batch(&batch, network.now_ms)
+        .unwrap();
+    network.run_for(500);
+    assert!((151..=2 * 13 + 151).contains(&network.list_recipients(&batch).len()));
+}
+
+#[test]
+fn batches_bypass_a_failed_link_to_the_leader_without_a_verdict() {
+    for validator_count in [4, 16] {
+        let mut network = Network::new(validator_count);
+        network.set_connected(1, 0, false);
+        for _ in 0..validator_count {
+            let batch = network.submit_batch(1, 0, 1);
+            assert_eq!(network.propose_honestly(500), 0);
+            assert_eq!(network.count_holders(&batch), 0);
+        }
+    }
+}
+
+#[test]
+fn lost_batch_is_sent_again_after_a_reconnect_and_to_each_new_leader() {
+    let mut network = Network::new(16);
+    network.muted_nodes.insert(5);
+    let batch = network.submit_batch(5, 0, 1);
+    network.run_for(100);
+    network.muted_nodes.clear();
+    network.set_connected(5, 0, true);
+    network.run_for(300);
+    assert_eq!(network.list_recipients(&batch), [0]);
+    network.start_term(1);
+    network.run_for(200);
+    assert!(
+        network.nodes[1].mempool.has_full_block_at_tip(usize::MAX),
+        "the backlog is due at once"
+    );
+}
+
+#[test]
+fn hidden_large_batch_reaches_the_leader_without_saturating_its_link() {
+    let mut network = Network::new(151);
+    let batch = network.sign_batch(0, 4000);
+    network.hide_batch(&batch);
+    assert_eq!(network.propose_honestly(2000), 0);
+    assert_eq!(network.count_holders(&batch), 0);
+    // The leader's burst of grants is 750 KB.
+    let size_bytes = network.count_copies(&batch, 0) * batch.encoding().len();
+    assert!(size_bytes < 1_000_000, "{size_bytes}");
+}
+
+#[test]
+fn backlog_is_forwarded_within_a_window_and_a_small_participant_bypasses_it() {
+    let mut network = Network::new(16);
+    for _ in 0..200 {
+        network.submit_batch(5, 0, 500);
+    }
+    network.run_for(10_000);
+    let forwarded = network
+        .sent
+        .iter()
+        .filter(|sent| matches!(sent.message, RelayMessage::Forwarded(_)));
+    let batch_count: usize = forwarded.map(|sent| sent.message.batches().len()).sum();
+    assert!(
+        (32..64).contains(&batch_count),
+        "{batch_count} batches are not 4 to 8 blocks"
+    );
+    let small = network.submit_batch(5, 1, 1);
+    network.run_for(100 + 3 * DELAY_MS);
+    assert!(network.nodes[0].mempool.contains_batch(&small.key()));
+}

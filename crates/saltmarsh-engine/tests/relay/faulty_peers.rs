@@ -1,0 +1,120 @@
+//! What one peer can make a validator spend.
+
+use saltmarsh_engine::{BatchRequest, Offer, Pace, RelayMessage};
+use saltmarsh_types::testing::build_key_rotation;
+use saltmarsh_types::{Batch, BatchKey, Decode, DecodeError, Encode};
+
+use crate::network::{Network, get_id};
+
+/// Sends `message` from node 1 to `recipient` every 10 ms for 2 s.
+fn flood_node(network: &mut Network, recipient: usize, message: &RelayMessage) {
+    for _ in 0..200 {
+        network.deliver_message(1, recipient, message);
+        network.run_for(10);
+    }
+}
+
+#[test]
+fn useless_verification_is_bounded_per_peer_and_its_batches_are_not_relayed() {
+    for (is_governance, max_verification_count) in [(false, 700), (true, 32)] {
+        for recipient in [0, 2] {
+            let mut network = Network::new(16);
+            let valid = network.sign_batch(0, 1);
+            let change = build_key_rotation(network.keys.validators(), get_id(3), 1);
+            let build_batch = |_| {
+                let key = BatchKey {
+                    id: network.allocate_id(),
+                    ..valid.key()
+                };
+                match is_governance {
+                    true => change.build_batch(key.id).unwrap(),
+                    false => Batch::assemble(key, valid.content(), |_| valid.signature().clone())
+                        .unwrap(),
+                }
+            };
+            let message = RelayMessage::ToRelay((0..10).map(build_batch).collect());
+            flood_node(&mut network, recipient, &message);
+            let count = network.nodes[recipient].verification_count;
+            assert!((1..=max_verification_count).contains(&count), "{count}");
+            assert!(
+                !network
+                    .sent
+                    .iter()
+                    .any(|sent| matches!(sent.message, RelayMessage::Shared(_)))
+            );
+            network.deliver_message(3, recipient, &RelayMessage::Forwarded(vec![valid.clone()]));
+            network.run_for(10);
+            assert_eq!(network.count_holders(&valid), 1);
+        }
+    }
+}
+
+#[test]
+fn false_offers_cause_few_requests() {
+    for (recipient, max_request_count) in [(0, 2500), (2, 200)] {
+        let mut network = Network::new(16);
+        let offers = vec![Offer::from_batch(&network.sign_batch(0, 1)); 27];
+        flood_node(&mut network, recipient, &RelayMessage::Offers(offers));
+        let request_counts = network.sent.iter().map(|sent| match &sent.message {
+            RelayMessage::Requests(requests) => requests.len(),
+            _ => 0,
+        });
+        let count: usize = request_counts.sum();
+        assert!((1..=max_request_count).contains(&count), "{count}");
+    }
+}
+
+#[test]
+fn only_the_leader_can_request_a_batch_and_only_once_per_offer() {
+    let mut network = Network::new(16);
+    let batch = network.sign_batch(0, 1);
+    network.muted_nodes.extend([0, 1]);
+    network.deliver_message(3, 2, &RelayMessage::Shared(vec![batch.clone()]));
+    let message = RelayMessage::Requests(vec![
+        BatchRequest {
+            key: batch.key(),
+            pace: Pace::Granted
+        };
+        10
+    ]);
+    flood_node(&mut network, 2, &message);
+    assert_eq!(network.list_recipients(&batch).len(), 0);
+    network.start_term(1);
+    flood_node(&mut network, 2, &message);
+    // It is offered again every 600 to 700 ms.
+    assert!((3..=4).contains(&network.count_copies(&batch, 1)));
+}
+
+#[test]
+fn decoder_is_canonical_and_bounded() {
+    let batch = Network::new(4).sign_batch(0, 1);
+    let offer = Offer::from_batch(&batch);
+    for message in [
+        RelayMessage::Forwarded(vec![batch.clone(); 2]),
+        RelayMessage::Offers(vec![offer; 2]),
+        RelayMessage::Requests(vec![BatchRequest {
+            key: batch.key(),
+            pace: Pace::Deferred,
+        }]),
+    ] {
+        let bytes = message.to_bytes();
+        assert_eq!(RelayMessage::from_slice(&bytes), Ok(message));
+        for index in 0..bytes.len() {
+            assert!(RelayMessage::from_slice(&bytes[..index]).is_err());
+            let mut mutated = bytes.clone();
+            mutated[index] ^= 1 << (index % 8);
+            if let Ok(decoded) = RelayMessage::from_slice(&mutated) {
+                assert_eq!(decoded.to_bytes(), mutated);
+            }
+        }
+    }
+    for message in [
+        RelayMessage::Shared(vec![batch; 200]),
+        RelayMessage::Offers(vec![offer; 257]),
+    ] {
+        assert!(matches!(
+            RelayMessage::from_bytes(message.to_bytes()),
+            Err(DecodeError::LimitExceeded { .. })
+        ));
+    }
+}

@@ -1,0 +1,177 @@
+//! Which leaders get a verdict, and from how many validators.
+
+use std::slice::from_ref;
+
+use saltmarsh_crypto::Scheme;
+use saltmarsh_types::testing::{build_transfer, derive_key};
+use saltmarsh_types::{Batch, BatchContent, BatchKey, Operation, ParticipantId};
+
+use crate::network::{Network, get_id};
+
+#[test]
+fn censor_is_suspected_at_its_first_omission_and_its_successor_at_its_first_block() {
+    let mut network = Network::new(151);
+    network.submit_batch(5, 0, 1);
+    assert_eq!(network.propose_batches(500, &[]), 150);
+    for node in &network.nodes {
+        node.channel.lock().probable_successor = Some(get_id(1));
+    }
+    network.run_for(230);
+    network.start_term(1);
+    assert_eq!(network.propose_batches(50, &[]), 150);
+}
+
+#[test]
+fn majority_observes_one_censored_batch_although_a_third_of_the_relays_drop_it() {
+    for (transfer_count, block_count) in [(1, 3), (4000, 10)] {
+        let mut network = Network::new(151);
+        network.muted_nodes.extend((0..150).step_by(3));
+        // This batch uses up the validator's sample.
+        network.submit_batch(5, 0, 1000);
+        assert_eq!(network.propose_honestly(400), 0);
+        network.submit_batch(5, 1, transfer_count);
+        let verdict_counts: Vec<_> = (0..block_count)
+            .map(|_| network.propose_batches(400, &[]))
+            .collect();
+        assert!(
+            verdict_counts.iter().any(|&count| count >= 76),
+            "{transfer_count}: {verdict_counts:?}"
+        );
+    }
+}
+
+/// Returns the time until a majority suspects a leader whose blocks `padder_count` participants fill.
+fn measure_padded_censorship(interval_ms: u64, padder_count: u32, transfer_count: usize) -> u64 {
+    let mut network = Network::new(151);
+    network.submit_batch(5, 0, transfer_count);
+    network.run_for(400);
+    let block_count = (1..50).find(|_| {
+        let padding: Vec<_> = (1..=padder_count)
+            .map(|padder| network.sign_batch(padder, 4000 / padder_count as usize))
+            .collect();
+        network.propose_batches(interval_ms, &padding) >= 76
+    });
+    block_count.expect("the leader is suspected") * interval_ms
+}
+
+#[test]
+fn full_blocks_gain_a_censor_only_the_fair_shares_of_their_participants() {
+    assert_eq!(measure_padded_censorship(400, 1, 1), 800);
+    assert!(measure_padded_censorship(50, 2, 1) <= 450);
+    // Each of three participants may have 64 KB, which takes 154 ms at 1.25 MB/s.
+    assert!(measure_padded_censorship(50, 2, 1000) <= 700);
+}
+
+#[test]
+fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
+    let mut network = Network::new(151);
+    for node in 1..=100 {
+        network.submit_batch(node, 0, 1000);
+    }
+    for _ in 0..40 {
+        network.submit_batch(101, 1, 10);
+        assert_eq!(network.propose_honestly(100), 0);
+    }
+    assert!(
+        network.nodes[0]
+            .mempool
+            .get_statistics()
+            .eligible
+            .transfer_count
+            < 1000
+    );
+}
+
+#[test]
+fn leader_does_not_escape_by_requests_reconnects_or_refused_connections() {
+    for (connection_event, block_count) in [(None, 2), (Some(true), 3), (Some(false), 3)] {
+        let mut network = Network::new(16);
+        let batch = network.sign_batch(0, 1);
+        network.hide_batch(&batch);
+        let mut verdict_counts = (0..block_count).map(|_| {
+            if let Some(is_connected) = connection_event {
+                (1..16).for_each(|node| network.set_connected(node, 0, is_connected));
+            }
+            network.propose_batches(400, &[])
+        });
+        assert!(
+            verdict_counts.any(|count| count == 14),
+            "{connection_event:?}"
+        );
+    }
+}
+
+#[test]
+fn leader_does_not_escape_by_a_stale_timestamp() {
+    let mut network = Network::new(16);
+    network.now_ms += 10_000;
+    let batch = network.submit_batch(5, 0, 1);
+    network.run_for(500);
+    let block = network.build_block(0, &[batch]);
+    assert_eq!(
+        (block.payload.len(), network.publish_block(&block)),
+        (0, 15)
+    );
+}
+
+#[test]
+fn honest_leader_includes_a_key_of_which_it_held_a_larger_variant() {
+    let mut network = Network::new(16);
+    network.submit_batch(0, 1, 1);
+    let key = network.submit_batch(0, 0, 4000).key();
+    let small = network
+        .keys
+        .sign_transfers(key.participant, key.id, vec![build_transfer(0, 1, 1)]);
+    network.hide_batch(&small);
+    assert_eq!(network.propose_honestly(600), 0);
+    assert_eq!(network.count_holders(&small), 0);
+}
+
+#[test]
+fn participant_cannot_frame_a_leader_by_rotating_its_key() {
+    let mut network = Network::new(16);
+    let (network_id, participant) = (*network.keys.genesis.network_id(), ParticipantId(0));
+    let new_key = derive_key(Scheme::falcon512(), "rotated");
+    let (id, operation) = (
+        network.allocate_id(),
+        Operation::build_key_rotation(&network_id, participant, &new_key),
+    );
+    let rotation = network.keys.sign_operation(participant, id, operation);
+    network.propose_batches(400, &[rotation]);
+    let key = BatchKey {
+        id: network.allocate_id(),
+        participant,
+    };
+    let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
+    network.hide_batch(&Batch::sign(&network_id, key, &content, &new_key).unwrap());
+    assert_eq!(network.propose_batches(4000, &[]), 0);
+    assert_eq!(network.propose_batches(1000, &[]), 14);
+}
+
+#[test]
+fn tolerance_doubles_after_five_failed_terms_in_a_row_until_terms_are_stable() {
+    let mut network = Network::new(16);
+    let mut run_term = |delay_ms: Option<u64>| {
+        network.start_term(0);
+        let Some(delay_ms) = delay_ms else {
+            return (0..8).map(|_| network.propose_honestly(400)).sum();
+        };
+        let batch = network.sign_batch(0, 1);
+        network.muted_nodes.insert(5);
+        network.nodes[5]
+            .mempool
+            .submit_batch(&batch, network.now_ms)
+            .unwrap();
+        network.propose_batches(delay_ms, &[]) + network.propose_batches(50, from_ref(&batch))
+    };
+    let (late, stable) = (Some(300), None);
+    assert_eq!(
+        [late, late, late, late, stable].map(&mut run_term),
+        [1, 1, 1, 1, 0]
+    );
+    assert_eq!([late; 6].map(&mut run_term), [1, 1, 1, 1, 1, 0]);
+    assert_eq!(
+        [Some(500), stable, stable, stable, stable, late].map(&mut run_term),
+        [1, 0, 0, 0, 0, 1]
+    );
+}
