@@ -1,7 +1,7 @@
 // Tests the status page in Chromium against four processes of the binary that SALTMARSH names.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -12,7 +12,7 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { launchBrowser } from "./browser.js";
 
 const TIMEOUT_MS = 60_000;
-const TOKEN_SCOPES = { operator: '"operator"', participant: "{ participant = 0 }" };
+const TOKEN_SCOPES = { operator: '"operator"', participant: "{ participant = 0 }", payee: "{ participant = 1 }", other: "{ participant = 2 }" };
 const directory = mkdtempSync(join(tmpdir(), "saltmarsh-status-page-"));
 const validators = new Map();
 let browser, page, pageErrors, url;
@@ -142,6 +142,40 @@ test("shows live blocks, latency, votes, traffic and disk use", async () => {
   await page.locator("#blocks tr").nth(5).waitFor();
   await page.setViewportSize({ width: 375, height: 700 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+});
+
+test("looks up a reference, a batch and a block within the token's scope", async () => {
+  const reference = "8a562c67-ca16-48ba-b074-65581be6f001";
+  const command = `transfer --from 0 --to 300 --amount 123405 --reference ${reference} --json`;
+  const env = { ...process.env, SALTMARSH_STATE_DIRECTORY: join(directory, "state") };
+  const { batch_id: batchId, height } = JSON.parse(
+    execFileSync(process.env.SALTMARSH, command.split(" "), { cwd: directory, env }),
+  );
+  const cases = {
+    participant: [
+      [` ${reference.toUpperCase()} `, "1,234.05 EUR"],
+      [`0:${batchId}`, "1 settled"],
+      [`${height}`, `Block ${height} is final`],
+      ["1,000,000", "above the finalized height"],
+      ["../status", "Enter a UUID"],
+    ],
+    payee: [
+      [`0:${batchId}`, "another participant"],
+      [reference, "from 0 to 300"],
+    ],
+    other: [[reference, "may see: 0."]],
+  };
+  await page.setViewportSize({ width: 375, height: 700 });
+  for (const [token, lookups] of Object.entries(cases)) {
+    await submitToken(token);
+    for (const [text, expected] of lookups) {
+      await page.getByLabel("Find a payment").fill(text);
+      await page.keyboard.press("Enter");
+      await waitForText("#lookup-result", expected);
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+    }
+    await page.getByRole("button", { name: "Sign out" }).click();
+  }
 });
 
 test("shows markup in a validator's name as text", async () => {

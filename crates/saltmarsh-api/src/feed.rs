@@ -4,14 +4,14 @@ use std::fmt;
 use std::str::FromStr;
 
 use saltmarsh_types::{
-    AccountId, BatchId, DecodeError, Height, Outcome, ParticipantId, Receipt, Reference, Transfer,
-    json,
+    AccountId, BatchId, Claims, Decode, DecodeError, Encode, Height, Outcome, ParticipantId,
+    Reader, Receipt, Reference, Transfer, json,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[cfg(feature = "openapi")]
 use crate::schema::*;
-use crate::{Amount, AsString, TotalAmount};
+use crate::{Amount, AsString, ClaimRequest, TotalAmount};
 
 /// The number of entries in a feed or statement page without `limit`.
 pub const DEFAULT_PAGE_ENTRIES: u32 = 1000;
@@ -94,6 +94,8 @@ pub struct FeedQuery {
     /// and 5,000 in a stream.
     pub wait_ms: Option<u64>,
     pub min_height: Option<Height>,
+    /// Matches transfers with this reference. `participant` then defaults to that of the access token.
+    pub reference: Option<Reference>,
 }
 
 /// A finalized transfer.
@@ -159,6 +161,53 @@ impl FeedEntry {
             amount: self.amount,
             reference: self.reference,
         }
+    }
+}
+
+impl From<&FeedEntry> for ClaimRequest {
+    fn from(entry: &FeedEntry) -> Self {
+        Self::Transfer {
+            participant: entry.participant,
+            batch_id: entry.batch_id,
+            index: entry.transfer_index,
+        }
+    }
+}
+
+/// The binary form of a [`FeedPage`]. Its entries are the receipts of `claims`, whose certified
+/// height is the finalized height.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ProvenFeedPage {
+    pub next_cursor: Cursor,
+    pub claims: Claims,
+}
+
+impl ProvenFeedPage {
+    /// The start of the encoding.
+    pub const TAG: &[u8; 8] = b"SM1:FEED";
+}
+
+impl Encode for ProvenFeedPage {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(Self::TAG);
+        self.next_cursor.height.encode(output);
+        self.next_cursor.index.encode(output);
+        self.claims.encode(output);
+    }
+}
+
+impl Decode for ProvenFeedPage {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.read_slice(Self::TAG.len())? != Self::TAG {
+            return Err(DecodeError::invalid("tag", "it is not SM1:FEED"));
+        }
+        Ok(Self {
+            next_cursor: Cursor {
+                height: reader.read()?,
+                index: reader.read()?,
+            },
+            claims: reader.read()?,
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
@@ -256,6 +256,9 @@ fn build_http_request(
         http::Request::builder().uri([address.base_url.as_str(), &request.target].concat());
     if let Some(authorization) = authorization {
         builder = builder.header(AUTHORIZATION, authorization);
+    }
+    if let Some(accepted_type) = request.accepted_type {
+        builder = builder.header(ACCEPT, accepted_type);
     }
     if let Some(session_id) = request.certificate_session {
         builder = builder.header(CERTIFICATE_SESSION_HEADER, session_id);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use saltmarsh_api::files::FileError;
-use saltmarsh_api::{ErrorCode, ErrorResponse, Execution};
-use saltmarsh_types::{BatchKey, DecodeError, Height, Outcome, ValidatorId};
+use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS};
+use saltmarsh_types::{BatchKey, DecodeError, Height, Outcome, Reference, ValidatorId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -70,6 +70,10 @@ pub enum ClientError {
         "block time is {lead_ms} ms ahead of this machine's clock, so the statement would omit the transfer at height {height}, which may have settled before the end time; end the statement at a height, or omit its end"
     )]
     BlockTimeAhead { lead_ms: u64, height: Height },
+    #[error(
+        "more than {MAX_BUNDLE_CLAIMS} transfers have reference {0}; read them from the feed with that filter"
+    )]
+    TooManyMatches(Reference),
 }
 
 impl ClientError {

@@ -5,10 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltmarsh_api::{
-    ClaimRequest, Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, FeedPage, FeedQuery, paths,
+    BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedEntry, FeedPage, FeedQuery, MAX_PAGE_ENTRIES,
+    ProvenFeedPage, paths,
+};
+use saltmarsh_types::{
+    AccountId, ClaimedReceipts, Height, ParticipantId, Reference, VerifiedReceipt,
 };
 use saltmarsh_dispatch::Failure;
-use saltmarsh_types::{AccountId, ParticipantId, VerifiedReceipt};
 
 use crate::hedge::ReadPolicy;
 use crate::participant_filter::ParticipantFilter;
@@ -29,6 +32,7 @@ pub struct FeedOptions {
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
+    pub reference: Option<Reference>,
     pub include_rejected: bool,
     /// Proofs exclude invented entries, but not omitted ones. This option merges the pages of
     /// `confirmation_count` validators, so that one honest validator supplies every entry. It is
@@ -44,6 +48,8 @@ pub struct Feed {
     options: FeedOptions,
     participant_filter: Option<ParticipantFilter>,
     buffer: VecDeque<FeedEntry>,
+    /// The highest one in the latest responses.
+    pub(crate) finalized_height: Height,
 }
 
 impl Client {
@@ -55,6 +61,7 @@ impl Client {
                 .participant
                 .map(|participant| ParticipantFilter::new(self.genesis(), participant)),
             buffer: VecDeque::new(),
+            finalized_height: Height(0),
         }
     }
 }
@@ -98,13 +105,16 @@ impl Feed {
             participant: options.participant,
             account: options.account,
             include_rejected: options.include_rejected.then_some(true),
-            limit: Some(DEFAULT_PAGE_ENTRIES),
+            limit: Some(MAX_PAGE_ENTRIES),
+            reference: options.reference,
             wait_ms: should_wait.then_some(LONG_POLL_TIME.as_millis() as u64),
             min_height: client.get_read_height(),
         };
-        let request = Request::new(paths::FEED, &[], query)
+        let mut request = Request::new(paths::FEED, &[], query)
             .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
             .with_service_time(LONG_POLL_TIME);
+        let verify_proofs = client.shared.options.verify_proofs;
+        request.accepted_type = verify_proofs.then_some(BINARY_CONTENT_TYPE);
         let response_count = if options.confirm_completeness {
             client.get_confirmation_count()
         } else {
@@ -124,13 +134,18 @@ impl Feed {
             ..ReadPolicy::default()
         };
         let check_response = |response: Response| async move {
-            let page: FeedPage = response.parse_json()?;
+            // A validator before release 0.3.0 answers in JSON, and a proxy may drop the header.
+            let is_proven = response.body.starts_with(ProvenFeedPage::TAG);
+            let page = match is_proven {
+                true => verify_page(client, response.decode_body()?, &response).await?,
+                false => response.parse_json()?,
+            };
             check_page(options, participant_filter, &page)
                 .map_err(|reason| response.build_error(reason))?;
             client
                 .accept_height(page.finalized_height, query.min_height, &response)
                 .await?;
-            if client.shared.options.verify_proofs && !page.entries.is_empty() {
+            if verify_proofs && !is_proven && !page.entries.is_empty() {
                 verify_entries(client, &page, &response).await?;
             }
             // Idle networks finalize empty blocks, so a cursor that does not advance means lag.
@@ -153,12 +168,19 @@ impl Feed {
         if next_cursor == options.cursor {
             tokio::time::sleep(IDLE_DELAY).await;
         }
-        let entries = pages
-            .into_iter()
-            .flat_map(|page| page.entries)
-            .filter(|entry| entry.cursor < next_cursor);
-        let merged: BTreeMap<_, _> = entries.map(|entry| (entry.cursor, entry)).collect();
-        self.buffer.extend(merged.into_values());
+        let heights = pages.iter().map(|page| page.finalized_height);
+        self.finalized_height = heights.max().unwrap_or_default();
+        let mut entries = Vec::new();
+        for page in pages {
+            entries.extend(
+                page.entries
+                    .iter()
+                    .filter(|entry| entry.cursor < next_cursor),
+            );
+            entries.sort_by_key(|entry: &FeedEntry| entry.cursor);
+            entries.dedup_by_key(|entry| entry.cursor);
+        }
+        self.buffer = entries.into();
         self.options.cursor = next_cursor;
         Ok(())
     }
@@ -184,6 +206,9 @@ fn check_page(
             participant_filter.is_none_or(|filter| filter.may_match_entry(entry));
         if !matches_account
             || !matches_participant
+            || options
+                .reference
+                .is_some_and(|reference| entry.reference != Some(reference))
             || !(options.include_rejected || entry.outcome.is_settled())
         {
             return Err(format!("entry {} does not match the filter", entry.cursor));
@@ -206,20 +231,49 @@ fn check_page(
     Ok(())
 }
 
+async fn verify_page(
+    client: &Client,
+    ProvenFeedPage {
+        next_cursor,
+        claims,
+    }: ProvenFeedPage,
+    response: &Response,
+) -> Result<FeedPage, ClientError> {
+    let (mut entries, finalized_height) = (Vec::new(), claims.certified_height);
+    if !claims.blocks.is_empty() {
+        let finalization = client
+            .get_finalization(finalized_height, response, false)
+            .await?;
+        let proof = if finalization.header().height == finalized_height {
+            let result = finalization.verify_claims(&claims);
+            result.map_err(|error| response.build_error(error))?
+        } else {
+            // The validator no longer retains the certificate of `finalized_height`.
+            let mut requests = Vec::new();
+            for claim in claims.blocks.iter().flat_map(|block| &block.receipts) {
+                if let ClaimedReceipts::Single { receipt, .. } = claim.content {
+                    requests.push(ClaimRequest::for_transfer(receipt.batch_key, receipt.index));
+                }
+            }
+            client
+                .prove_claims(&requests, &finalization, response)
+                .await?
+        };
+        entries.extend(proof.list_receipts().filter_map(build_entry));
+    }
+    Ok(FeedPage {
+        entries,
+        next_cursor,
+        finalized_height,
+    })
+}
+
 async fn verify_entries(
     client: &Client,
     page: &FeedPage,
     response: &Response,
 ) -> Result<(), ClientError> {
-    let claims: Vec<_> = page
-        .entries
-        .iter()
-        .map(|entry| ClaimRequest::Transfer {
-            participant: entry.participant,
-            batch_id: entry.batch_id,
-            index: entry.transfer_index,
-        })
-        .collect();
+    let claims = Vec::from_iter(page.entries.iter().map(ClaimRequest::from));
     let finalization = client
         .verify_height(page.finalized_height, response)
         .await?;

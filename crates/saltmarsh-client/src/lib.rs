@@ -28,6 +28,7 @@ mod proofs;
 mod reads;
 mod reference;
 mod retry;
+mod search;
 mod statement;
 mod submit;
 mod task;
@@ -48,4 +49,5 @@ pub use saltmarsh_types::{
     self as types, AccountId, Batch, BatchId, BatchKey, Height, Outcome, ParticipantId, Reference,
     Transfer, ValidatorId,
 };
+pub use search::FoundTransfers;
 pub use submit::SubmitOptions;

@@ -36,6 +36,8 @@ pub struct Request {
     /// The batch that is submitted or whose status is requested.
     pub batch_key: Option<BatchKey>,
     pub(crate) lane: Lane,
+    /// The value of the `Accept` header.
+    pub(crate) accepted_type: Option<&'static str>,
     /// The value of the certificate session header.
     pub(crate) certificate_session: Option<u64>,
     pub(crate) max_response_bytes: usize,
@@ -60,6 +62,7 @@ impl Request {
             body: None,
             batch_key: None,
             lane: Lane::Interactive,
+            accepted_type: None,
             certificate_session: None,
             max_response_bytes: MAX_INTERACTIVE_RESPONSE_BYTES,
             service_time: Duration::ZERO,

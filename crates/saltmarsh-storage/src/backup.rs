@@ -30,7 +30,7 @@ pub struct BackupSize {
     pub linked_bytes: u64,
 }
 
-/// Copies `data_directory`, without the WAL and the account index, to the new `backup_directory`,
+/// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
 /// which appears only when it is complete. Files that are unchanged since the backup in
 /// `previous_directory` are hard-linked to it, and so are the segments pruned since then.
 ///

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::block_store::account_index::INDEX_DIRECTORY;
-use crate::block_store::{IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY};
+use crate::block_store::{IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY, reference_index};
 use crate::error::check_argument;
 use crate::file_system::{IoContext, sync_path};
 use crate::{DiskFileSystem, FileSystem, Result, snapshot_store};
@@ -35,6 +35,7 @@ pub fn copy_history(source_directory: &Path, destination_directory: &Path) -> Re
     // This order copies the commit files last.
     for directory in IMMUTABLE_DIRECTORIES.into_iter().chain([
         INDEX_DIRECTORY,
+        reference_index::DIRECTORY,
         snapshot_store::DIRECTORY,
         MUTABLE_DIRECTORY,
     ]) {

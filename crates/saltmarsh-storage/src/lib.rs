@@ -17,6 +17,7 @@ mod wal;
 
 pub use backup::{BackupSize, back_up_history};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
+pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
     BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
     ScrubProgress,

@@ -15,6 +15,8 @@ pub const UNRESOLVED: u8 = 4;
 pub const OUTPUT_INCOMPLETE: u8 = 5;
 /// The batch did not execute, and never will.
 pub const EXPIRED: u8 = 6;
+/// No final transfer has the reference.
+pub const NOT_FOUND: u8 = 7;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
@@ -26,7 +28,8 @@ Exit codes:
   3  the transfer or operation is final, but was rejected
   4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
   5  the transfer settled, but its report or proof could not be written
-  6  `saltmarsh batch`: the batch expired without executing";
+  6  `saltmarsh batch`: the batch expired without executing
+  7  `saltmarsh find`: no final transfer has the reference";
 
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<OutputClosed>() {

@@ -84,6 +84,7 @@ impl Network {
                             || true,
                         )?;
                     }
+                    writer.block_store.update_reference_index(|| true)?;
                     validators.par_iter().try_for_each(|&validator| {
                         copy_history(directory.path(), &self.layout.get_data_directory(validator))
                     })?;

@@ -2,6 +2,7 @@
 
 use saltmarsh_api::FeedEntry;
 use saltmarsh_client::*;
+use saltmarsh_types::testing::build_transfer;
 
 use crate::mock::Behavior;
 use crate::support::Fixture;
@@ -25,6 +26,7 @@ async fn yields_each_entry_once_when_its_validator_starts_to_fail_or_lie() {
     for behavior in [
         Behavior::Reset,
         Behavior::InflateFeedAmounts,
+        Behavior::UnprovenFeed(10),
         Behavior::RepeatFeedEntries,
     ] {
         let (fixture, expected) = start_with_entries().await;
@@ -69,7 +71,7 @@ async fn rejects_proven_entries_that_the_participant_filter_excludes() {
     let (fixture, entries) = start_with_entries().await;
     fixture
         .network
-        .set_behavior([0], Behavior::IgnoreParticipantFilter);
+        .set_behavior([0], Behavior::IgnoreFeedFilters);
     for (participant, expected) in [(0, &entries[..7]), (1, &[])] {
         let mut feed = fixture.client.open_feed(FeedOptions {
             participant: Some(saltmarsh_types::ParticipantId(participant)),
@@ -92,4 +94,50 @@ async fn waits_for_an_entry_through_an_outage_longer_than_the_read_timeout() {
     assert!(tokio::time::timeout(outage, &mut entry).await.is_err());
     fixture.network.set_behavior([0], Behavior::Honest);
     assert_eq!(entry.await.unwrap().amount, 7);
+}
+
+#[tokio::test]
+async fn requests_the_proof_that_a_page_lacks() {
+    for behavior in [Behavior::UnprovenFeed(1), Behavior::OutdatedFeedCertificate] {
+        let (fixture, expected) = start_with_entries().await;
+        fixture.network.set_behavior([0], behavior);
+        let client = fixture.client.pin_validator(ValidatorId(0));
+        assert_entries(&mut client.open_feed(FeedOptions::default()), &expected).await;
+    }
+}
+
+#[tokio::test]
+async fn finds_a_reference_that_the_nearest_validator_hides_or_misreports() {
+    let reference = parse_reference("invoice-1");
+    let transfer = Transfer {
+        reference: Some(reference),
+        ..build_transfer(0, 1, 77)
+    };
+    for behavior in [
+        Behavior::OmitFeedEntries,
+        Behavior::IgnoreFeedFilters,
+        Behavior::InflateFeedAmounts,
+    ] {
+        let (fixture, _) = start_with_entries().await;
+        let receipt = fixture
+            .build_participant()
+            .send_transfer(transfer)
+            .await
+            .unwrap();
+        fixture.network.set_behavior([0], behavior);
+        let client = &fixture.client;
+        let found = client.find_transfers(reference).await.unwrap();
+        let actual = found
+            .entries
+            .iter()
+            .map(|entry| (entry.cursor, entry.to_transfer()));
+        assert_eq!(Vec::from_iter(actual), [(receipt.cursor, transfer)]);
+        assert_eq!(found.proof.unwrap().contents.list_receipts().count(), 1);
+        let absent = client
+            .find_transfers(parse_reference("invoice-2"))
+            .await
+            .unwrap();
+        assert!(absent.entries.is_empty() && absent.proof.is_none());
+        assert!(absent.to_height >= receipt.cursor.height);
+    }
 }

@@ -1,9 +1,9 @@
-//! The thread that builds the account index. Nothing waits for it, and the index can be rebuilt, so
-//! its failures do not stop the validator.
+//! The threads that build the account and reference indexes. Nothing waits for them, and an index
+//! can be rebuilt, so their failures do not stop the validator.
 
 use std::time::{Duration, Instant};
 
-use saltmarsh_storage::{IndexWindow, StorageError};
+use saltmarsh_storage::{IndexWindow, REFERENCE_RUN_BLOCKS, StorageError};
 
 use super::lower_thread_priority;
 use crate::error::Result;
@@ -14,7 +14,9 @@ use crate::state::NodeState;
 const MAX_DELAY_INTERVALS: u64 = 128;
 /// A pass lists every file, so passes within one window are this far apart at any block rate.
 const MIN_REPETITION_INTERVAL: Duration = Duration::from_secs(30);
-/// The thread sleeps three times as long as it works.
+/// A search by reference reads the blocks that arrive within this time.
+const REFERENCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A thread sleeps three times as long as it works.
 const IDLE_RATIO: u32 = 3;
 const WORK_SLICE: Duration = Duration::from_millis(2);
 
@@ -32,7 +34,7 @@ impl Pass {
     }
 }
 
-pub(super) fn run_index_loop(node: &NodeState) -> Result<()> {
+pub(super) fn run_account_index_loop(node: &NodeState) -> Result<()> {
     lower_thread_priority();
     let get_max_delay_ms = || {
         let state = node.services.ledger.get_state();
@@ -54,7 +56,7 @@ pub(super) fn run_index_loop(node: &NodeState) -> Result<()> {
             continue;
         }
         previous_pass = Some(pass);
-        if let Err(error) = update_index(node) {
+        if let Err(error) = update_account_index(node) {
             tracing::warn!(%error, "cannot update the account index");
         }
     }
@@ -62,7 +64,7 @@ pub(super) fn run_index_loop(node: &NodeState) -> Result<()> {
 }
 
 /// Builds the missing files, latest first.
-fn update_index(node: &NodeState) -> Result<(), StorageError> {
+fn update_account_index(node: &NodeState) -> Result<(), StorageError> {
     let store = &node.services.block_store;
     store.prune_account_index()?;
     let (height, account_count) = {
@@ -77,22 +79,70 @@ fn update_index(node: &NodeState) -> Result<(), StorageError> {
         {
             break;
         }
-        let (mut slice_start, mut work_time) = (Instant::now(), Duration::ZERO);
-        let is_built = store.build_account_index(window, account_count, || {
-            let elapsed = slice_start.elapsed();
-            if elapsed >= WORK_SLICE {
-                work_time += elapsed;
-                sleep_unless_stopping(node, elapsed * IDLE_RATIO);
-                slice_start = Instant::now();
-            }
-            !node.is_stopping()
-        })?;
-        if is_built {
+        let mut throttle = Throttle::new(node);
+        if store.build_account_index(window, account_count, || throttle.finish_step())? {
             node.metrics
-                .record_stage("account_index", work_time + slice_start.elapsed());
+                .record_stage("account_index", throttle.get_work_time());
         }
     }
     Ok(())
+}
+
+pub(super) fn run_reference_index_loop(node: &NodeState) -> Result<()> {
+    lower_thread_priority();
+    let (mut indexed_run_count, mut delay) = (0, REFERENCE_POLL_INTERVAL);
+    while sleep_unless_stopping(node, delay) {
+        delay = REFERENCE_POLL_INTERVAL;
+        let Some(height) = node.get_snapshot().map(|snapshot| snapshot.height()) else {
+            continue;
+        };
+        let run_count = height.next().0 / REFERENCE_RUN_BLOCKS;
+        if std::mem::replace(&mut indexed_run_count, run_count) == run_count {
+            continue;
+        }
+        let (store, mut throttle) = (&node.services.block_store, Throttle::new(node));
+        let should_continue = || throttle.finish_step() && node.describe_low_disk_space().is_none();
+        if let Err(error) = store.update_reference_index(should_continue) {
+            tracing::warn!(%error, "cannot update the reference index");
+            delay = MIN_REPETITION_INTERVAL;
+        }
+        node.metrics
+            .record_stage("reference_index", throttle.get_work_time());
+    }
+    Ok(())
+}
+
+/// Limits a thread's share of a core.
+struct Throttle<'a> {
+    node: &'a NodeState,
+    slice_start: Instant,
+    /// The total of the earlier slices.
+    work_time: Duration,
+}
+
+impl<'a> Throttle<'a> {
+    fn new(node: &'a NodeState) -> Self {
+        Self {
+            node,
+            slice_start: Instant::now(),
+            work_time: Duration::ZERO,
+        }
+    }
+
+    /// Sleeps at the end of a slice. Returns `false` if the node is stopping.
+    fn finish_step(&mut self) -> bool {
+        let elapsed = self.slice_start.elapsed();
+        if elapsed >= WORK_SLICE {
+            self.work_time += elapsed;
+            sleep_unless_stopping(self.node, elapsed * IDLE_RATIO);
+            self.slice_start = Instant::now();
+        }
+        !self.node.is_stopping()
+    }
+
+    fn get_work_time(&self) -> Duration {
+        self.work_time + self.slice_start.elapsed()
+    }
 }
 
 /// Returns `false` if the node is stopping. Shutdown unparks the thread.

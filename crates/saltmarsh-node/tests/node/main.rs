@@ -11,5 +11,6 @@ mod peers;
 mod proofs;
 mod reads;
 mod recovery;
+mod references;
 mod submission;
 mod support;

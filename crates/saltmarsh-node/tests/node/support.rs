@@ -13,7 +13,9 @@ use saltmarsh_api::{
 use saltmarsh_devnet::{GeneratedNetwork, NetworkSpec, generate_network};
 use saltmarsh_node::{NodeConfig, RunningNode, read_clocks, start_node};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, BatchContent, BatchId, BatchKey, Decode, Height, ParticipantId};
+use saltmarsh_types::{
+    Batch, BatchContent, BatchId, BatchKey, Decode, Height, ParticipantId, Transfer,
+};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -240,11 +242,15 @@ impl TestCluster {
         let transfers = transfers
             .iter()
             .map(|&(payer, payee, amount)| build_transfer(payer, payee, amount));
+        self.sign_transfers(id, transfers.collect())
+    }
+
+    pub fn sign_transfers(&self, id: BatchId, transfers: Vec<Transfer>) -> Batch {
         let key = BatchKey {
             id,
             participant: ParticipantId(0),
         };
-        let content = BatchContent::Transfers(transfers.collect());
+        let content = BatchContent::Transfers(transfers);
         Batch::sign(
             self.network.genesis.network_id(),
             key,

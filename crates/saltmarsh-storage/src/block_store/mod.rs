@@ -20,6 +20,7 @@ mod lookup;
 mod maintenance;
 mod open;
 mod read;
+pub(crate) mod reference_index;
 mod segment;
 mod slot_file;
 

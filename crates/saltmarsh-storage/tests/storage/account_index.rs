@@ -31,14 +31,23 @@ fn sample_account(generator: &mut ChaCha8Rng) -> u32 {
 fn generate_store(
     transfers_per_block: usize,
 ) -> (MemoryFileSystem, BlockStore, Vec<Arc<ExecutedBlock>>) {
+    generate_chain(TIP, transfers_per_block, |generator| {
+        let amount = generator.random::<u64>() >> generator.random_range(0..64);
+        build_transfer(sample_account(generator), sample_account(generator), amount)
+    })
+}
+
+/// Each block has an operation, and then one batch of transfers.
+pub fn generate_chain(
+    tip: u64,
+    transfers_per_block: usize,
+    sample_transfer: impl Fn(&mut ChaCha8Rng) -> Transfer,
+) -> (MemoryFileSystem, BlockStore, Vec<Arc<ExecutedBlock>>) {
     let (file_system, store) = create_store(0);
     let generator = &mut ChaCha8Rng::seed_from_u64(1);
     let (mut header, mut frontier, mut blocks) = (store.get_tip(), Frontier::default(), Vec::new());
-    for height in 1..=TIP {
-        let transfers = (0..transfers_per_block).map(|_| {
-            let amount = generator.random::<u64>() >> generator.random_range(0..64);
-            build_transfer(sample_account(generator), sample_account(generator), amount)
-        });
+    for height in 1..=tip {
+        let transfers = (0..transfers_per_block).map(|_| sample_transfer(generator));
         let key = BatchKey {
             id: build_batch_id(header.timestamp_ms, height),
             participant: ParticipantId(0),

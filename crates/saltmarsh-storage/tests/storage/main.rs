@@ -10,5 +10,6 @@ mod evidence;
 mod faults;
 mod file_system;
 mod pruning;
+mod reference_index;
 mod snapshots;
 mod wal;

@@ -91,24 +91,45 @@ impl ClaimsBuilder {
         position: usize,
         receipts_tree: Option<&MerkleTree>,
     ) -> Result<(), ClaimsBuilderError> {
-        let content = block
-            .list_batches()
-            .find_map(|executed| {
-                let index = position.checked_sub(executed.first_receipt_index)?;
-                Some(ClaimedReceipts::Single {
-                    receipt: Receipt::new(executed.batch, index, *executed.outcomes.get(index)?),
-                    salt: generate_salts(executed.batch.derive_salt_key(), index as u32).next()?,
-                })
-            })
-            .ok_or(ClaimsBuilderError::UnknownReceipt {
+        self.add_receipts(block, history_path, &[position], receipts_tree)
+    }
+
+    /// Claims the receipts with the indexes `positions` in `block`.
+    pub fn add_receipts(
+        &mut self,
+        block: &ExecutedBlock,
+        history_path: &[Digest],
+        positions: &[usize],
+        receipts_tree: Option<&MerkleTree>,
+    ) -> Result<(), ClaimsBuilderError> {
+        let mut positions = positions.to_vec();
+        positions.sort_unstable();
+        let (mut remaining, mut claims) = (&positions[..], Vec::with_capacity(positions.len()));
+        for executed in block.list_batches() {
+            let end_position = executed.first_receipt_index + executed.outcomes.len();
+            let in_batch;
+            (in_batch, remaining) =
+                remaining.split_at(remaining.partition_point(|&position| position < end_position));
+            for range in in_batch.chunk_by(|left, right| left + 1 == *right) {
+                let first_index = range[0] - executed.first_receipt_index;
+                let salts = generate_salts(executed.batch.derive_salt_key(), first_index as u32);
+                for (index, salt) in (first_index..first_index + range.len()).zip(salts) {
+                    let receipt = Receipt::new(executed.batch, index, executed.outcomes[index]);
+                    claims.push(ReceiptClaim {
+                        position: (executed.first_receipt_index + index) as u16,
+                        content: ClaimedReceipts::Single { receipt, salt },
+                    });
+                }
+            }
+        }
+        match remaining.first() {
+            Some(&position) => Err(ClaimsBuilderError::UnknownReceipt {
                 height: block.header.height,
                 position,
-            })?;
-        let claim = ReceiptClaim {
-            position: position as u16,
-            content,
-        };
-        self.insert_receipts(block, history_path, claim, receipts_tree)
+            }),
+            None if claims.is_empty() => Ok(()),
+            None => self.insert_receipts(block, history_path, claims, receipts_tree),
+        }
     }
 
     /// Claims the content and all outcomes of the batch with `key` in `block`.
@@ -140,7 +161,7 @@ impl ClaimsBuilder {
                 outcomes: executed.outcomes.to_vec(),
             },
         };
-        self.insert_receipts(block, history_path, claim, receipts_tree)
+        self.insert_receipts(block, history_path, vec![claim], receipts_tree)
     }
 
     /// Claims `record` in the state that `header` commits to. `account_path` is its inclusion path
@@ -225,11 +246,12 @@ impl ClaimsBuilder {
         }))
     }
 
+    /// `claims` are in ascending order of position.
     fn insert_receipts(
         &mut self,
         block: &ExecutedBlock,
         history_path: &[Digest],
-        claim: ReceiptClaim,
+        claims: Vec<ReceiptClaim>,
         receipts_tree: Option<&MerkleTree>,
     ) -> Result<(), ClaimsBuilderError> {
         let header = &block.header;
@@ -241,24 +263,35 @@ impl ClaimsBuilder {
                 .last_receipts_tree
                 .get_or_insert_with(|| block.build_receipts_tree()),
         };
-        let (positions, leaf_count) = (claim.list_positions(), u64::from(header.receipt_count));
+        let leaf_count = u64::from(header.receipt_count);
         if tree.root() != header.receipts_root
             || tree.leaf_count() as u64 != leaf_count
-            || positions.end > leaf_count
+            || block.outcomes.len() as u64 != leaf_count
         {
             return Err(ClaimsBuilderError::WrongReceiptsTree(header.height));
         }
-        let paths = [positions.start, positions.end - 1]
-            .map(|index| (index, tree.get_path(index as usize)));
+        let mut paths = BTreeMap::new();
+        for range in
+            claims.chunk_by(|left, right| left.list_positions().end == u64::from(right.position))
+        {
+            let last_position = range[range.len() - 1].list_positions().end - 1;
+            for index in [range[0].position.into(), last_position] {
+                paths
+                    .entry(index)
+                    .or_insert_with(|| tree.get_path(index as usize));
+            }
+        }
         let pending = self.insert_block(header, history_path)?;
         for (index, path) in paths {
             pending.receipt_nodes.insert_path(index, leaf_count, &path);
         }
-        // A whole batch replaces its first receipt here, and its other receipts in `into_claim`.
-        if matches!(claim.content, ClaimedReceipts::Batch { .. })
-            || !pending.receipts.contains_key(&claim.position)
-        {
-            pending.receipts.insert(claim.position, claim);
+        for claim in claims {
+            // A whole batch replaces its first receipt here, and its other receipts in `into_claim`.
+            if matches!(claim.content, ClaimedReceipts::Batch { .. }) {
+                pending.receipts.insert(claim.position, claim);
+            } else {
+                pending.receipts.entry(claim.position).or_insert(claim);
+            }
         }
         Ok(())
     }

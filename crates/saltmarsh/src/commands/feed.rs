@@ -3,8 +3,9 @@
 use anyhow::Result;
 use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_client::{ClientError, FeedOptions};
-use saltmarsh_types::{AccountId, Genesis, ParticipantId};
+use saltmarsh_types::{AccountId, Genesis, ParticipantId, Reference};
 
+use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp,
@@ -19,6 +20,9 @@ pub struct Arguments {
     /// Only transfers that this participant signed, or whose payer or payee it owns
     #[arg(long, value_parser = parse_signer)]
     participant: Option<ParticipantId>,
+    /// Only transfers with this UUID or text reference
+    #[arg(long, value_parser = parse_reference_argument)]
+    reference: Option<Reference>,
     /// Start at this position
     #[arg(long, default_value = "0", value_name = "HEIGHT[:INDEX]")]
     cursor: Cursor,
@@ -47,6 +51,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         cursor: arguments.after.map_or(arguments.cursor, Cursor::next),
         participant: arguments.participant,
         account: arguments.account,
+        reference: arguments.reference,
         include_rejected: arguments.include_rejected,
         confirm_completeness: arguments.confirm_completeness,
     });

@@ -9,6 +9,7 @@ mod demo;
 mod devnet;
 mod export;
 mod feed;
+mod find;
 mod genesis;
 mod governance;
 mod import_journals;
@@ -46,6 +47,8 @@ pub enum Command {
     Balance(balance::Arguments),
     /// Show the status and outcomes of a batch
     Batch(batch::Arguments),
+    /// Find the transfers with a reference, and prove them
+    Find(find::Arguments),
     /// List finalized transfers from a cursor
     Feed(feed::Arguments),
     /// Show an account's statement for a height or time range
@@ -92,6 +95,7 @@ impl Command {
             Self::ImportJournals(arguments) => run_async(import_journals::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),
+            Self::Find(arguments) => run_async(find::run_command(arguments)),
             Self::Feed(arguments) => run_async(feed::run_command(arguments)),
             Self::Statement(arguments) => run_async(statement::run_command(arguments)),
             Self::Status(arguments) => run_async(status::run_command(arguments)),

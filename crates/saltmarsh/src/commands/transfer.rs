@@ -73,7 +73,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Gives `text` the reference that it has in a payment file.
-fn parse_reference_argument(text: &str) -> Result<Reference> {
+pub fn parse_reference_argument(text: &str) -> Result<Reference> {
     let text = normalize_reference(text.trim())?;
     ensure!(
         !is_absent_reference(text) && text.contains(char::is_alphanumeric),

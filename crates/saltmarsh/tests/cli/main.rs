@@ -5,6 +5,7 @@ mod api_limits;
 mod compatibility;
 mod data_directory;
 mod disk_loss;
+mod find;
 mod host_faults;
 mod leaders;
 mod local_network;

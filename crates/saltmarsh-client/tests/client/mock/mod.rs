@@ -59,7 +59,11 @@ pub enum Behavior {
     FalseHeight(u64),
     /// Serves genuine proofs that are certified at this height, whatever `min_height` is.
     StaleProof(u64),
-    IgnoreParticipantFilter,
+    IgnoreFeedFilters,
+    /// Answers in JSON, as release 0.2.0 does, with amounts multiplied by this factor.
+    UnprovenFeed(u64),
+    /// Proves the feed under a block whose finalization it has dropped.
+    OutdatedFeedCertificate,
     InflateFeedAmounts,
     OmitFeedEntries,
     RepeatFeedEntries,

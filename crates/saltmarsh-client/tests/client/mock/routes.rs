@@ -14,7 +14,8 @@ use axum::{Json, Router};
 use futures_util::stream;
 use saltmarsh_api::*;
 use saltmarsh_types::{
-    AccountId, Batch, BatchId, BatchKey, Decode, Encode, Height, Outcome, ParticipantId, Proof,
+    AccountId, Batch, BatchId, BatchKey, ClaimedReceipts, Decode, Encode, Height, Outcome,
+    ParticipantId, Proof, ReceiptSubject,
 };
 
 use super::{Behavior, MockValidator};
@@ -93,7 +94,7 @@ impl MockValidator {
     fn encode_finalization(&self, height: Height) -> Option<Vec<u8>> {
         let (state, behavior) = (self.ledger.state(), self.get_behavior());
         let height = match behavior {
-            Behavior::PruneFinalizations => state.get_height(),
+            Behavior::PruneFinalizations | Behavior::OutdatedFeedCertificate => state.get_height(),
             _ => height,
         };
         let mut encoding = state.finalizations.get(&height)?.to_bytes();
@@ -342,16 +343,21 @@ async fn get_network(validator: Validator) -> Json<NetworkResponse> {
     ))
 }
 
-async fn get_feed(validator: Validator, query: Query<FeedQuery>) -> Json<FeedPage> {
+async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: HeaderMap) -> Response {
     let state = validator.ledger.state();
     let mut entries = state.list_entries();
-    entries.retain(|entry| Some(entry.cursor) >= query.cursor);
-    if validator.get_behavior() != Behavior::IgnoreParticipantFilter {
+    if validator.get_behavior() != Behavior::RepeatFeedEntries {
+        entries.retain(|entry| Some(entry.cursor) >= query.cursor);
+    }
+    if validator.get_behavior() != Behavior::IgnoreFeedFilters {
         // In the feed tests, the signer of a transfer also owns its accounts.
         entries.retain(|entry| {
             query
                 .participant
                 .is_none_or(|participant| participant == entry.participant)
+                && query
+                    .reference
+                    .is_none_or(|reference| entry.reference == Some(reference))
         });
     }
     let end_cursor = Cursor::from_height(state.get_height().next());
@@ -359,17 +365,47 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>) -> Json<FeedPag
         .get(FEED_PAGE_ENTRIES)
         .map_or(end_cursor, |entry| entry.cursor);
     entries.truncate(FEED_PAGE_ENTRIES);
+    let (mut finalized_height, mut is_proven) =
+        (state.get_height(), headers.contains_key("accept"));
     match validator.get_behavior() {
-        Behavior::InflateFeedAmounts => entries.iter_mut().for_each(|entry| entry.amount *= 10),
+        Behavior::UnprovenFeed(factor) => {
+            entries.iter_mut().for_each(|entry| entry.amount *= factor);
+            is_proven = false;
+        }
         Behavior::OmitFeedEntries => entries.clear(),
-        Behavior::RepeatFeedEntries => entries.extend(entries.last().copied()),
+        Behavior::OutdatedFeedCertificate => {
+            finalized_height = finalized_height.min(next_cursor.height)
+        }
         _ => {}
     }
-    Json(FeedPage {
-        entries,
+    if !is_proven {
+        return Json(FeedPage {
+            entries,
+            next_cursor,
+            finalized_height,
+        })
+        .into_response();
+    }
+    let requests = Vec::from_iter(entries.iter().map(ClaimRequest::from));
+    let mut claims = state.build_claims(finalized_height, &requests);
+    for claim in claims
+        .blocks
+        .iter_mut()
+        .flat_map(|block| &mut block.receipts)
+    {
+        if validator.get_behavior() == Behavior::InflateFeedAmounts
+            && let ClaimedReceipts::Single { receipt, .. } = &mut claim.content
+            && let ReceiptSubject::Transfer(transfer) = &mut receipt.subject
+        {
+            transfer.amount *= 10;
+        }
+    }
+    ProvenFeedPage {
         next_cursor,
-        finalized_height: state.get_height(),
-    })
+        claims,
+    }
+    .to_bytes()
+    .into_response()
 }
 
 async fn get_finalization(validator: Validator, Path(height): Path<Height>) -> Response {

@@ -7,21 +7,25 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use saltmarsh_api::{Cursor, ErrorCode, FeedPage, FeedQuery, MAX_WAIT_MS, paths};
+use saltmarsh_api::{
+    BINARY_CONTENT_TYPE, Cursor, ErrorCode, FeedPage, FeedQuery, JSON_CONTENT_TYPE, MAX_WAIT_MS,
+    ProvenFeedPage, paths,
+};
 use saltmarsh_ledger::OwnedRange;
-use saltmarsh_types::{AccountId, Outcome, ParticipantId, Transfer};
+use saltmarsh_types::{AccountId, Encode, Outcome, ParticipantId, Transfer};
 use tokio::time::{Instant, timeout_at};
 
 use super::extract::Query;
 use super::streaming::{build_streamed_response, insert_keepalives};
+use crate::access::AccessScope;
 use crate::api::error::{ApiError, ApiResult, check_range};
-use crate::api::services::body::wrap_json;
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_signer, read_account};
+use crate::api::services::prover::{CLAIM_MEMORY_BYTES, Prover};
 use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
 use crate::api::state::capacity::Permit;
 
@@ -31,16 +35,27 @@ const EVENT_COMMENT: &str = ":\n\n";
 /// The default `wait_ms` of a stream: the longest time between two events.
 const HEARTBEAT_INTERVAL_MS: u64 = 5_000;
 pub(super) const MIN_HEARTBEAT_INTERVAL_MS: u64 = 100;
+/// The work limit of one page's claims, in hashed receipts: about 60 full blocks.
+const MAX_PAGE_PROOF_COST: usize = 1 << 18;
+/// The cost of a block's history path, in the same unit.
+const HISTORY_PATH_COST: usize = 256;
 
 /// Returns the finalized transfers from a cursor, in ledger order.
+///
+/// With `Accept: application/octet-stream`, the page is binary and proves its entries.
 #[utoipa::path(get, path = paths::FEED, params(FeedQuery),
     responses((status = 200, description = "One page", body = FeedPage)))]
 pub(super) async fn get_feed_page(
     context: RequestContext,
     Query(query): Query<FeedQuery>,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let mut consumer = Consumer::open(context, query, PageFormat::Json).await?;
-    Ok(wrap_json(consumer.read_page().await?))
+    let (format, content_type) = match headers.get(ACCEPT) {
+        Some(value) if value == BINARY_CONTENT_TYPE => (PageFormat::Proven, BINARY_CONTENT_TYPE),
+        _ => (PageFormat::Json, JSON_CONTENT_TYPE),
+    };
+    let mut consumer = Consumer::open(context, query, format).await?;
+    Ok(([(CONTENT_TYPE, content_type)], consumer.read_page().await?).into_response())
 }
 
 /// Streams the finalized transfers from a cursor as server-sent events.
@@ -96,18 +111,37 @@ pub(super) async fn stream_feed(
 enum PageFormat {
     Json,
     Event,
+    Proven,
 }
 
 impl PageFormat {
-    fn encode_page(self, page: &FeedPage) -> ApiResult<Vec<u8>> {
+    /// Returns the page at `cursor` and its encoding.
+    async fn build_page(
+        self,
+        reader: &ChainReader,
+        query: &FeedQuery,
+        cursor: Cursor,
+        limit: usize,
+    ) -> ApiResult<(FeedPage, Vec<u8>)> {
+        if let Self::Proven = self {
+            let certified = reader.get_header(reader.height())?;
+            let mut prover = Prover::new(reader, &certified);
+            let page = scan_page(reader, query, cursor, limit, Some(&mut prover)).await?;
+            let proven = ProvenFeedPage {
+                next_cursor: page.next_cursor,
+                claims: prover.build_claims(),
+            };
+            return Ok((page, proven.to_bytes()));
+        }
+        let page = scan_page(reader, query, cursor, limit, None).await?;
         let (prefix, suffix) = match self {
-            Self::Json => (String::new(), ""),
             Self::Event => (format!("id: {}\ndata: ", page.next_cursor), "\n\n"),
+            _ => (String::new(), ""),
         };
         let mut bytes = prefix.into_bytes();
-        serde_json::to_writer(&mut bytes, page).map_err(ApiError::from_internal_error)?;
+        serde_json::to_writer(&mut bytes, &page).map_err(ApiError::from_internal_error)?;
         bytes.extend_from_slice(suffix.as_bytes());
-        Ok(bytes)
+        Ok((page, bytes))
     }
 }
 
@@ -124,9 +158,14 @@ struct Consumer {
 impl Consumer {
     async fn open(
         context: RequestContext,
-        query: FeedQuery,
+        mut query: FeedQuery,
         format: PageFormat,
     ) -> ApiResult<Self> {
+        if let (Some(_), Some((_, AccessScope::Participant(id)))) =
+            (query.reference, context.access)
+        {
+            query.participant.get_or_insert(id);
+        }
         let limit = check_page_limit(query.limit)?;
         let wait_ms = check_range("wait_ms", query.wait_ms.unwrap_or(0), 0, MAX_WAIT_MS)?;
         authorize_filter(&context.wait_for_height(query.min_height).await?, &query)?;
@@ -167,12 +206,10 @@ impl Consumer {
             let scan = self
                 .context
                 .run_scan(cursor.height, move |reader| async move {
-                    let page = scan_page(&reader, &query, cursor, limit).await?;
+                    let (page, bytes) = format.build_page(&reader, &query, cursor, limit).await?;
                     let is_idle =
                         page.entries.is_empty() && page.next_cursor.height > page.finalized_height;
-                    let bytes = reader
-                        .context
-                        .reserve_response_bytes(format.encode_page(&page)?)?;
+                    let bytes = reader.context.reserve_response_bytes(bytes)?;
                     Ok((bytes, page.next_cursor, is_idle))
                 });
             let (bytes, next_cursor, is_idle) = scan.await?;
@@ -200,19 +237,23 @@ fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
     }
 }
 
+/// Also adds the page's entries to `prover`.
 async fn scan_page(
     reader: &ChainReader,
     query: &FeedQuery,
     cursor: Cursor,
     limit: usize,
+    mut prover: Option<&mut Prover<'_>>,
 ) -> ApiResult<FeedPage> {
     let filter = Filter::new(reader, query);
     // The duration and the end of a page would reveal which blocks name a foreign account.
     let account = query.account.filter(|&account| {
         reader.context.authorize_operator().is_ok() || read_account(reader, account).is_ok()
     });
-    let mut scan = BlockScan::new(reader, account, cursor.height..reader.height().next());
-    let mut entries = Vec::new();
+    let mut scan = BlockScan::new(reader, account, cursor.height..reader.height().next())
+        .with_reference(query.reference);
+    let (mut entries, mut proof_cost) = (Vec::new(), 0);
+    let mut proof_memory = reader.context.reserve_memory(0)?;
     let next_cursor = loop {
         let block = match scan.read_next_block(MAX_PAGE_SCAN_BYTES).await {
             Ok(Some(block)) => block,
@@ -223,13 +264,28 @@ async fn scan_page(
         let matches = list_entries(&block, |signer, transfer, outcome| {
             filter.is_match(signer, transfer, outcome)
         });
+        let previous_count = entries.len();
         entries.extend(
             matches
                 .filter(|entry| entry.cursor >= cursor)
                 .take(limit - entries.len()),
         );
+        if let Some(prover) = &mut prover
+            && entries.len() > previous_count
+        {
+            let new_entries = entries[previous_count..].iter();
+            let positions =
+                Vec::from_iter(new_entries.map(|entry| usize::from(entry.cursor.index)));
+            let range_count = positions.chunk_by(|left, right| left + 1 == *right).count();
+            proof_memory.add_units(range_count * CLAIM_MEMORY_BYTES)?;
+            prover.add_receipts(&block, &positions)?;
+            proof_cost += HISTORY_PATH_COST + block.outcomes.len();
+        }
         if entries.len() == limit {
             break entries[limit - 1].cursor.next();
+        }
+        if proof_cost >= MAX_PAGE_PROOF_COST {
+            break Cursor::from_height(scan.get_next_height());
         }
     };
     Ok(FeedPage {
@@ -271,6 +327,10 @@ impl<'a> Filter<'a> {
         self.query
             .account
             .is_none_or(|account| account == payer || account == payee)
+            && self
+                .query
+                .reference
+                .is_none_or(|reference| transfer.reference == Some(reference))
             && (outcome.is_settled() || self.query.include_rejected == Some(true))
             && self.query.participant.is_none_or(|participant| {
                 participant == signer || self.is_owned(payer) || self.is_owned(payee)

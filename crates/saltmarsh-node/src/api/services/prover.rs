@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltmarsh_api::{ClaimRequest, ErrorCode};
 use saltmarsh_storage::{FoundBatch, PinnedSnapshot};
-use saltmarsh_types::{AccountId, BatchKey, Claims, ClaimsBuilder, Digest, Header, Height};
+use saltmarsh_types::{
+    AccountId, BatchKey, Claims, ClaimsBuilder, Digest, ExecutedBlock, Header, Height,
+};
 
 use super::history::{BatchSearch, ChainReader, read_account};
 use crate::api::error::{ApiError, ApiResult};
@@ -14,7 +16,7 @@ use crate::api::state::proof_cache::ProofCache;
 /// Bound on the encoded batches in one proof.
 const MAX_CLAIMED_BATCH_BYTES: usize = 32 << 20;
 /// The memory of a claim's Merkle paths and header while its proof is built and encoded.
-const CLAIM_MEMORY_BYTES: usize = 2 << 10;
+pub const CLAIM_MEMORY_BYTES: usize = 2 << 10;
 /// The copies of a claimed batch during that time.
 const BATCH_COPY_COUNT: usize = 3;
 
@@ -130,17 +132,17 @@ impl<'a> Prover<'a> {
                 format!("index {index} is not below the batch's transfer count {receipt_count}");
             return Err(ApiError::new(ErrorCode::TransferNotFound, message));
         }
+        self.add_receipts(block, &[executed.first_receipt_index + index])
+    }
+
+    /// Adds the receipts at the ascending `positions`, which the caller has authorized.
+    pub fn add_receipts(&mut self, block: &ExecutedBlock, positions: &[usize]) -> ApiResult<()> {
         let history_path = self.get_history_path(block.header.height)?;
         let tree = self
             .get_cache()
             .get_receipts_tree(self.reader.state(), block);
         self.builder
-            .add_receipt(
-                block,
-                &history_path,
-                executed.first_receipt_index + index,
-                Some(&tree),
-            )
+            .add_receipts(block, &history_path, positions, Some(&tree))
             .map_err(ApiError::from_internal_error)
     }
 

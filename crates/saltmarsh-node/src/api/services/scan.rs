@@ -8,9 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use saltmarsh_api::{Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, MAX_PAGE_ENTRIES};
-use saltmarsh_storage::{AccountActivity, IndexWindow};
+use saltmarsh_storage::{AccountActivity, IndexWindow, REFERENCE_RUN_BLOCKS};
 use saltmarsh_types::{
-    AccountId, ExecutedBlock, Height, Outcome, ParticipantId, Receipt, Transfer,
+    AccountId, ExecutedBlock, Height, Outcome, ParticipantId, Receipt, Reference, Transfer,
 };
 use tokio::task::yield_now;
 
@@ -56,11 +56,12 @@ impl ChainReader {
     }
 }
 
-/// Reads the blocks of a range in ascending order, and counts the work. With an account, it skips
-/// blocks that are known not to name it. An unavailable block is an error.
+/// Reads the blocks of a range in ascending order, and counts the work. With an account or a
+/// reference, it skips blocks that are known not to name it. An unavailable block is an error.
 pub struct BlockScan<'a> {
     reader: &'a ChainReader,
     account: Option<AccountId>,
+    reference: Option<Reference>,
     /// The heights to read before `remaining_heights`.
     candidates: VecDeque<Height>,
     remaining_heights: Range<Height>,
@@ -77,10 +78,15 @@ impl<'a> BlockScan<'a> {
         Self {
             reader,
             account,
+            reference: None,
             candidates: VecDeque::new(),
             remaining_heights: heights,
             scanned_bytes: 0,
         }
+    }
+
+    pub fn with_reference(self, reference: Option<Reference>) -> Self {
+        Self { reference, ..self }
     }
 
     /// Returns the lowest height that was neither returned nor skipped. An error does not change it.
@@ -112,7 +118,10 @@ impl<'a> BlockScan<'a> {
             if self.remaining_heights.is_empty() {
                 break;
             }
-            self.select_candidates();
+            match self.reference {
+                Some(reference) => self.select_reference_candidates(reference),
+                None => self.select_account_candidates(),
+            }
         }
         Ok(None)
     }
@@ -129,8 +138,28 @@ impl<'a> BlockScan<'a> {
             .ok()?
     }
 
+    /// Moves the first index run of `remaining_heights` to `candidates`.
+    fn select_reference_candidates(&mut self, reference: Reference) {
+        let Range { start, end } = self.remaining_heights;
+        self.scanned_bytes += READ_COST_BYTES;
+        let result = self
+            .reader
+            .block_store()
+            .find_reference_candidates(reference, start)
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the reference index"));
+        let (heights, run_end) = match result {
+            Ok(Some(found)) => (found.heights, found.end_height),
+            Ok(None) | Err(_) => {
+                let run_end = start.next().0.next_multiple_of(REFERENCE_RUN_BLOCKS);
+                ((start.0..run_end).map(Height).collect(), Height(run_end))
+            }
+        };
+        self.candidates = heights.into_iter().filter(|&height| height < end).collect();
+        self.remaining_heights.start = run_end.min(end);
+    }
+
     /// Moves the first window of `remaining_heights` to `candidates`.
-    fn select_candidates(&mut self) {
+    fn select_account_candidates(&mut self) {
         let Range { start, end } = self.remaining_heights;
         let window = IndexWindow::from_height(start);
         let end = end.min(window.heights().end);

@@ -284,7 +284,7 @@ impl Drop for AccountIndexBuilder<'_> {
 }
 
 /// Returns the batch contents and the outcomes of an encoded `ExecutedBlock`.
-fn decode_contents(encoding: Bytes) -> Result<(Vec<BatchContent>, Vec<Outcome>), DecodeError> {
+pub fn decode_contents(encoding: Bytes) -> Result<(Vec<BatchContent>, Vec<Outcome>), DecodeError> {
     let mut reader = Reader::new(encoding);
     let Block { header, payload } = reader.read()?;
     let (mut payload_reader, mut contents) = (Reader::new(payload), Vec::new());

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use saltmarsh_types::{AccountId, DecodeError, Height, Reader};
 
+pub(super) use self::build::decode_contents;
 use super::BlockStore;
 use crate::envelope::{CHECKSUM_BYTES, compute_checksum};
 use crate::{File, Result};

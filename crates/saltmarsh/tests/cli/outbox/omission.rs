@@ -21,6 +21,7 @@ async fn forward_request(
     request: Request<Incoming>,
 ) -> anyhow::Result<Response<Full<Bytes>>> {
     let (mut head, body) = request.into_parts();
+    head.headers.remove(http::header::ACCEPT);
     let path = head.uri.path().to_owned();
     head.uri = format!("{validator_url}{}", head.uri.path_and_query().unwrap()).parse()?;
     let request = Request::from_parts(head, Full::new(body.collect().await?.to_bytes()));

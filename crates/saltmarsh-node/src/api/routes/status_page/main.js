@@ -1,6 +1,8 @@
 // Polls the validator's API. Each source has its own loop, so a failure dims only its figures.
 
+import { fetchJson, fetchText, HttpError, REQUEST_TIMEOUT_MS, TOKEN_KEY } from "./api.js";
 import { formatDuration, getElement } from "./dom.js";
+import { submitLookup } from "./lookup.js";
 import {
   renderBlocks,
   renderReadiness,
@@ -12,11 +14,9 @@ import { describeQuorumRisk, renderValidators } from "./validators.js";
 
 const POLL_INTERVAL_MS = 1000;
 const METRICS_INTERVAL_MS = 5000;
-const REQUEST_TIMEOUT_MS = 5000;
 /** The figures cover this period, or the last MIN_BLOCK_COUNT blocks if those take longer. */
 const BLOCK_WINDOW_MS = 40_000;
 const MIN_BLOCK_COUNT = 100;
-const TOKEN_KEY = "saltmarsh-access-token";
 
 /** @type {import("./render.js").Status | undefined} */
 let status;
@@ -28,36 +28,6 @@ let blocks = [];
 let previousResources;
 /** @type {Map<string, {updatedAtMs?: number, hasFailed: boolean}>} */
 const sources = new Map();
-
-class HttpError extends Error {
-  /** @param {number} status @param {string} message */
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
-}
-
-/** @param {string} path */
-async function fetchText(path) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const response = await fetch(path, {
-    headers: token ? { authorization: `Bearer ${token}` } : {},
-    cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (!response.ok) {
-    // A proxy's error page is not JSON.
-    const body = await response.json().catch(() => undefined);
-    const message = body?.message ?? `The request failed with HTTP status ${response.status}.`;
-    throw new HttpError(response.status, message);
-  }
-  return response.text();
-}
-
-/** @param {string} path */
-async function fetchJson(path) {
-  return JSON.parse(await fetchText(path));
-}
 
 /**
  * Returns the sum of all series of the metric `name` in the OpenMetrics `text`.
@@ -105,7 +75,7 @@ async function refreshStatus() {
   const readiness = risk && status.readiness === "ready" ? "quorum_at_risk" : status.readiness;
   renderReadiness(readiness, [status.reason, risk]);
   getElement("dashboard").hidden = false;
-  getElement("sign-in").hidden = true;
+  if (sessionStorage.getItem(TOKEN_KEY)) getElement("sign-in").hidden = true;
 }
 
 async function refreshValidators() {
@@ -189,6 +159,7 @@ function renderAges() {
   renderStaleness("blocks", describeStaleness("blocks") ?? stallReason);
 }
 
+getElement("lookup").addEventListener("submit", submitLookup);
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (getElement("token"));

@@ -1,0 +1,145 @@
+//! The reference index: the blocks that may contain a transfer with a given reference.
+//! `docs/feed.md` specifies the format.
+//!
+//! A file is an immutable sorted run, derived from an aligned range of blocks. Sixteen runs of one
+//! level are merged into one of the next. A read that finds damage removes the file, so losing any
+//! file costs time and never changes an answer.
+
+mod build;
+mod pages;
+
+use std::ops::Range;
+
+use saltmarsh_types::{Height, Reference};
+
+use self::pages::RunFile;
+use super::BlockStore;
+use crate::{Result, StorageError};
+
+pub(crate) const DIRECTORY: &str = "reference-index";
+const LEVEL_COUNT: u32 = 4;
+const FAN_OUT_BITS: u32 = 4;
+/// The reference index grows by this many blocks at a time.
+pub const REFERENCE_RUN_BLOCKS: u64 = 32;
+/// A lookup reads one block in vain per 69 billion stored references.
+const FINGERPRINT_BITS: u32 = 36;
+
+/// The blocks of one file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Run {
+    /// A multiple of the number of blocks.
+    first_height: u64,
+    level: u32,
+}
+
+impl Run {
+    /// Returns the run of `level` that contains `height`.
+    fn from_height(height: u64, level: u32) -> Self {
+        let block_count = REFERENCE_RUN_BLOCKS << (FAN_OUT_BITS * level);
+        Self {
+            first_height: height - height % block_count,
+            level,
+        }
+    }
+
+    /// Returns the runs that contain `height`, largest first.
+    fn list_containing(height: u64) -> impl Iterator<Item = Self> {
+        (0..LEVEL_COUNT)
+            .rev()
+            .map(move |level| Self::from_height(height, level))
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let first_height = name.split_once('-')?.0.parse().ok()?;
+        Self::list_containing(first_height).find(|run| run.format_name() == name)
+    }
+
+    fn format_name(self) -> String {
+        format!("{:012}-{}.index", self.first_height, self.level)
+    }
+
+    fn get_path(self) -> String {
+        format!("{DIRECTORY}/{}", self.format_name())
+    }
+
+    fn offset_bits(self) -> u32 {
+        REFERENCE_RUN_BLOCKS.ilog2() + FAN_OUT_BITS * self.level
+    }
+
+    fn heights(self) -> Range<u64> {
+        self.first_height..self.first_height.saturating_add(1 << self.offset_bits())
+    }
+
+    fn encode_entry(self, fingerprint: u64, height: u64) -> u64 {
+        fingerprint << self.offset_bits() | (height - self.first_height)
+    }
+
+    /// Returns the fingerprint and the height of `entry`.
+    fn decode_entry(self, entry: u64) -> (u64, u64) {
+        let bit_count = self.offset_bits();
+        (
+            entry >> bit_count,
+            self.first_height + entry % (1 << bit_count),
+        )
+    }
+}
+
+enum RunError {
+    /// A file or block is missing or damaged, or the caller cancelled the work.
+    Unavailable,
+    Storage(StorageError),
+}
+
+impl From<StorageError> for RunError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+fn convert_to_option<T>(result: Result<T, RunError>) -> Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(RunError::Unavailable) => Ok(None),
+        Err(RunError::Storage(error)) => Err(error),
+    }
+}
+
+fn compute_fingerprint(reference: Reference) -> u64 {
+    let digest = saltmarsh_crypto::hash_bytes(reference.0.as_bytes());
+    u64::from_be_bytes(std::array::from_fn(|index| digest.0[index])) >> (64 - FINGERPRINT_BITS)
+}
+
+/// The result of searching one index file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReferenceCandidates {
+    /// Ascending. Includes each block of the searched range that has the reference, and rarely another.
+    pub heights: Vec<Height>,
+    /// The exclusive end of the searched range.
+    pub end_height: Height,
+}
+
+impl BlockStore {
+    /// Searches the blocks from `from_height` to the end of the largest intact index file that
+    /// covers it. Returns `None` if there is no such file.
+    pub fn find_reference_candidates(
+        &self,
+        reference: Reference,
+        from_height: Height,
+    ) -> Result<Option<ReferenceCandidates>> {
+        let fingerprint = compute_fingerprint(reference);
+        for run in Run::list_containing(from_height.0) {
+            let end_height = run.heights().end;
+            let range = run.encode_entry(fingerprint, from_height.0)
+                ..=run.encode_entry(fingerprint, end_height - 1);
+            let result = RunFile::open(self, run).and_then(|file| file.find_entries(range));
+            if let Some(entries) = convert_to_option(result)? {
+                let heights = entries.into_iter().map(|entry| run.decode_entry(entry).1);
+                return Ok(Some(ReferenceCandidates {
+                    heights: heights.map(Height).collect(),
+                    end_height: Height(end_height),
+                }));
+            }
+        }
+        Ok(None)
+    }
+}

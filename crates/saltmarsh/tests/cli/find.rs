@@ -1,0 +1,63 @@
+//! `saltmarsh find`.
+
+use crate::support::{Network, wait_until};
+
+const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
+const OTHER_UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f002";
+
+fn pay_reference(network: &Network, reference: &str, amount: u64, expected_code: i32) {
+    let arguments = format!("transfer --from 0 --to 300 --amount {amount} --reference {reference}");
+    network
+        .run_command(&arguments)
+        .assert_result(expected_code, "");
+}
+
+#[test]
+fn finds_and_proves_settled_and_rejected_transfers() {
+    let network = Network::start(4);
+    network
+        .run_command(&format!("find {UETR} --proof found.bin"))
+        .assert_result(7, ": 0");
+    assert!(!network.get_path("found.bin").exists());
+    pay_reference(&network, UETR, 1250, 0);
+    pay_reference(&network, OTHER_UETR, u64::MAX, 3);
+    network
+        .run_command(&format!("find {} --proof found.bin", UETR.to_uppercase()))
+        .assert_result(0, "12.50 EUR from account 0 to account 300");
+    network
+        .run_command("verify found.bin --genesis genesis.json")
+        .assert_result(0, UETR);
+    let report = network
+        .run_command(&format!("find {OTHER_UETR} --json"))
+        .parse_json(3);
+    assert_eq!(report["entries"][0]["outcome"], "insufficient_funds");
+    assert_eq!(report["entries"].as_array().unwrap().len(), 1);
+
+    let rows = "payer,payee,amount,EndToEndId\n0,301,7.00,E2E-0001\n";
+    std::fs::write(network.get_path("rows.csv"), rows).unwrap();
+    network
+        .run_command("transfer --file rows.csv")
+        .assert_result(0, "");
+    for command in ["find E2E-0001", "feed --reference E2E-0001"] {
+        let output = network.run_command(command);
+        output.assert_result(0, "to account 301");
+        assert!(!output.stdout.contains("account 300"));
+    }
+}
+
+#[test]
+fn never_reports_a_pruned_transfer_as_absent() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.node_config.storage.max_payload_bytes = Some(0);
+    });
+    network.start_validators();
+    pay_reference(&network, UETR, 1, 0);
+    wait_until(|| network.run_command(&format!("find {UETR}")).exit_code != 0);
+    network
+        .run_command(&format!("find {UETR}"))
+        .assert_result(1, "pruned");
+    pay_reference(&network, OTHER_UETR, 2, 0);
+    let report = network.get_json(&format!("find {OTHER_UETR}"));
+    assert_eq!(report["entries"][0]["amount"], "2");
+}
