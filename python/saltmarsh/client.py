@@ -16,6 +16,8 @@ from .models import (
     Execution,
     FeedEntry,
     FilePath,
+    FoundTransfers,
+    Institution,
     ParticipantRecord,
     Proof,
     ProofContents,
@@ -47,7 +49,9 @@ class Feed(Iterator[FeedEntry]):
     Iteration waits through outages. An exception loses no entry: iteration continues at `cursor`.
     """
 
-    def __init__(self, cursor: str, fetch_page: Callable[[str, bool], tuple[str, str]]) -> None:
+    def __init__(
+        self, cursor: str, fetch_page: Callable[[str, bool], tuple[list[FeedEntry], str]]
+    ) -> None:
         self._fetch_page = fetch_page
         self._next_cursor = cursor
         self._entries: deque[FeedEntry] = deque()
@@ -76,7 +80,7 @@ class Feed(Iterator[FeedEntry]):
 
     def _fill_buffer(self, should_wait: bool) -> None:
         entries, next_cursor = self._fetch_page(self._next_cursor, should_wait)
-        self._entries, self._next_cursor = deque(decode_json(list[FeedEntry], entries)), next_cursor
+        self._entries, self._next_cursor = deque(entries), next_cursor
 
 
 def _build_claim(subject: Receipt | FeedEntry | Execution | Batch) -> dict[str, object]:
@@ -124,6 +128,20 @@ class Client:
 
     def get_balance(self, account: int) -> int:
         return self.get_account(account).balance
+
+    def get_owner(self, account: int) -> Institution:
+        """Return the owner of any participant's account, as genesis or f + 1 validators state."""
+        return decode_json(Institution, self._native.get_owner(account))
+
+    def confirm_payee(self, account: int, institution: str | int) -> None:
+        """Raise `PayeeError` unless `institution` is the name or number of the account's owner."""
+        self._native.confirm_payee(account, str(institution))
+
+    def find_transfers(self, reference: UUID | str) -> FoundTransfers:
+        """Return the final transfers with a UUID or text `reference` that the token may see."""
+        entries, fields, from_height, to_height = self._native.find_transfers(reference)
+        proof = Proof(fields[0], decode_json(ProofContents, fields[1])) if fields else None
+        return FoundTransfers(entries, proof, from_height, to_height)
 
     def get_participant(self, participant: int) -> ParticipantRecord:
         return decode_json(ParticipantRecord, self._native.get_participant(participant))
@@ -193,6 +211,7 @@ class Client:
         cursor: str = "0:0",
         participant: int | None = None,
         account: int | None = None,
+        reference: UUID | str | None = None,
         include_rejected: bool = False,
         confirm_completeness: bool = False,
     ) -> Feed:
@@ -203,5 +222,7 @@ class Client:
         options = (participant, account, include_rejected, confirm_completeness)
         return Feed(
             cursor,
-            lambda cursor, should_wait: self._native.read_feed_page(cursor, options, should_wait),
+            lambda cursor, should_wait: self._native.read_feed_page(
+                cursor, options, reference, should_wait
+            ),
         )

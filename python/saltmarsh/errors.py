@@ -25,6 +25,10 @@ class RequestError(SaltmarshError):
     """A read failed. No batch was sent."""
 
 
+class PayeeError(RequestError):
+    """The account does not exist, or another institution owns it. Nothing was sent."""
+
+
 class InvalidProofError(SaltmarshError):
     """A proof or transition chain does not verify against the trust anchor."""
 

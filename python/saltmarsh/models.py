@@ -93,6 +93,14 @@ class Account:
 
 
 @dataclass(slots=True)
+class Institution:
+    """The participant that owns an account."""
+
+    participant: int
+    name: str
+
+
+@dataclass(slots=True)
 class AccountRange:
     first_account: int
     account_count: int
@@ -215,3 +223,16 @@ class Proof:
 
     encoding: bytes
     contents: ProofContents
+
+
+@dataclass(slots=True)
+class FoundTransfers:
+    """The settled and rejected transfers with one reference in a range of blocks, and their proof.
+
+    Any participant can use any reference, so check the signer, the accounts and the amount.
+    """
+
+    entries: list[FeedEntry]
+    proof: Proof | None
+    from_height: int
+    to_height: int

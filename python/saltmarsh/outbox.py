@@ -60,17 +60,21 @@ class Outbox:
         self._request_ids = itertools.count(len(self._futures))
         self._loop.add_reader(native.fileno(), self._complete_futures)
 
-    async def send_payment(self, transfer: Transfer) -> PaymentReceipt:
+    async def send_payment(
+        self, transfer: Transfer, *, payee_institution: str | int | None = None
+    ) -> PaymentReceipt:
         """Pay `transfer` unless its reference is paid, and return the verified result.
 
         Repeating a call is safe after every error. Cancelling it does not cancel the payment.
+        With `payee_institution`, `Client.confirm_payee` must succeed first.
         """
         if self._is_closed:
             raise OutboxError("the outbox is closed", "closed")
         if asyncio.get_running_loop() is not self._loop:
             raise RuntimeError("the outbox belongs to another event loop")
         request_id = next(self._request_ids)
-        self._native.start_payment(request_id, transfer)
+        institution = None if payee_institution is None else str(payee_institution)
+        self._native.start_payment(request_id, transfer, institution)
         self._futures[request_id] = self._loop.create_future()
         return await self._futures[request_id]
 

@@ -33,8 +33,15 @@ class Participant:
         batch_id = self.client.generate_batch_id() if batch_id is None else batch_id
         return Batch(self._native.sign_transfers(str(batch_id), transfers))
 
-    def send_transfer(self, transfer: Transfer) -> Receipt:
-        """Submit one transfer and wait until it is final. Check the receipt's outcome."""
+    def send_transfer(
+        self, transfer: Transfer, *, payee_institution: str | int | None = None
+    ) -> Receipt:
+        """Submit one transfer and wait until it is final. Check the receipt's outcome.
+
+        With `payee_institution`, `Client.confirm_payee` must succeed first.
+        """
+        if payee_institution is not None:
+            self.client.confirm_payee(transfer.payee, payee_institution)
         try:
             return self.send_transfers([transfer])[0]
         except IncompleteError as error:

@@ -10,14 +10,23 @@ use saltmarsh_client::api::report::ProofReport;
 use saltmarsh_client::api::{BatchQuery, ClaimRequest};
 use saltmarsh_client::types::Encode;
 use saltmarsh_client::{
-    AccountId, BatchKey, ClientOptions, FeedOptions, Height, ParticipantId, read_genesis,
+    AccountId, BatchKey, CheckedProof, ClientOptions, FeedOptions, Height, ParticipantId,
+    read_genesis,
 };
 
-use crate::convert::{build_value_error, decode_batch, format_json, parse_argument, parse_json};
+use crate::convert::{
+    build_value_error, decode_batch, extract_reference, format_json, parse_argument, parse_json,
+};
 use crate::error::build_config_error;
 use crate::executor::Executor;
+use crate::feed::convert_entries;
 
 const MAX_TIMEOUT_S: f64 = 1e9;
+
+/// The proof file and its report.
+type ProofFields = (Vec<u8>, String);
+/// The fields of `FoundTransfers`.
+type FoundFields<'py> = (Vec<Bound<'py, PyAny>>, Option<ProofFields>, u64, u64);
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Client {
@@ -167,14 +176,11 @@ impl Client {
             .map(format_json)
     }
 
-    /// Returns the proof file and its report.
-    fn get_proof(&self, py: Python<'_>, claims: &str) -> PyResult<(Vec<u8>, String)> {
+    fn get_proof(&self, py: Python<'_>, claims: &str) -> PyResult<ProofFields> {
         let claims: Vec<ClaimRequest> = parse_json("claims", claims)?;
-        let proof = self.executor.block_on(py, self.inner.get_proof(&claims))?;
-        Ok((
-            proof.file.into(),
-            format_json(ProofReport::new(&proof.contents)),
-        ))
+        self.executor
+            .block_on(py, self.inner.get_proof(&claims))
+            .map(convert_proof)
     }
 
     fn export_chain(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
@@ -184,23 +190,60 @@ impl Client {
             .to_bytes())
     }
 
-    /// `filter` has the fields of `FeedOptions` after `cursor`. Returns the entries and the next cursor.
-    fn read_feed_page(
+    fn get_owner(&self, py: Python<'_>, account: u32) -> PyResult<String> {
+        self.executor
+            .block_on(py, self.inner.get_owner(AccountId(account)))
+            .map(format_json)
+    }
+
+    fn confirm_payee(&self, py: Python<'_>, account: u32, institution: &str) -> PyResult<()> {
+        self.executor.block_on(
+            py,
+            self.inner.confirm_payee(AccountId(account), institution),
+        )
+    }
+
+    fn find_transfers<'py>(&self, reference: &Bound<'py, PyAny>) -> PyResult<FoundFields<'py>> {
+        let request = self
+            .inner
+            .find_transfers(extract_reference(reference, "reference")?);
+        let found = self.executor.block_on(reference.py(), request)?;
+        Ok((
+            convert_entries(reference.py(), &found.entries)?,
+            found.proof.map(convert_proof),
+            found.from_height.0,
+            found.to_height.0,
+        ))
+    }
+
+    /// `filter` has the other fields of `FeedOptions`. Returns the entries and the next cursor.
+    fn read_feed_page<'py>(
         &self,
-        py: Python<'_>,
+        py: Python<'py>,
         cursor: &str,
         filter: (Option<u32>, Option<u32>, bool, bool),
+        reference: Option<&Bound<'py, PyAny>>,
         should_wait: bool,
-    ) -> PyResult<(String, String)> {
+    ) -> PyResult<(Vec<Bound<'py, PyAny>>, String)> {
         let (participant, account, include_rejected, confirm_completeness) = filter;
         let mut feed = self.inner.open_feed(FeedOptions {
             cursor: parse_argument("cursor", cursor)?,
             participant: participant.map(ParticipantId),
             account: account.map(AccountId),
+            reference: reference
+                .map(|value| extract_reference(value, "reference"))
+                .transpose()?,
             include_rejected,
             confirm_completeness,
         });
         let entries = self.executor.block_on(py, feed.next_page(should_wait))?;
-        Ok((format_json(entries), feed.cursor().to_string()))
+        Ok((convert_entries(py, &entries)?, feed.cursor().to_string()))
     }
+}
+
+fn convert_proof(proof: CheckedProof) -> ProofFields {
+    (
+        proof.file.into(),
+        format_json(ProofReport::new(&proof.contents)),
+    )
 }

@@ -40,6 +40,13 @@ impl IntoException for ClientError {
             Self::Timeout { .. } => "timeout",
             Self::Unconfirmed { .. } => "unconfirmed",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
+            Self::TooManyMatches(_) => "too_many_matches",
+            Self::UnknownAccount(_) => {
+                return build_exception("PayeeError", "account_not_found", self, None);
+            }
+            Self::PayeeMismatch { .. } => {
+                return build_exception("PayeeError", "payee_mismatch", self, None);
+            }
         };
         build_exception("RequestError", code, &self, None)
     }

@@ -5,6 +5,7 @@ mod client;
 mod convert;
 mod error;
 mod executor;
+mod feed;
 mod offline;
 mod outbox;
 mod participant;

@@ -130,12 +130,19 @@ impl Outbox {
         self.queue.reader.as_raw_fd()
     }
 
-    fn start_payment(&self, request_id: u64, transfer: &Bound<'_, PyAny>) -> PyResult<()> {
+    fn start_payment(
+        &self,
+        request_id: u64,
+        transfer: &Bound<'_, PyAny>,
+        payee_institution: Option<String>,
+    ) -> PyResult<()> {
         let (outbox, payment) = (self.inner.clone(), extract_payment(transfer)?);
-        self.spawn_request(
-            request_id,
-            async move { outbox.send_payment(payment).await },
-        )
+        self.spawn_request(request_id, async move {
+            match payee_institution {
+                Some(institution) => outbox.send_payment_to(payment, &institution).await,
+                None => outbox.send_payment(payment).await,
+            }
+        })
     }
 
     /// The request ID of each payment is its index.

@@ -12,7 +12,12 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { launchBrowser } from "./browser.js";
 
 const TIMEOUT_MS = 60_000;
-const TOKEN_SCOPES = { operator: '"operator"', participant: "{ participant = 0 }", payee: "{ participant = 1 }", other: "{ participant = 2 }" };
+const TOKEN_SCOPES = {
+  operator: '"operator"',
+  participant: "{ participant = 0 }",
+  payee: "{ participant = 1 }",
+  other: "{ participant = 2 }",
+};
 const directory = mkdtempSync(join(tmpdir(), "saltmarsh-status-page-"));
 const validators = new Map();
 let browser, page, pageErrors, url;

@@ -18,6 +18,34 @@ pub struct AccountResponse {
     pub finalized_height: Height,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct OwnersQuery {
+    pub first_account: AccountId,
+    /// Inclusive; by default `first_account`. It must exist.
+    pub last_account: Option<AccountId>,
+    pub min_height: Option<Height>,
+}
+
+/// Consecutive accounts, and the institution that owns them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct OwnerRange {
+    pub first_account: AccountId,
+    pub account_count: u32,
+    pub owner: ParticipantId,
+    pub name: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct OwnersResponse {
+    /// The first 10,000 ranges of the requested accounts. They never change.
+    pub ranges: Vec<OwnerRange>,
+    pub finalized_height: Height,
+}
+
 /// Consecutive accounts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -16,6 +16,8 @@ pub const BATCH: &str = "/v1/batches/{participant}/{batch_id}";
 pub const ACCOUNT: &str = "/v1/accounts/{account}";
 /// `StatementQuery`; returns `StatementResponse` or CSV.
 pub const STATEMENT: &str = "/v1/accounts/{account}/statement";
+/// `OwnersQuery`; returns `OwnersResponse`.
+pub const OWNERS: &str = "/v1/owners";
 /// Returns `ParticipantResponse`.
 pub const PARTICIPANT: &str = "/v1/participants/{participant}";
 /// Returns `ReferenceLogResponse`.
@@ -58,7 +60,7 @@ pub const BALANCE_PROOF: &str = "/v1/proofs/balances/{account}";
 pub const BUNDLE_PROOF: &str = "/v1/proofs";
 /// Returns `EvidenceResponse`.
 pub const EVIDENCE: &str = "/v1/evidence";
-/// `FeedQuery`; returns `FeedPage`.
+/// `FeedQuery`; returns `FeedPage`, or `ProvenFeedPage` if `Accept` is the binary content type.
 pub const FEED: &str = "/v1/feed";
 /// `FeedQuery`; returns server-sent events whose data is a `FeedPage` and whose ID is its
 /// `next_cursor`. A `Last-Event-ID` request header overrides `cursor`.

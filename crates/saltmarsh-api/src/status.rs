@@ -95,9 +95,6 @@ pub struct StatusResponse {
     /// The SHA-256 digest of each voting and transport public key whose secret key the validator has.
     #[serde(default)]
     pub key_digests: Option<Vec<Digest>>,
-    /// The validator has pruned the payloads below this height.
-    #[serde(default)]
-    pub prune_height: Height,
 }
 
 /// A block, and when it became final on this validator.

@@ -1,8 +1,12 @@
-//! Times `send_transfers` and the feed. Arguments: a devnet's `client.toml`, and a transfer count.
+//! Times `send_transfers`, the feed, and searches for references of random blocks.
+//!
+//! Arguments: a devnet's `client.toml`, and a transfer count.
 
 use std::time::Instant;
 
-use saltmarsh_client::{AccountId, FeedOptions, Participant, Transfer};
+use saltmarsh_client::{AccountId, Cursor, FeedOptions, Height, Participant, Reference, Transfer};
+
+const SEARCH_COUNT: usize = 100;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -17,7 +21,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             payer: AccountId(index % 250),
             payee: AccountId(index % 1000),
             amount: 1,
-            reference: None,
+            reference: Some(Reference(uuid::Uuid::from_u128(rand::random()))),
         })
         .collect();
 
@@ -44,5 +48,29 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         assert_eq!(feed.next_entry().await?.amount, 1);
     }
     println!("feed: {:.3} s", started_at.elapsed().as_secs_f64());
+
+    let mut durations = Vec::new();
+    for _ in 0..SEARCH_COUNT {
+        let mut feed = bank.client().open_feed(FeedOptions {
+            cursor: Cursor::from_height(Height(rand::random_range(0..=cursor.height.0))),
+            ..FeedOptions::default()
+        });
+        if let Some(reference) = feed.next_entry().await?.reference {
+            let started_at = Instant::now();
+            assert!(
+                bank.client()
+                    .find_transfers(reference)
+                    .await?
+                    .has_settled_entry()
+            );
+            durations.push(started_at.elapsed());
+        }
+    }
+    durations.sort();
+    let (median, maximum) = (
+        durations[durations.len() / 2],
+        durations[durations.len() - 1],
+    );
+    println!("find: median {median:.1?}, maximum {maximum:.1?}");
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_types::{Genesis, Height, TokenBucket, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
@@ -14,6 +14,7 @@ use crate::chain_time::ChainTime;
 use crate::dispatch::Dispatch;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
+use crate::owners::OwnerDirectory;
 use crate::{ClientOptions, ConfigError, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -31,6 +32,9 @@ pub(crate) struct SharedState {
     pub finality: Finality,
     pub chain_time: ChainTime,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
+    pub owners: RwLock<OwnerDirectory>,
+    /// Held while `owners` is being extended.
+    pub owner_update_lock: tokio::sync::Mutex<()>,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -42,6 +46,8 @@ impl Client {
             dispatch: Dispatch::new(genesis.validator_set(), &options)?,
             finality: Finality::new(genesis.clone()),
             chain_time: ChainTime::default(),
+            owners: OwnerDirectory::from_genesis(&genesis).into(),
+            owner_update_lock: Default::default(),
             genesis,
             options,
             read_hedge_limiter: Mutex::new(TokenBucket::new(READ_HEDGE_LIMIT)),

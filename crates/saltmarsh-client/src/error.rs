@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use saltmarsh_api::files::FileError;
 use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS};
-use saltmarsh_types::{BatchKey, DecodeError, Height, Outcome, Reference, ValidatorId};
+use saltmarsh_types::{AccountId, BatchKey, DecodeError, Height, Outcome, Reference, ValidatorId};
+
+use crate::Institution;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -74,6 +76,14 @@ pub enum ClientError {
         "more than {MAX_BUNDLE_CLAIMS} transfers have reference {0}; read them from the feed with that filter"
     )]
     TooManyMatches(Reference),
+    #[error("account {0} does not exist")]
+    UnknownAccount(AccountId),
+    #[error("account {account} belongs to participant {} ({:?}), not to {expected:?}", owner.participant, owner.name)]
+    PayeeMismatch {
+        account: AccountId,
+        owner: Institution,
+        expected: String,
+    },
 }
 
 impl ClientError {

@@ -8,10 +8,10 @@ use saltmarsh_api::{
     BINARY_CONTENT_TYPE, ClaimRequest, Cursor, FeedEntry, FeedPage, FeedQuery, MAX_PAGE_ENTRIES,
     ProvenFeedPage, paths,
 };
+use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
     AccountId, ClaimedReceipts, Height, ParticipantId, Reference, VerifiedReceipt,
 };
-use saltmarsh_dispatch::Failure;
 
 use crate::hedge::ReadPolicy;
 use crate::participant_filter::ParticipantFilter;
@@ -241,9 +241,7 @@ async fn verify_page(
 ) -> Result<FeedPage, ClientError> {
     let (mut entries, finalized_height) = (Vec::new(), claims.certified_height);
     if !claims.blocks.is_empty() {
-        let finalization = client
-            .get_finalization(finalized_height, response, false)
-            .await?;
+        let finalization = client.get_finalization(finalized_height, response).await?;
         let proof = if finalization.header().height == finalized_height {
             let result = finalization.verify_claims(&claims);
             result.map_err(|error| response.build_error(error))?

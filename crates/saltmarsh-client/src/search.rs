@@ -39,8 +39,8 @@ impl Client {
     ) -> Result<FoundTransfers, ClientError> {
         let mut found = match self.search_blocks(reference, Height(0)).await {
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                let prune_height = self.get_status().await?.prune_height;
-                let found = self.search_blocks(reference, prune_height).await?;
+                let from_height = self.get_status().await?.first_available_height;
+                let found = self.search_blocks(reference, from_height).await?;
                 found.has_settled_entry().then_some(found).ok_or(error)?
             }
             result => result?,

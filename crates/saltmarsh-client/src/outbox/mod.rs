@@ -161,6 +161,19 @@ impl Outbox {
         }
     }
 
+    /// Like [`Self::send_payment`], after [`Client::confirm_payee`](crate::Client::confirm_payee).
+    pub async fn send_payment_to(
+        &self,
+        payment: Payment,
+        payee_institution: &str,
+    ) -> PaymentResult {
+        let client = &self.0.sender.client;
+        client
+            .confirm_payee(payment.payee, payee_institution)
+            .await?;
+        self.send_payment(payment).await
+    }
+
     /// Pays any number of `payments` in bounded memory, and yields their results in order. Each
     /// [`PAYMENTS_PER_BATCH`] share a batch, and batches execute in any order.
     pub fn send_payments(

@@ -201,3 +201,18 @@ async fn ignores_a_valid_proof_of_another_transfer_and_a_false_not_found() {
         assert_eq!(keys, [batch.key()], "{behavior:?}");
     }
 }
+
+#[tokio::test]
+async fn outvotes_a_false_owner_and_caches_the_true_one() {
+    let fixture = Fixture::start_near_first().await;
+    let (client, account) = (&fixture.client, AccountId(999_999));
+    fixture.network.set_behavior([0], Behavior::FalseOwner);
+    let error = client.confirm_payee(account, "Bank 99").await.unwrap_err();
+    assert!(
+        matches!(error, ClientError::PayeeMismatch { .. }),
+        "{error}"
+    );
+    fixture.network.set_behavior(0..4, Behavior::Reset);
+    client.confirm_payee(account, "Bank 98").await.unwrap();
+    client.confirm_payee(AccountId(0), "0").await.unwrap();
+}

@@ -11,7 +11,7 @@ use reqwest::{Certificate, Version};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_api::{ErrorCode, FeedPage, Readiness, paths};
+use saltmarsh_api::{ErrorCode, FeedPage, OwnersResponse, Readiness, paths};
 use saltmarsh_devnet::{Endpoints, PortReservation};
 use saltmarsh_node::{AccessScope, AccessTokens, ApiConfig};
 use saltmarsh_types::ParticipantId;
@@ -175,6 +175,40 @@ async fn participant_sees_only_its_own_data() {
         payee.build_get(paths::METRICS, &[]),
     ] {
         expect_error(request, ErrorCode::Forbidden).await;
+    }
+}
+
+#[tokio::test]
+async fn participant_sees_the_owner_of_any_account() {
+    use crate::feed::build_query;
+
+    let cluster = start_protected_validator(|_| {}).await;
+    let endpoint = build_participant(&cluster, 2);
+    let build_request = |query| build_query(&endpoint, paths::OWNERS, query);
+    for (query, expected) in [
+        ("first_account=10", &[(10, 1, 1)][..]),
+        (
+            "first_account=9&last_account=21",
+            &[(9, 1, 0), (10, 10, 1), (20, 2, 2)],
+        ),
+    ] {
+        let response: OwnersResponse = fetch_json(build_request(query)).await;
+        let participants = &cluster.network.genesis.fields().participants;
+        let actual = response.ranges.iter().map(|range| {
+            assert_eq!(range.name, participants[range.owner.0 as usize].name);
+            (range.first_account.0, range.account_count, range.owner.0)
+        });
+        assert_eq!(Vec::from_iter(actual), expected);
+    }
+    for (query, expected_code) in [
+        ("first_account=30", ErrorCode::AccountNotFound),
+        (
+            "first_account=0&last_account=4294967295",
+            ErrorCode::AccountNotFound,
+        ),
+        ("first_account=2&last_account=1", ErrorCode::InvalidRequest),
+    ] {
+        expect_error(build_request(query), expected_code).await;
     }
 }
 

@@ -16,6 +16,7 @@ mod import_journals;
 mod issuance;
 mod key;
 mod node;
+mod owner;
 mod participant;
 mod proof;
 mod statement;
@@ -45,6 +46,8 @@ pub enum Command {
     ImportJournals(import_journals::Arguments),
     /// Show an account's balance
     Balance(balance::Arguments),
+    /// Show the institution that owns an account
+    Owner(owner::Arguments),
     /// Show the status and outcomes of a batch
     Batch(batch::Arguments),
     /// Find the transfers with a reference, and prove them
@@ -94,6 +97,7 @@ impl Command {
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
             Self::ImportJournals(arguments) => run_async(import_journals::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
+            Self::Owner(arguments) => run_async(owner::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),
             Self::Find(arguments) => run_async(find::run_command(arguments)),
             Self::Feed(arguments) => run_async(feed::run_command(arguments)),

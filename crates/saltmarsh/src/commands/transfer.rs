@@ -44,6 +44,9 @@ pub struct Arguments {
         required_unless_present = "file"
     )]
     to: Option<AccountId>,
+    /// Send nothing unless the participant with this name or number owns the payee account
+    #[arg(long, value_name = "NAME_OR_NUMBER", conflicts_with = "file")]
+    payee_institution: Option<String>,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
@@ -54,6 +57,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let Arguments {
         from,
         to,
+        payee_institution,
         payment,
         payment_file,
     } = arguments;
@@ -69,7 +73,9 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
             .await;
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
-    payment.send_transfer(payer, payee).await
+    payment
+        .send_transfer(payer, payee, payee_institution.as_deref())
+        .await
 }
 
 /// Gives `text` the reference that it has in a payment file.
@@ -128,8 +134,17 @@ pub struct PaymentArguments {
 }
 
 impl PaymentArguments {
-    pub async fn send_transfer(self, payer: AccountId, payee: AccountId) -> Result<ExitCode> {
+    pub async fn send_transfer(
+        self,
+        payer: AccountId,
+        payee: AccountId,
+        payee_institution: Option<&str>,
+    ) -> Result<ExitCode> {
         let participant = self.connection.build_participant()?;
+        if let Some(expected) = payee_institution {
+            let confirmation = participant.client().confirm_payee(payee, expected);
+            confirmation.await.map_err(SubmitError::NotSent)?;
+        }
         let transfer = Transfer {
             payer,
             payee,

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use saltmarsh_client::Participant;
+use saltmarsh_client::{OwnerDirectory, Participant};
 use saltmarsh_types::{Digest, ParticipantId};
 
 use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::build_error_reporter;
+use super::columns::RoleResolver;
 use super::draft::Draft;
 use super::file::PaymentFile;
 use super::input::{LedgerFacts, parse_payments};
@@ -120,14 +121,20 @@ impl FileArguments {
         let ranges = owner.accounts.iter().map(|range| {
             range.first_account.0..range.first_account.0.saturating_add(range.account_count)
         });
+        let format = build_amount_format(participant, &mapping);
+        // Invalid bytes become U+FFFD, which no account, amount or reference accepts.
+        let text = mapping.get_encoding()?.decode(&contents).0;
+        let owners =
+            match RoleResolver::new(&mapping, format).has_column(&text, &Role::PayeeInstitution) {
+                true => client.get_owner_directory().await?,
+                false => OwnerDirectory::default(),
+            };
         let ledger = LedgerFacts {
+            owners,
             owned_accounts: ranges.filter(|range| !range.is_empty()).collect(),
             account_count: supply.account_count,
             time: jiff::Timestamp::from_millisecond(current_id.timestamp_ms().try_into()?)?,
         };
-        let format = build_amount_format(participant, &mapping);
-        // Invalid bytes become U+FFFD, which no account, amount or reference accepts.
-        let text = mapping.get_encoding()?.decode(&contents).0;
         let file = parse_payments(&text, format, &mapping, &ledger, build_error_reporter())
             .map_err(|error| append_draft(error, &contents, &mapping, format))?;
         self.check_expectations(&file, format, participant)?;

@@ -50,10 +50,19 @@ impl<'a> RoleResolver<'a> {
         })
     }
 
+    /// Whether the header of `text` has a column with `role`.
+    pub fn has_column(&self, text: &str, role: &Role) -> bool {
+        let columns = self
+            .find_header(text)
+            .and_then(|table| self.resolve_roles(&table).ok());
+        columns.is_some_and(|columns| columns.iter().any(|column| column.1 == *role))
+    }
+
     fn find_standard_role(&self, normalized_name: &str) -> Option<Role> {
         Some(match normalized_name {
             "PAYER" | "PAYERACCOUNT" | "FROM" | "FROMACCOUNT" => Role::Payer,
             "PAYEE" | "PAYEEACCOUNT" | "TO" | "TOACCOUNT" => Role::Payee,
+            "PAYEEINSTITUTION" => Role::PayeeInstitution,
             "AMOUNT" => Role::Amount,
             name if find_amount_unit(name, &self.format).is_some() => Role::Amount,
             "ENDTOENDID" | "UETR" | "REFERENCE" | "PAYMENTREFERENCE" | "REF" => Role::Reference,

@@ -21,6 +21,7 @@ const MAX_TITLE_COUNT: usize = 100;
 const COLUMNS_HELP: &str = r#"
 [columns]
 # "payer", "payee", "amount": one column each
+# "payee_institution": must be the name or number of the payee account's owner
 # "reference": identifies one payment and never recurs. A reference is paid once.
 # "reference_part": the reference is unique only together with this column
 # "currency", "execution_date": must be the network's currency, and not in the future

@@ -3,6 +3,7 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rangemap::RangeSet;
+use saltmarsh_client::OwnerDirectory;
 
 use super::amount::AmountFormat;
 use super::columns::{Columns, RoleResolver, find_amount_unit};
@@ -20,6 +21,8 @@ const MAX_ROWS: usize = 5_000_000;
 pub struct LedgerFacts {
     pub owned_accounts: RangeSet<u32>,
     pub account_count: u32,
+    /// Empty unless the file names payees' institutions.
+    pub owners: OwnerDirectory,
     pub time: jiff::Timestamp,
 }
 

@@ -29,11 +29,13 @@ pub struct Mapping {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(
     rename_all = "snake_case",
-    expecting = "expected \"payer\", \"payee\", \"amount\", \"reference\", \"reference_part\", \"currency\", \"execution_date\", \"total\", \"ignore\" or a table with the lists pay and skip"
+    expecting = "expected \"payer\", \"payee\", \"payee_institution\", \"amount\", \"reference\", \"reference_part\", \"currency\", \"execution_date\", \"total\", \"ignore\" or a table with the lists pay and skip"
 )]
 pub enum Role {
     Payer,
     Payee,
+    /// Empty, or the name or number of the participant that owns the payee account.
+    PayeeInstitution,
     Amount,
     Reference,
     /// The reference identifies a payment only together with this value.

@@ -78,9 +78,7 @@ impl<'a> RowParser<'a> {
         let payer = self
             .parse_payer(table.get_field(self.columns.payer_index))
             .map_err(&mut *report_error);
-        let payee = self
-            .parse_account("payee", table.get_field(self.columns.payee_index))
-            .map_err(&mut *report_error);
+        let payee = self.parse_payee(table).map_err(&mut *report_error);
         let amount = self.parse_amount(table).map_err(&mut *report_error);
         let reference = self.parse_reference(table).map_err(&mut *report_error);
         let execution_time_ms = self
@@ -127,6 +125,18 @@ impl<'a> RowParser<'a> {
             "{name} {account} does not exist: the ledger has {account_count} accounts"
         );
         Ok(AccountId(account))
+    }
+
+    fn parse_payee(&self, table: &Table<'_>) -> Result<AccountId> {
+        let payee = self.parse_account("payee", table.get_field(self.columns.payee_index))?;
+        for (index, role) in self.columns.roles.iter().enumerate() {
+            if *role == Role::PayeeInstitution && !table.get_field(index).is_empty() {
+                self.ledger
+                    .owners
+                    .confirm_payee(payee, table.get_field(index))?;
+            }
+        }
+        Ok(payee)
     }
 
     fn parse_payer(&self, text: &str) -> Result<AccountId> {

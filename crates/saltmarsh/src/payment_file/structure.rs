@@ -160,6 +160,7 @@ impl<'a> StructureChecker<'a> {
                 is_digits(value)
                     && u64::from(parse_account_number(value)?) * 10 < self.account_count.into()
             }
+            Role::PayeeInstitution => value.is_empty() || is_digits(value),
             Role::Reference if value.is_empty() => !self.has_empty_reference,
             Role::Reference | Role::ReferencePart => value.parse::<Reference>().is_err(),
             Role::ExecutionDate => {

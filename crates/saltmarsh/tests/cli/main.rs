@@ -11,6 +11,7 @@ mod leaders;
 mod local_network;
 mod old_journals;
 mod outbox;
+mod payees;
 mod payment_files;
 mod payments;
 mod recovery;

@@ -69,6 +69,8 @@ pub enum Behavior {
     RepeatFeedEntries,
     /// Serves statements whose closing balance is wrong.
     FalseStatement,
+    /// Reports another owner for the accounts that were opened after genesis.
+    FalseOwner,
 }
 
 pub struct MockValidator {

@@ -32,6 +32,8 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::ACCOUNT, get(get_account))
         .route(paths::STATEMENT, get(get_statement))
         .route(paths::NETWORK, get(get_network))
+        .route(paths::SUPPLY, get(get_supply))
+        .route(paths::OWNERS, get(list_owners))
         .route(paths::FEED, get(get_feed))
         .route(paths::FINALIZATION, get(get_finalization))
         .route(paths::TRANSITION, get(get_transition))
@@ -341,6 +343,30 @@ async fn get_network(validator: Validator) -> Json<NetworkResponse> {
         state.chain.validators(),
         height,
     ))
+}
+
+async fn get_supply(validator: Validator) -> Json<SupplyResponse> {
+    Json(SupplyResponse {
+        issued: 0,
+        redeemed: 0,
+        total: 0,
+        account_count: 1_000_000,
+        participant_count: 100,
+        finalized_height: validator.ledger.state().get_height(),
+    })
+}
+
+async fn list_owners(validator: Validator, query: Query<OwnersQuery>) -> Json<OwnersResponse> {
+    let owner = ParticipantId(98 + u32::from(validator.get_behavior() == Behavior::FalseOwner));
+    Json(OwnersResponse {
+        ranges: vec![OwnerRange {
+            first_account: query.first_account,
+            account_count: query.last_account.unwrap().0 + 1 - query.first_account.0,
+            owner,
+            name: format!("Bank {owner}"),
+        }],
+        finalized_height: validator.ledger.state().get_height(),
+    })
 }
 
 async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: HeaderMap) -> Response {

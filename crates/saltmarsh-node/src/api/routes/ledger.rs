@@ -3,15 +3,15 @@
 use axum::Json;
 use axum::response::Response;
 use saltmarsh_api::{
-    AccountRangeJson, AccountResponse, ErrorCode, ParticipantResponse, ReadQuery,
-    ReferenceLogResponse, SupplyResponse, paths,
+    AccountRangeJson, AccountResponse, ErrorCode, MAX_PAGE_ENTRIES, OwnerRange, OwnersQuery,
+    OwnersResponse, ParticipantResponse, ReadQuery, ReferenceLogResponse, SupplyResponse, paths,
 };
 use saltmarsh_types::{AccountId, ParticipantId};
 
 use super::extract::{Path, Query};
-use crate::api::error::{ApiError, ApiResult};
+use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, authorize_signer, read_account};
+use crate::api::services::history::{ChainReader, authorize_signer, read_account, require_account};
 
 /// Returns an account's owner and balance.
 #[utoipa::path(get, path = paths::ACCOUNT, params(("account" = u64, Path), ReadQuery),
@@ -28,6 +28,49 @@ pub(super) async fn get_account(
         balance: state.balance,
         finalized_height: state.height,
     }))
+}
+
+/// Returns the institutions that own a range of accounts. Every participant may read it.
+#[utoipa::path(get, path = paths::OWNERS, params(OwnersQuery),
+    responses((status = 200, description = "The owners", body = OwnersResponse)))]
+pub(super) async fn list_owners(
+    context: RequestContext,
+    Query(query): Query<OwnersQuery>,
+) -> ApiResult<Response> {
+    context
+        .read_history(query.min_height, move |reader| read_owners(reader, query))
+        .await
+}
+
+fn read_owners(reader: &ChainReader, query: OwnersQuery) -> ApiResult<Response> {
+    let first = query.first_account;
+    let last = query.last_account.unwrap_or(first);
+    check_range("first_account", first.0.into(), 0, last.0.into())?;
+    require_account(reader, last)?;
+    let (state, ranges) = (reader.state(), reader.state().account_ranges());
+    let first_index = ranges.partition_point(|range| range.first_account <= first) - 1;
+    let ranges = ranges[first_index..]
+        .iter()
+        .take_while(|range| range.first_account <= last)
+        .take(MAX_PAGE_ENTRIES as usize)
+        .map(|range| {
+            let first_account = range.first_account.max(first);
+            let end = (range.first_account.0 + range.account_count).min(last.0 + 1);
+            OwnerRange {
+                first_account,
+                account_count: end - first_account.0,
+                owner: range.owner,
+                name: state
+                    .get_participant(range.owner)
+                    .expect("an owner is registered")
+                    .name
+                    .clone(),
+            }
+        });
+    reader.context.build_json_response(&OwnersResponse {
+        ranges: ranges.collect(),
+        finalized_height: reader.height(),
+    })
 }
 
 /// Returns a participant's name, key and accounts.

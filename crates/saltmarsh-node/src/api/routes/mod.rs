@@ -48,6 +48,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(batches::submit_batch))
         .routes(routes!(batches::get_batch))
         .routes(routes!(ledger::get_account))
+        .routes(routes!(ledger::list_owners))
         .routes(routes!(ledger::get_participant))
         .routes(routes!(ledger::get_reference_log))
         .routes(routes!(ledger::get_supply))

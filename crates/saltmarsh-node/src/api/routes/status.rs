@@ -40,7 +40,6 @@ pub(super) async fn get_status(
     Ok(Json(StatusResponse {
         network_id: *state.genesis().network_id(),
         validator: node.own_id,
-        prune_height: node.services.block_store.get_prune_height(),
         software_version: env!("CARGO_PKG_VERSION").to_owned(),
         readiness,
         reason,

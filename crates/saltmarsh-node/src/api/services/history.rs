@@ -191,15 +191,19 @@ pub fn authorize_signer(reader: &ChainReader, signer: ParticipantId) -> ApiResul
 
 /// Returns `account` if it exists and the access token includes its owner.
 pub fn read_account(reader: &ChainReader, account: AccountId) -> ApiResult<AccountState> {
-    let state = reader.state().get_account(account);
-    let state = state.ok_or_else(|| {
+    let state = require_account(reader, account)?;
+    reader.context.authorize_participant(state.owner)?;
+    Ok(state)
+}
+
+/// Returns `account` if it exists, whatever the access token.
+pub fn require_account(reader: &ChainReader, account: AccountId) -> ApiResult<AccountState> {
+    reader.state().get_account(account).ok_or_else(|| {
         ApiError::new(
             ErrorCode::AccountNotFound,
             format!("account {account} does not exist"),
         )
-    })?;
-    reader.context.authorize_participant(state.owner)?;
-    Ok(state)
+    })
 }
 
 impl RequestContext {

@@ -48,6 +48,7 @@ fn parse_with_mapping(
     let ledger = LedgerFacts {
         owned_accounts: std::iter::once(0..250).collect(),
         account_count: 1000,
+        owners: Default::default(),
         time: "2027-01-08T12:00:00Z".parse().unwrap(),
     };
     let mut messages = String::new();

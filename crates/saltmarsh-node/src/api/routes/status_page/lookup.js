@@ -42,7 +42,8 @@ async function findReference(reference, isCurrent) {
   /** @type {Entry[]} */
   const entries = [];
   const query = `reference=${reference}&include_rejected=true&limit=${MAX_ENTRY_COUNT + 1}`;
-  let cursor = String(status.prune_height);
+  const firstHeight = status.first_available_height;
+  let cursor = String(firstHeight);
   const hasNextPage = () => Number.parseInt(cursor, 10) <= status.finalized_height;
   while (hasNextPage() && entries.length <= MAX_ENTRY_COUNT && isCurrent()) {
     const page = await fetchJson(`v1/feed?${query}&cursor=${cursor}`);
@@ -50,8 +51,8 @@ async function findReference(reference, isCurrent) {
     cursor = page.next_cursor;
   }
   const count = entries.length > MAX_ENTRY_COUNT ? `more than ${MAX_ENTRY_COUNT}` : entries.length;
-  const pruneNotice = status.prune_height
-    ? ` Blocks below ${formatNumber(status.prune_height)} are pruned here and were not searched.`
+  const pruneNotice = firstHeight
+    ? ` Blocks below ${formatNumber(firstHeight)} are not stored here and were not searched.`
     : "";
   return {
     summary: `Final transfers with this reference that your token may see: ${count}.${pruneNotice}`,

@@ -1,0 +1,227 @@
+//! Which institution owns an account. Neither an owner nor its name ever changes, so the client
+//! takes the first accounts from genesis, and caches what validators confirm about later ones.
+
+use std::collections::HashMap;
+
+use saltmarsh_api::{OwnerRange, OwnersQuery, OwnersResponse, paths};
+use saltmarsh_types::{AccountId, Genesis, ParticipantId};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::hedge::ReadPolicy;
+use crate::reads::MAX_BULK_RESPONSE_BYTES;
+use crate::{Client, ClientError, Request, Response};
+
+/// The participant that owns an account.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+pub struct Institution {
+    pub participant: ParticipantId,
+    pub name: String,
+}
+
+impl Institution {
+    /// A number means the participant with that number, even if another one has it as its name.
+    fn is_identified_by(&self, text: &str) -> bool {
+        match crate::normalize_number(text.trim()) {
+            "" => text.contains('0') && self.participant == ParticipantId(0),
+            digits if digits.bytes().all(|byte| byte.is_ascii_digit()) => {
+                digits.parse() == Ok(self.participant.0)
+            }
+            name => name == self.name || normalize_name(name) == normalize_name(&self.name),
+        }
+    }
+}
+
+fn normalize_name(name: &str) -> String {
+    let name = String::from_iter(name.nfkc()).to_uppercase();
+    Vec::from_iter(name.split_whitespace()).join(" ")
+}
+
+/// The owners of the accounts from 0 up to some account.
+#[derive(Debug, Clone, Default)]
+pub struct OwnerDirectory {
+    /// The exclusive end and the owner of each range, in ascending order.
+    ranges: Vec<(u32, ParticipantId)>,
+    institutions: HashMap<ParticipantId, Institution>,
+}
+
+impl OwnerDirectory {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let (fields, mut directory) = (genesis.fields(), Self::default());
+        for range in &fields.accounts {
+            let name = &fields.participants[range.owner.0 as usize].name;
+            directory.append_range(range.account_count, range.owner, name);
+        }
+        directory
+    }
+
+    fn count_accounts(&self) -> u32 {
+        self.ranges.last().map_or(0, |range| range.0)
+    }
+
+    fn append_range(&mut self, account_count: u32, participant: ParticipantId, name: &str) {
+        self.ranges
+            .push((self.count_accounts() + account_count, participant));
+        self.institutions
+            .entry(participant)
+            .or_insert_with(|| Institution {
+                participant,
+                name: name.into(),
+            });
+    }
+
+    pub fn get_owner(&self, account: AccountId) -> Result<&Institution, ClientError> {
+        let index = self.ranges.partition_point(|range| range.0 <= account.0);
+        let (_, owner) = self
+            .ranges
+            .get(index)
+            .ok_or(ClientError::UnknownAccount(account))?;
+        Ok(&self.institutions[owner])
+    }
+
+    /// Fails unless `expected` is the number or the name of the owner of `account`. Letter case,
+    /// repeated spaces and Unicode normalization do not matter.
+    pub fn confirm_payee(&self, account: AccountId, expected: &str) -> Result<(), ClientError> {
+        match self.get_owner(account)? {
+            owner if owner.is_identified_by(expected) => Ok(()),
+            owner => Err(ClientError::PayeeMismatch {
+                account,
+                owner: owner.clone(),
+                expected: expected.into(),
+            }),
+        }
+    }
+}
+
+impl Client {
+    /// Returns the owner of `account`, from genesis or from `confirmation_count` validators.
+    pub async fn get_owner(&self, account: AccountId) -> Result<Institution, ClientError> {
+        self.load_owners(Some(account)).await?;
+        self.shared.owners.read().get_owner(account).cloned()
+    }
+
+    /// See [`OwnerDirectory::confirm_payee`]. Only an account that is new to the client needs a request.
+    pub async fn confirm_payee(
+        &self,
+        account: AccountId,
+        expected: &str,
+    ) -> Result<(), ClientError> {
+        self.load_owners(Some(account)).await?;
+        self.shared.owners.read().confirm_payee(account, expected)
+    }
+
+    /// Returns the owners of all current accounts.
+    pub async fn get_owner_directory(&self) -> Result<OwnerDirectory, ClientError> {
+        self.load_owners(None).await?;
+        Ok(self.shared.owners.read().clone())
+    }
+
+    /// Extends the cache to all current accounts, unless it has `required_account`.
+    async fn load_owners(&self, required_account: Option<AccountId>) -> Result<(), ClientError> {
+        let count_accounts = || self.shared.owners.read().count_accounts();
+        let is_cached = || required_account.is_some_and(|account| account.0 < count_accounts());
+        if is_cached() {
+            return Ok(());
+        }
+        // The box keeps the future small for the frequent, cached calls.
+        Box::pin(async {
+            let _update = self.shared.owner_update_lock.lock().await;
+            if is_cached() {
+                return Ok(());
+            }
+            // A false count can only make the call fail.
+            let account_count = self.get_supply().await?.account_count;
+            while count_accounts() < account_count {
+                let ranges = self
+                    .unpin_validator()
+                    .download_owners(count_accounts(), account_count)
+                    .await?;
+                let mut owners = self.shared.owners.write();
+                for range in ranges {
+                    owners.append_range(range.account_count, range.owner, &range.name);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the first page of the accounts `start..end` on which `confirmation_count` validators
+    /// agree. After a disagreement, it asks enough of them to outvote the faulty ones.
+    async fn download_owners(&self, start: u32, end: u32) -> Result<Vec<OwnerRange>, ClientError> {
+        let query = OwnersQuery {
+            first_account: AccountId(start),
+            last_account: Some(AccountId(end - 1)),
+            min_height: self.get_read_height(),
+        };
+        let request =
+            Request::new(paths::OWNERS, &[], query).with_bulk_lane(MAX_BULK_RESPONSE_BYTES);
+        let check_response = |response: Response| async move {
+            let OwnersResponse { ranges, .. } = response.parse_json()?;
+            let page_end = ranges.iter().try_fold(start, |next, range| {
+                next.checked_add(range.account_count)
+                    .filter(|_| range.first_account.0 == next)
+            });
+            match page_end {
+                Some(page_end) if start < page_end && page_end <= end => Ok(ranges),
+                _ => Err(response.build_error(format!(
+                    "the ranges are not a prefix of the accounts {start}..{end}"
+                ))),
+            }
+        };
+        let required = self.get_confirmation_count();
+        let endpoint_count = self.shared.dispatch.pool.list_endpoints().len();
+        let (mut response_count, mut actual) = (required, endpoint_count);
+        while response_count <= endpoint_count {
+            let policy = ReadPolicy {
+                response_count,
+                ..ReadPolicy::default()
+            };
+            let mut pages = self
+                .collect_responses(&request, policy, check_response)
+                .await?;
+            let count_votes = |page| pages.iter().filter(|&other| other == page).count();
+            let index;
+            (actual, index) = pages
+                .iter()
+                .map(count_votes)
+                .zip(0..)
+                .max()
+                .unwrap_or_default();
+            if actual >= required {
+                return Ok(pages.swap_remove(index));
+            }
+            response_count += required - actual;
+        }
+        Err(ClientError::Unconfirmed { actual, required })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn identifies_an_institution_by_its_number_or_whole_name() {
+        for (number, name, matches, mismatches) in [
+            (
+                7,
+                "Bank Müller",
+                &["7", " 007", "7.0", "BANK  MU\u{308}LLER "][..],
+                &["", "70", "Bank", "Bank Muller"][..],
+            ),
+            (0, "12", &["0", "00", "0.0"], &["", " ", "12"]),
+        ] {
+            let institution = Institution {
+                participant: ParticipantId(number),
+                name: name.into(),
+            };
+            for text in matches.iter().chain(mismatches) {
+                assert_eq!(
+                    institution.is_identified_by(text),
+                    matches.contains(text),
+                    "{text:?}"
+                );
+            }
+        }
+    }
+}

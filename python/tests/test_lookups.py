@@ -1,0 +1,58 @@
+"""Finding payments by reference, and confirming payees."""
+
+import asyncio
+from uuid import uuid4
+
+import pytest
+
+from saltmarsh import (
+    Client,
+    Participant,
+    PayeeError,
+    Transfer,
+    generate_key,
+    open_outbox,
+    verify_proof,
+)
+
+
+def test_payee_finds_and_proves_a_payment_by_its_reference(bank, devnet):
+    payee, reference = Client(devnet / "participants/2.toml"), uuid4()
+    absent = payee.find_transfers(reference)
+    assert (absent.entries, absent.proof, absent.from_height) == ([], None, 0)
+    receipts = bank.send_transfers(Transfer(60, 660, amount, reference) for amount in (2**63, 5))
+    payee.raise_min_height(receipts[0].height)
+    found = payee.find_transfers(str(reference))
+    assert [(entry.outcome, entry.amount, entry.reference) for entry in found.entries] == [
+        ("insufficient_funds", 2**63, reference),
+        ("settled", 5, reference),
+    ]
+    assert found.entries[1].batch_id == receipts[1].batch_id
+    contents = verify_proof(found.proof.encoding, genesis_file=devnet / "genesis.json")
+    assert contents.receipts[1].transfer == Transfer(60, 660, 5, reference)
+    assert next(payee.open_feed(reference=reference)) == found.entries[1]
+
+
+def test_payment_to_another_institution_is_not_sent(bank, devnet, tmp_path):
+    authority = Participant(devnet / "authority.toml")
+    owner = authority.register_participant("Südbank AG", generate_key(tmp_path / "key"))
+    (account,) = authority.open_accounts(owner, 1)
+    bank.client.raise_min_height(authority.client.min_height)
+    institution = bank.client.get_owner(account)
+    assert (institution.participant, institution.name) == (owner, "Südbank AG")
+
+    async def pay_through_outbox(transfer, payee_institution):
+        async with open_outbox(bank, tmp_path) as outbox:
+            return await outbox.send_payment(transfer, payee_institution=payee_institution)
+
+    def send_payment(transfer, payee_institution):
+        return asyncio.run(pay_through_outbox(transfer, payee_institution))
+
+    for send, expected in ((bank.send_transfer, owner), (send_payment, "SÜDBANK ag")):
+        for payee, code in ((661, "payee_mismatch"), (10**6, "account_not_found")):
+            with pytest.raises(PayeeError) as raised:
+                send(Transfer(61, payee, 100, uuid4()), payee_institution=expected)
+            assert raised.value.code == code
+        result = send(Transfer(61, account, 1, uuid4()), payee_institution=expected)
+        assert result.outcome == "settled"
+    assert bank.client.get_statement(61).total_debits == 2
