@@ -168,10 +168,17 @@ fn batch_whose_finalize_votes_were_lost_becomes_final_without_client_activity() 
 fn egress_stays_constant_through_ten_minutes_of_views_without_finality() {
     let mut cluster = start_serving_quorum(0);
     drop_finalize_votes(&mut cluster, &QUORUM_NODES);
+    // The share of one validator varies with the number of lotteries that it wins in a minute.
+    let sum_sent_bytes = |cluster: &Cluster| -> u64 {
+        QUORUM_NODES
+            .into_iter()
+            .map(|node| cluster.get_sent_bytes(node))
+            .sum()
+    };
     let bytes_per_minute = [(); 10].map(|()| {
-        let earlier_bytes = cluster.get_sent_bytes(0);
+        let earlier_bytes = sum_sent_bytes(&cluster);
         cluster.run_for(60 * SECOND);
-        cluster.get_sent_bytes(0) - earlier_bytes
+        sum_sent_bytes(&cluster) - earlier_bytes
     });
     let voted_views = BTreeSet::from_iter(cluster.list_votes(0).map(|vote| vote.view));
     assert!(voted_views.len() > 500 && cluster.chain().get_height() == Height(1));
