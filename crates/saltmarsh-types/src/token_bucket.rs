@@ -3,9 +3,6 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// Exceeds the rounding error of a refill time, so that the tokens are available at that time.
-const ROUNDING_MARGIN: Duration = Duration::from_micros(1);
-
 /// Parameters of a [`TokenBucket`]. A value of 0 counts as 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RateLimit {
@@ -16,6 +13,14 @@ pub struct RateLimit {
 impl RateLimit {
     pub const fn new(per_second: u64, burst: u64) -> Self {
         Self { per_second, burst }
+    }
+
+    /// Returns the limit that admits more work while at most `burst_duration` of `per_second` is consumed.
+    pub fn with_burst_duration(per_second: u64, burst_duration: Duration) -> Self {
+        Self::new(
+            per_second,
+            (per_second as f64 * burst_duration.as_secs_f64()) as u64 + 1,
+        )
     }
 
     /// Returns the time in which `token_count` tokens accumulate.
@@ -74,6 +79,10 @@ where
         has_token
     }
 
+    pub fn refill_completely(&mut self) {
+        self.deficit = 0.0;
+    }
+
     pub fn refund_token(&mut self) {
         self.deficit -= 1.0;
     }
@@ -82,9 +91,9 @@ where
     /// `None` if that holds at `now`.
     pub fn get_refill_time(&self, token_count: usize, now: Time) -> Option<Time> {
         let max_deficit = self.limit.burst.saturating_sub(token_count as u64);
-        let excess = self.get_deficit(now) - max_deficit as f64;
-        let delay_s = excess / self.limit.per_second.max(1) as f64;
-        (excess > 0.0).then(|| now + (Duration::from_secs_f64(delay_s) + ROUNDING_MARGIN))
+        let excess = Some(self.deficit - max_deficit as f64).filter(|&excess| excess > 0.0)?;
+        let delay = Duration::from_secs_f64(excess / self.limit.per_second.max(1) as f64);
+        Some(self.updated_at? + delay).filter(|&time| time > now)
     }
 
     pub fn has_token(&self, now: Time) -> bool {
@@ -108,7 +117,7 @@ mod tests {
         assert!(bucket.try_consume_tokens(24, now));
         assert!(!bucket.try_consume_tokens(1, now + Duration::from_millis(1900)));
         for (token_count, delay_ms) in [(1, 2000), (3, 2200), (1000, 2400)] {
-            let expected = now + Duration::from_millis(delay_ms) + ROUNDING_MARGIN;
+            let expected = now + Duration::from_millis(delay_ms);
             assert_eq!(bucket.get_refill_time(token_count, now), Some(expected));
             assert_eq!(bucket.get_refill_time(token_count, expected), None);
         }
@@ -121,7 +130,7 @@ mod tests {
         bucket.consume_tokens(110, Duration::ZERO);
         let now = Duration::from_secs(1);
         bucket.set_limit(RateLimit::new(100, 1), now);
-        let expected = Duration::from_secs(2) + ROUNDING_MARGIN;
+        let expected = Duration::from_secs(2);
         assert_eq!(bucket.get_refill_time(1, now), Some(expected));
     }
 }

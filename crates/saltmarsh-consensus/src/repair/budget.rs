@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, ValidatorSet};
-
-use crate::rate_limiter::RateLimiter;
+use saltmarsh_types::{RateLimit, TokenBucket, ValidatorIndex, ValidatorSet};
 
 /// The sum of all peers' sustained rates.
 const TOTAL_BYTES_PER_S: u64 = 600 << 10;
@@ -27,31 +25,33 @@ pub(crate) enum ResponseKind {
 }
 
 impl ResponseKind {
-    fn get_max_shared_cost(self) -> Duration {
+    fn get_max_shared_cost(self) -> usize {
         match self {
             // The three responses per second that f peers can cause leave a quarter of the budget.
-            Self::Signatures => Duration::from_millis(250),
-            Self::Shards => Duration::from_secs(2),
+            Self::Signatures => SHARED_BYTES_PER_S as usize / 4,
+            Self::Shards => SHARED_BYTES_PER_S as usize * 2,
         }
     }
 }
 
 pub(crate) struct ResponseBudget {
-    peers: Vec<RateLimiter>,
+    peers: Vec<TokenBucket>,
     /// By [`ResponseKind`].
-    shared: [RateLimiter; 2],
+    shared: [TokenBucket; 2],
     /// The most that one response costs its peer. With it, f peers get three responses per second.
-    max_peer_cost: Duration,
+    max_peer_cost: usize,
 }
 
 impl ResponseBudget {
     pub fn new(validators: &ValidatorSet) -> Self {
         let peer_count = validators.validator_count().saturating_sub(1).max(1);
-        let peer_limiter = RateLimiter::new(TOTAL_BYTES_PER_S / peer_count as u64, PEER_BURST);
+        let peer_limit =
+            RateLimit::with_burst_duration(TOTAL_BYTES_PER_S / peer_count as u64, PEER_BURST);
+        let shared_limit = RateLimit::with_burst_duration(SHARED_BYTES_PER_S, SHARED_BURST);
         Self {
-            peers: vec![peer_limiter; validators.validator_count()],
-            shared: [(); 2].map(|()| RateLimiter::new(SHARED_BYTES_PER_S, SHARED_BURST)),
-            max_peer_cost: Duration::from_secs(1 + validators.max_faulty() as u64 / 3),
+            peers: vec![TokenBucket::new(peer_limit); validators.validator_count()],
+            shared: [(); 2].map(|()| TokenBucket::new(shared_limit)),
+            max_peer_cost: peer_limit.per_second as usize * (1 + validators.max_faulty() / 3),
         }
     }
 
@@ -59,9 +59,9 @@ impl ResponseBudget {
     /// flood gets nothing beyond the burst. Honest retries cost less than the sustained rate.
     pub fn admit_request(&mut self, now: Duration, peer: ValidatorIndex) -> bool {
         let limiter = &mut self.peers[peer.as_usize()];
-        let has_capacity = limiter.has_capacity(now);
-        if limiter.has_capacity(now + MAX_REFUSAL_PENALTY) {
-            limiter.charge_bytes(now, REQUEST_BYTES);
+        let has_capacity = limiter.has_token(now);
+        if limiter.has_token(now + MAX_REFUSAL_PENALTY) {
+            limiter.consume_tokens(REQUEST_BYTES, now);
         }
         has_capacity
     }
@@ -76,11 +76,10 @@ impl ResponseBudget {
     ) -> bool {
         if byte_count > MAX_SMALL_RESPONSE_BYTES {
             let shared = &mut self.shared[kind as usize];
-            if !shared.has_capacity(now) {
+            if !shared.has_token(now) {
                 return false;
             }
-            let cost = shared.get_cost(byte_count).min(kind.get_max_shared_cost());
-            shared.charge_cost(now, cost);
+            shared.consume_tokens(byte_count.min(kind.get_max_shared_cost()), now);
         }
         self.charge_bytes(now, peer, byte_count);
         true
@@ -89,6 +88,6 @@ impl ResponseBudget {
     /// Charges `peer` alone.
     pub fn charge_bytes(&mut self, now: Duration, peer: ValidatorIndex, byte_count: usize) {
         let limiter = &mut self.peers[peer.as_usize()];
-        limiter.charge_cost(now, limiter.get_cost(byte_count).min(self.max_peer_cost));
+        limiter.consume_tokens(byte_count.min(self.max_peer_cost), now);
     }
 }

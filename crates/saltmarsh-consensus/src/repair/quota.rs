@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::rate_limiter::RateLimiter;
+use saltmarsh_types::{RateLimit, TokenBucket};
 
 /// The sum of a validator's request rates to all peers.
 const TOTAL_REQUESTS_PER_S: u64 = 1200;
@@ -14,29 +14,29 @@ const SENDER_BURST: Duration = Duration::from_secs(2);
 const RECEIVER_BURST: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
-pub(crate) struct RequestQuota(RateLimiter);
+pub(crate) struct RequestQuota(TokenBucket);
 
 impl RequestQuota {
     pub fn for_sender(validator_count: usize) -> Self {
-        Self(RateLimiter::new(
+        Self(TokenBucket::new(RateLimit::with_burst_duration(
             get_requests_per_s(validator_count),
             SENDER_BURST,
-        ))
+        )))
     }
 
     pub fn for_receiver(validator_count: usize) -> Self {
-        Self(RateLimiter::new(
+        Self(TokenBucket::new(RateLimit::with_burst_duration(
             2 * get_requests_per_s(validator_count),
             RECEIVER_BURST,
-        ))
+        )))
     }
 
     pub fn has_capacity(&self, now: Duration) -> bool {
-        self.0.has_capacity(now)
+        self.0.has_token(now)
     }
 
     pub fn record_request(&mut self, now: Duration) {
-        self.0.charge_bytes(now, 1);
+        self.0.consume_tokens(1, now);
     }
 }
 

@@ -90,8 +90,7 @@ impl RelayLimits {
     }
 
     fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
-        let burst = bytes_per_s as f64 * self.timeout.as_secs_f64() * burst_timeouts;
-        RateLimit::new(bytes_per_s, burst as u64)
+        RateLimit::with_burst_duration(bytes_per_s, self.timeout.mul_f64(burst_timeouts))
     }
 
     /// One validator's share of the leader's capacity: 66 KB/s. A batch above its burst of 40 KB is large.
