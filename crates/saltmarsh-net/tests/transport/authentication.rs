@@ -41,7 +41,7 @@ fn refuses_other_network() {
 
 #[test]
 fn refuses_disjoint_protocol_versions() {
-    assert_refused(|config| config.protocol_versions = 3..=4);
+    assert_refused(|config| config.protocol_versions = 100..=101);
 }
 
 #[test]
