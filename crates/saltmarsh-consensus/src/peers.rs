@@ -11,6 +11,8 @@ use crate::{Status, Term};
 const FIRST_SUSPENSION: Duration = Duration::from_secs(30);
 const SUSPENSION_GROWTH_FACTOR: u32 = 4;
 const MAX_SUSPENSION: Duration = Duration::from_secs(480);
+/// Suspensions end at least this far apart, so that f peers cannot resume a flood together.
+const READMISSION_INTERVAL: Duration = Duration::from_secs(2);
 /// After this long without an offense, the next suspension is the shortest again.
 const OFFENSE_RETENTION: Duration = Duration::from_secs(600);
 /// A round trip is clearly longer than another if it exceeds it by this much.
@@ -154,16 +156,26 @@ impl PeerTable {
         now < self.peers[peer.as_usize()].suspended_until
     }
 
-    /// Starts a suspension four times as long as the previous one, and returns its duration.
+    /// Starts a suspension at least four times as long as the previous one, and returns its duration.
     pub fn start_suspension(&mut self, now: Duration, peer: ValidatorIndex) -> Duration {
+        let mut ends: Vec<_> = self.peers.iter().map(|peer| peer.suspended_until).collect();
+        ends.sort();
         let peer = &mut self.peers[peer.as_usize()];
         if now > peer.suspended_until + OFFENSE_RETENTION {
             peer.last_suspension = Duration::ZERO;
         }
         peer.last_suspension = (peer.last_suspension * SUSPENSION_GROWTH_FACTOR)
             .clamp(FIRST_SUSPENSION, MAX_SUSPENSION);
-        peer.suspended_until = now + peer.last_suspension;
+        peer.suspended_until = ends
+            .into_iter()
+            .fold(now + peer.last_suspension, |end, other| {
+                if end.abs_diff(other) < READMISSION_INTERVAL {
+                    other + READMISSION_INTERVAL
+                } else {
+                    end
+                }
+            });
         peer.status = None;
-        peer.last_suspension
+        peer.suspended_until - now
     }
 }

@@ -84,6 +84,14 @@ impl Consensus {
         {
             self.pacemaker.record_lottery_quorum(now, term);
         }
+        let entered_count = self
+            .peers
+            .list_statuses()
+            .filter(|(_, status)| status.view >= self.view())
+            .count();
+        if self.pacemaker.awaits_quorum() && entered_count + 1 >= self.config.validators.quorum() {
+            self.pacemaker.set_awaits_quorum(now, false);
+        }
         if self.leader().is_none() && (!self.has_lottery(term) || self.poll_lottery(term)) {
             self.plan.leadership.leader = Some(self.select_leader(term));
         }

@@ -77,12 +77,24 @@ impl Consensus {
         self.own_votes.insert_vote(message);
     }
 
-    /// Votes to finalize the block that is complete in `view` (V4).
-    pub(super) fn try_finalize(&mut self, view: View) {
-        if self.may_vote(VoteKind::Finalize, view)
-            && let Some((digest, _)) = self.get_complete_block(view)
-        {
-            self.broadcast_vote(Vote::finalize(self.epoch(), view, digest), None);
+    /// Votes to finalize every complete view (V4). Repair can complete a higher view first, and without
+    /// a spare vote, a view that one validator skips never gets a finalization.
+    pub(super) fn finalize_complete_views(&mut self) {
+        let votes: Vec<_> = self
+            .certificates
+            .list_notarizations(self.certificates.finalization_view().next())
+            .map(|certificate| certificate.vote.view)
+            .filter(|&view| self.may_vote(VoteKind::Finalize, view))
+            .filter_map(|view| {
+                Some(Vote::finalize(
+                    self.epoch(),
+                    view,
+                    self.get_complete_block(view)?.0,
+                ))
+            })
+            .collect();
+        for vote in votes {
+            self.broadcast_vote(vote, None);
         }
     }
 }

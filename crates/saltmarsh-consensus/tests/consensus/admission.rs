@@ -334,3 +334,20 @@ fn proposal_with_an_invalid_signature_gets_no_vote() {
     fixture.support_suspicion();
     assert_eq!(fixture.own_votes, [build_nullify_vote(1)]);
 }
+
+#[test]
+fn simultaneous_suspensions_end_two_seconds_apart() {
+    let mut fixture = Fixture::start_voter();
+    for &peer in &fixture.peers {
+        fixture
+            .consensus
+            .handle_malformed_message(fixture.now, peer);
+    }
+    fixture.run_step();
+    let suspensions = fixture.effects.suspensions.drain(..);
+    assert!(
+        suspensions
+            .map(|suspension| suspension.duration.as_secs())
+            .eq([30, 32, 34])
+    );
+}

@@ -226,6 +226,7 @@ impl Fixture {
     ) -> (Self, Vec<TestBlock>) {
         let mut fixture = Self::start_leader(validator_count, 0);
         let parent = fixture.finalize_first_term();
+        fixture.deliver_from_all(Body::Status);
         let chain = fixture.build_chain(&parent, 2, block_count);
         (fixture, chain)
     }

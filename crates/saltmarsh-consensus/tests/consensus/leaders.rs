@@ -14,6 +14,8 @@ use crate::fixture::{
 const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
 /// 3T / 4.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(450);
+/// The same after a last block, while no quorum advertises the new term.
+const LONE_HANDOVER_TIMEOUT: Duration = Duration::from_millis(750);
 /// The time for the first proposal after genesis.
 const FIRST_TIMEOUT: Duration = BLOCK_INTERVAL.saturating_add(HANDOVER_TIMEOUT);
 
@@ -81,7 +83,7 @@ fn every_way_of_entering_a_view_starts_its_timer() {
         (
             |fixture, block| fixture.deliver_notarized_block(block),
             get_view(2, 0),
-            HANDOVER_TIMEOUT,
+            LONE_HANDOVER_TIMEOUT,
         ),
         (
             |fixture, _| fixture.deliver_quorum(build_nullify_vote(1)),
@@ -104,7 +106,7 @@ fn every_way_of_entering_a_view_starts_its_timer() {
                 );
             },
             get_view(2, 0),
-            HANDOVER_TIMEOUT,
+            LONE_HANDOVER_TIMEOUT,
         ),
         (
             |fixture, block| {
@@ -112,7 +114,7 @@ fn every_way_of_entering_a_view_starts_its_timer() {
                 fixture.restart_and_recover();
             },
             get_view(2, 0),
-            HANDOVER_TIMEOUT,
+            LONE_HANDOVER_TIMEOUT,
         ),
     ];
     for (enter_view, view, timeout) in cases {

@@ -170,7 +170,7 @@ fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_which_lower_it_on
         fixture.advance_time(400 * MILLISECOND);
     }
     timeouts_ms.dedup();
-    assert_eq!(timeouts_ms, [4000, 2000, 1000, 600]);
+    assert_eq!(timeouts_ms, [4000, 1000, 600]);
 }
 
 #[test]

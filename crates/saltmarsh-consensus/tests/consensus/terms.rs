@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, LeaderState, Offense, Record, Status};
+use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{Epoch, View, Vote, VoteKind};
 
 use crate::fixture::{
@@ -335,7 +336,7 @@ fn nullify_vote_prevents_finalize_in_its_term_until_a_finalization_covers_it() {
     fixture.restart_and_recover();
     assert_eq!(list_indexes(&fixture, VoteKind::Finalize), []);
     fixture.deliver_quorum(chain[0].get_finalize_vote());
-    assert_eq!(list_indexes(&fixture, VoteKind::Finalize), [2]);
+    assert_eq!(list_indexes(&fixture, VoteKind::Finalize), [1, 2]);
 }
 
 #[test]
@@ -379,4 +380,39 @@ fn validator_far_behind_can_lead_while_its_finalized_block_is_recent() {
     fixture.advance_time(fixture.consensus.get_timeouts().view_timeout);
     fixture.run_step();
     assert!(!fixture.consensus.get_status().can_lead);
+}
+
+#[test]
+fn view_that_completes_after_a_higher_one_gets_a_finalize_vote() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(7, 2);
+    fixture.deliver_proposal(&chain[0]);
+    for &voter in &fixture.list_voters(2)[..2] {
+        fixture.deliver_body(
+            voter,
+            Body::Vote(fixture.build_vote_with_shard(voter, &chain[0])),
+        );
+    }
+    fixture.deliver_notarized_block(&chain[1]);
+    assert_eq!(list_indexes(&fixture, VoteKind::Finalize), [1]);
+    fixture.deliver_notarize_votes(&chain[0]);
+    assert_eq!(list_indexes(&fixture, VoteKind::Finalize), [1, 0]);
+}
+
+#[test]
+fn leader_waits_for_finality_instead_of_proposing_empty_blocks() {
+    let mut config = TestConfig::default();
+    config.parameters.block_interval_ms = 1;
+    let mut fixture = Fixture::start_with_config(&config, 2);
+    fixture.finalize_first_term();
+    for _ in 0..10 {
+        fixture.advance_time(Duration::from_millis(10));
+        for vote in fixture.own_votes.clone() {
+            if vote.kind == VoteKind::Notarize {
+                fixture.deliver_quorum(vote);
+            }
+        }
+    }
+    let requests = &fixture.application.build_requests;
+    assert_eq!(requests.len(), 24);
+    assert!(requests.iter().all(|request| request.max_payload_bytes > 0));
 }
