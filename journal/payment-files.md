@@ -114,3 +114,15 @@ prefix plus the row index, so they are adjacent in the record's index.
 An old run's ignored reference column survives only in its results file, and which column that is may be
 decided by a mapping written after the import. Every column of unique values is therefore imported, keyed
 together with the payer, payee and amount so that it cannot conflict with an unrelated reference.
+
+The cost falls on rows without references, which now pass through the record. Three alternating runs of a
+million rows, at a load average of 60 to 80:
+
+| | Release 0.2.0 | On the outbox |
+|---|---|---|
+| No references | 4.8 to 5.6 s, 123 MiB | 11.9 to 13.5 s, 349 to 406 MiB |
+| Random UUIDs | 17.7 to 20.4 s, 176 MiB | 18.8 to 20.8 s, 391 to 487 MiB |
+| A paid copy | 11.7 to 16.0 s, 269 MiB | 10.8 to 12.1 s, 177 MiB |
+
+The profile is flat: 58% of the CPU time is on the record's threads, and no function has 6%. We accepted
+this, because 80,000 rows/s is eight times the capacity of a network of 151 validators.

@@ -40,21 +40,14 @@ pub fn check_for_duplicate(
             return true;
         }
         reader.records_size_bytes() <= max_size_bytes as u64
-            && reader
-                .read_contents()
-                .is_ok_and(|other| match other.instruction {
-                    Some(other) => {
-                        other.unordered_digest == instruction.unordered_digest
-                            && (other.has_generated_references
-                                || instruction.has_generated_references)
-                    }
-                    // The import has supplied any references of these batches.
-                    None => {
-                        instruction.has_generated_references
-                            && compute_unordered_digest(other.old_batches.list_transfers())
-                                == instruction.unordered_digest
-                    }
-                })
+            && reader.read_contents().is_ok_and(|other| {
+                let digest = other.instruction.map_or_else(
+                    || compute_unordered_digest(other.old_batches.list_transfers()),
+                    |other| other.unordered_digest,
+                );
+                digest == instruction.unordered_digest
+                    && (instruction.has_generated_references || !other.has_only_own_references())
+            })
     };
     for (path, reader) in list_own_journals(&input_path.with_file_name("."), participant)? {
         let name = path.file_name().unwrap_or_default();

@@ -8,11 +8,12 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, ensure};
 use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
 use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
-use saltmarsh_types::{Reference, Transfer};
+use saltmarsh_types::{Digest, Reference, Transfer};
 
+use super::file::PaymentFile;
 use super::journal::{JournalReader, get_journal_path, list_journals, list_own_journals};
 use super::mapping::normalize_name;
 use super::results::{get_results_path, read_results};
@@ -132,13 +133,12 @@ impl Import {
             .any(|transfer| transfer.reference.is_none())
         {
             let results_path = get_results_path(input_path);
-            match results_path.try_exists()? {
-                true => columns = read_unique_columns(&results_path)?,
-                false => self.failures.push(anyhow!(
-                    "{} is missing, so references in columns that were ignored are unknown; `saltmarsh transfer --file {}` restores it",
-                    results_path.display(),
+            match read_unique_columns(&results_path, reader.identity().payments_digest) {
+                Ok(unique_columns) => columns = unique_columns,
+                Err(error) => self.failures.push(error.context(format!(
+                    "the references in columns that were ignored are unknown; once any edited results file is renamed, `saltmarsh transfer --file {}` restores the results that have them",
                     input_path.display()
-                )),
+                ))),
             }
         }
 
@@ -201,15 +201,21 @@ impl UniqueColumn {
     }
 }
 
-fn read_unique_columns(results_path: &Path) -> Result<Vec<UniqueColumn>> {
+/// Fails unless the results have the payments with `expected_digest`, because rows match by index.
+fn read_unique_columns(results_path: &Path, expected_digest: Digest) -> Result<Vec<UniqueColumn>> {
     // Each column with its references so far, or `None` after a repeated one.
     let mut columns = Vec::<Option<(UniqueColumn, HashSet<Reference>)>>::new();
+    let mut file = PaymentFile::default();
     read_results(results_path, |row| {
-        columns.resize_with(row.list_extra_names().count(), || Some(Default::default()));
-        for (entry, (name, value)) in columns
-            .iter_mut()
-            .zip(row.list_extra_names().zip(row.list_extra_fields()))
-        {
+        file.transfers.extend(row.get_transfer());
+        // Results that this release restored have an ignored UUID under `reference`.
+        let list_fields = || {
+            row.list_extra_names()
+                .zip(row.list_extra_fields())
+                .chain([("reference", row.get_field("reference"))])
+        };
+        columns.resize_with(list_fields().count(), || Some(Default::default()));
+        for (entry, (name, value)) in columns.iter_mut().zip(list_fields()) {
             let Some((column, references)) = entry else {
                 continue;
             };
@@ -230,6 +236,11 @@ fn read_unique_columns(results_path: &Path) -> Result<Vec<UniqueColumn>> {
         }
         Ok(())
     })?;
+    ensure!(
+        [file.compute_digest(), file.compute_unreferenced_digest()].contains(&expected_digest),
+        "the rows of {} were edited or sorted",
+        results_path.display()
+    );
     Ok(columns
         .into_iter()
         .flatten()

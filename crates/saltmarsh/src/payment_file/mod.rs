@@ -4,6 +4,7 @@
 //! The order of effects is: check all rows, create the journal, write the results file, send. So
 //! results without a journal always mean that the journal was lost.
 
+mod admission;
 mod amount;
 mod arguments;
 mod columns;
@@ -14,6 +15,7 @@ mod history;
 mod import;
 mod input;
 mod journal;
+mod lookup;
 mod mapping;
 mod old_batches;
 mod results;
@@ -42,8 +44,9 @@ use crate::output::{OutputArguments, format_amount, print_field};
 pub use arguments::FileArguments;
 use file::PaymentFile;
 pub use import::import_directory;
+use lookup::count_paid_references;
 pub use row::{check_reference, is_absent_reference, normalize_reference};
-use run::{Run, count_paid_references};
+use run::Run;
 
 impl FileArguments {
     pub async fn pay_file(

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use csv::StringRecord;
 use saltmarsh_api::files::sync_parent_directory;
-use saltmarsh_types::{BatchId, Reference};
+use saltmarsh_types::{BatchId, Reference, Transfer};
 
 use super::file::PaymentFile;
 use super::state::RowState;
@@ -174,7 +174,7 @@ pub struct ResultsRow<'a> {
 }
 
 impl ResultsRow<'_> {
-    fn get_field(&self, name: &str) -> &str {
+    pub fn get_field(&self, name: &str) -> &str {
         let index = COLUMNS.iter().position(|column| *column == name);
         self.table.get_field(index.expect("name is one of COLUMNS"))
     }
@@ -185,6 +185,15 @@ impl ResultsRow<'_> {
 
     pub fn get_reference(&self) -> Option<Reference> {
         self.get_field("reference").parse().ok()
+    }
+
+    pub fn get_transfer(&self) -> Option<Transfer> {
+        Some(Transfer {
+            payer: self.get_field("payer").parse().ok()?,
+            payee: self.get_field("payee").parse().ok()?,
+            amount: self.get_field("amount_minor_units").parse().ok()?,
+            reference: self.get_reference(),
+        })
     }
 
     /// Returns the batch ID, and the index in that batch.

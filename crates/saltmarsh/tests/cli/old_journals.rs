@@ -150,7 +150,7 @@ async fn attaches_no_old_receipt_to_a_row_with_other_details() {
     }
     network
         .run_command("import-journals old")
-        .assert_result(1, "payments.results.csv is missing");
+        .assert_result(1, "restores the results");
     fs::write(
         network.get_path("old/sorted.csv"),
         format_file("Note", &[(1, ""), (0, "")]),
@@ -159,6 +159,45 @@ async fn attaches_no_old_receipt_to_a_row_with_other_details() {
     network
         .run_command("transfer --file old/sorted.csv")
         .assert_result(1, "exactly the same payments");
+}
+
+#[tokio::test]
+async fn imports_sorted_results_only_after_they_are_restored() {
+    let (name, network) = ("Payment Reference", Network::start(1));
+    let [first, second] = [
+        "8a562c67-ca16-48ba-b074-65581be6f001",
+        "8a562c67-ca16-48ba-b074-65581be6f002",
+    ];
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), name, [first, second]),
+    )
+    .await;
+    let results_path = network.get_path("old/payments.results.csv");
+    let results = fs::read_to_string(&results_path).unwrap();
+    let mut lines: Vec<_> = results.split_inclusive('\n').collect();
+    lines.swap(1, 2);
+    fs::write(&results_path, lines.concat()).unwrap();
+    for path in ["copy.csv", "old/copy.csv"] {
+        fs::write(
+            network.get_path(path),
+            format_file(name, &[(1, second), (0, first)]),
+        )
+        .unwrap();
+    }
+    network
+        .run_command("import-journals old")
+        .assert_result(1, "were edited or sorted");
+    network
+        .run_command("transfer --file old/copy.csv")
+        .assert_result(1, "exactly the same payments");
+    fs::remove_file(results_path).unwrap();
+    network.get_json(COMMAND);
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "Imported");
+    network.get_json("transfer --file copy.csv");
+    assert_paid_amount(&network, 3);
 }
 
 #[test]
