@@ -1,4 +1,4 @@
-//! The rules C1 to C3, for all submissions of one client.
+//! The rules C1 to C5, for all submissions of one client.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,9 +25,9 @@ const FINALITY_ALLOWANCE: Duration = Duration::from_millis(400);
 const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_micros(1);
 const COPY_RECIPIENT_COUNT: usize = 2;
 /// Beyond this, the oldest hedge of a submission is cancelled.
-const MAX_OPEN_HEDGES: usize = 5;
-/// The interval between hedges grows up to this multiple of the finality timeout.
-const MAX_HEDGE_INTERVAL_FACTOR: u32 = 4;
+const MAX_OPEN_HEDGES: usize = 7;
+/// After this time, a hedge may be repeated, because its validator may have evicted the batch.
+const HEDGE_LIFETIME: Duration = Duration::from_secs(3);
 /// The delay after a submission was declined twice. It doubles with each further time.
 const MIN_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_BACKOFF: Duration = Duration::from_millis(3200);
@@ -40,6 +40,9 @@ const COPY_LIMIT: RateLimit = RateLimit::new(1, 4);
 const COPY_COST_BYTES: usize = 32 << 10;
 /// In batches.
 const HEDGE_LIMIT: RateLimit = RateLimit::new(1, 8);
+/// The duration of C5, and its limit in batches.
+const PROTECTION_DURATION: Duration = Duration::from_secs(300);
+const PROTECTION_LIMIT: RateLimit = RateLimit::new(20, 20);
 /// How many batches of a suspected validator are hedged at once, in case its successor is faulty.
 const MAX_HEDGES_PER_SUSPICION: usize = 256;
 
@@ -66,11 +69,13 @@ pub struct Dispatcher {
     /// The late submissions that count against their validator if they are overtaken.
     monitored: BTreeSet<SubmissionId>,
     next_hedge_at: Time,
-    /// The interval before `next_hedge_at`; `None` if no hedge is outstanding.
-    hedge_interval: Option<Duration>,
+    /// Whether no hedged batch has executed since the latest hedge.
+    is_hedge_outstanding: bool,
+    protected_until: Time,
     detector: FaultDetector,
     copy_limiter: TokenBucket,
     hedge_limiter: TokenBucket,
+    protection_limiter: TokenBucket,
     suspicion_limiter: TokenBucket,
     reads_active_until: Time,
     actions: VecDeque<Action>,
@@ -90,10 +95,12 @@ impl Dispatcher {
             late: BTreeSet::new(),
             monitored: BTreeSet::new(),
             next_hedge_at: Time::ZERO,
-            hedge_interval: None,
+            is_hedge_outstanding: false,
+            protected_until: Time::ZERO,
             detector: FaultDetector::default(),
             copy_limiter: TokenBucket::new(COPY_LIMIT),
             hedge_limiter: TokenBucket::new(HEDGE_LIMIT),
+            protection_limiter: TokenBucket::new(PROTECTION_LIMIT),
             suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
             reads_active_until: Time::ZERO,
             actions: VecDeque::new(),
@@ -438,13 +445,27 @@ impl Dispatcher {
         }
     }
 
-    /// C2.
+    fn is_protection_active(&self, now: Time) -> bool {
+        let oldest = self.monitored.first().map(|id| &self.submissions[id]);
+        now < self.protected_until
+            && oldest
+                .is_none_or(|oldest| now < oldest.started_at + self.get_finality_timeout() * 3 / 2)
+    }
+
+    /// C2 and C5.
     fn copy_batch(&mut self, now: Time, id: SubmissionId) {
         let Some(size_bytes) = self.submissions[&id].batch_size_bytes else {
             return;
         };
         let cost = 1 + size_bytes / COPY_COST_BYTES;
-        if self.config.are_validators_trusted || !self.copy_limiter.try_consume_tokens(cost, now) {
+        if self.config.are_validators_trusted {
+            return;
+        }
+        if self.is_protection_active(now) && self.protection_limiter.try_consume_tokens(cost, now) {
+            self.get_submission(id).is_copied = true;
+            return self.start_hedges(now, id);
+        }
+        if !self.copy_limiter.try_consume_tokens(cost, now) {
             return;
         }
         self.get_submission(id).is_copied = true;
@@ -500,7 +521,7 @@ impl Dispatcher {
 
     fn mark_late(&mut self, id: SubmissionId) {
         if self.late.is_empty() {
-            (self.next_hedge_at, self.hedge_interval) = (Time::ZERO, None);
+            (self.next_hedge_at, self.is_hedge_outstanding) = (Time::ZERO, false);
         }
         self.late
             .insert((self.submissions[&id].hedge_count, Reverse(id)));
@@ -529,23 +550,17 @@ impl Dispatcher {
             return;
         }
         self.hedge_limiter.consume_tokens(1, now);
-        let max_interval = self.get_finality_timeout() * MAX_HEDGE_INTERVAL_FACTOR;
-        let interval = match self.hedge_interval {
-            None => self.get_finality_timeout() / 2,
-            Some(previous) => {
-                // The previous hedge had no result, so the backups may be faulty too.
-                self.validators.replace_backups(now);
-                max_interval.min(previous * 3 / 2)
-            }
-        };
-        (self.next_hedge_at, self.hedge_interval) = (now + interval, Some(interval));
+        if std::mem::replace(&mut self.is_hedge_outstanding, true) {
+            // The backups may be faulty too.
+            self.validators.replace_backups(now);
+        }
+        self.next_hedge_at = now + self.get_finality_timeout() / 2;
         self.late.pop_first();
         self.late.insert((hedge_count + 1, Reverse(id)));
         let submission = self.get_submission(id);
         submission.hedge_count += 1;
-        // A validator may have evicted the batch since it accepted it.
         let is_stale =
-            |hedge: &&Attempt| hedge.acceptance.is_some() && hedge.sent_at + max_interval < now;
+            |hedge: &&Attempt| hedge.acceptance.is_some() && hedge.sent_at + HEDGE_LIFETIME < now;
         let stale_hedges = submission.list_attempts(Role::Hedge).filter(is_stale);
         for hedge_id in Vec::from_iter(stale_hedges.map(|hedge| hedge.id)) {
             self.cancel_attempt(hedge_id);
@@ -564,6 +579,7 @@ impl Dispatcher {
         let Some(submission) = self.take_submission(attempt.id.submission) else {
             return;
         };
+        self.is_hedge_outstanding &= submission.hedge_count == 0;
         let was_final = attempt
             .acceptance
             .is_some_and(|acceptance| acceptance.finalized_height >= height);
@@ -602,6 +618,7 @@ impl Dispatcher {
         if !self.admit_suspicion(now, 0) {
             return;
         }
+        self.protected_until = now + PROTECTION_DURATION;
         let mut moved_ids = Vec::new();
         for (&id, submission) in &mut self.submissions {
             if submission

@@ -10,6 +10,8 @@
 //!   batches in a row need their hedge.
 //! - **C4** A primary that fails or is suspected is replaced by the first validator to pass a
 //!   health check, which gets its pending batches.
+//! - **C5** For some minutes after a suspicion, new batches are hedged at once, because the next
+//!   primary may be faulty too. This pauses while a batch is very late, as it is in an overload.
 //!
 //! Copies, hedges, suspicions and health checks are rate-limited per client, so a backlog does not
 //! multiply them. `journal/client-dispatch.md` has the measurements.

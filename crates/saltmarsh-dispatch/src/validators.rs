@@ -32,8 +32,6 @@ const MIN_DOWN_DURATION: Duration = Duration::from_secs(1);
 const MAX_DOWN_DURATION: Duration = Duration::from_secs(16);
 /// How long a validator ranks last after it was suspected or slow.
 const PENALTY_DURATION: Duration = Duration::from_secs(60);
-/// After a suspicion, the search for near validators pauses: they may all share the fault.
-const SEARCH_PAUSE: Duration = Duration::from_secs(30);
 /// While the search lasts, it measures a distant validator again after this time.
 const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -91,7 +89,6 @@ pub(crate) struct ValidatorTable {
     random_backups: Vec<ValidatorId>,
     /// When the latest selection of a primary started; `None` until its first round.
     selection_started_at: Option<Time>,
-    search_paused_until: Time,
     next_round_at: Time,
     check_limiter: TokenBucket,
     unsent_checks: VecDeque<ValidatorId>,
@@ -271,12 +268,7 @@ impl ValidatorTable {
                     (entry.down_duration * 2).clamp(MIN_DOWN_DURATION, MAX_DOWN_DURATION);
                 (entry.down_until, entry.needs_check) = (now + entry.down_duration, true);
             }
-            Failure::Faulty => {
-                entry.penalized_until = now + PENALTY_DURATION;
-                if self.primary == Some(validator) {
-                    self.search_paused_until = now + SEARCH_PAUSE;
-                }
-            }
+            Failure::Faulty => entry.penalized_until = now + PENALTY_DURATION,
         }
         let is_lost = matches!(failure, Failure::Down | Failure::Faulty);
         if is_lost {
@@ -385,8 +377,7 @@ impl ValidatorTable {
     fn find_possibly_near_validator(&self, now: Time) -> Option<ValidatorId> {
         let is_near =
             |entry: &&Entry| entry.is_healthy(now) && entry.get_distance() <= NEAR_ROUND_TRIP;
-        let is_searching = self.search_paused_until <= now
-            && self.entries.values().filter(is_near).count() < NEAR_VALIDATOR_COUNT;
+        let is_searching = self.entries.values().filter(is_near).count() < NEAR_VALIDATOR_COUNT;
         self.find_best(|validator, entry| {
             let is_measured =
                 entry.round_trip.is_some() && entry.was_checked_within(now, ROUND_TRIP_LIFETIME);
