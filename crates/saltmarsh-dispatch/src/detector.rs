@@ -49,7 +49,7 @@ impl FaultDetector {
 
     /// Whether a batch that was sent well after `sent_at` has executed.
     pub fn is_overtaken(&self, sent_at: Time) -> bool {
-        sent_at + REORDERING_MARGIN < self.executed_sent_at
+        sent_at + REORDERING_MARGIN <= self.executed_sent_at
     }
 
     /// Records that a batch was timely without the help of the backups.

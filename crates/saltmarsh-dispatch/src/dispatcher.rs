@@ -40,6 +40,8 @@ const COPY_LIMIT: RateLimit = RateLimit::new(1, 4);
 const COPY_COST_BYTES: usize = 32 << 10;
 /// In batches.
 const HEDGE_LIMIT: RateLimit = RateLimit::new(1, 8);
+/// A dropped batch is usually overtaken within this time after it became late.
+const MAX_DETECTION_TIME: Duration = Duration::from_secs(2);
 /// The duration of C5, and its limit in batches.
 const PROTECTION_DURATION: Duration = Duration::from_secs(300);
 const PROTECTION_LIMIT: RateLimit = RateLimit::new(20, 20);
@@ -69,8 +71,8 @@ pub struct Dispatcher {
     /// The late submissions that count against their validator if they are overtaken.
     monitored: BTreeSet<SubmissionId>,
     next_hedge_at: Time,
-    /// Whether no hedged batch has executed since the latest hedge.
-    is_hedge_outstanding: bool,
+    /// The time of the first hedge since a hedged batch last executed.
+    hedging_since: Option<Time>,
     protected_until: Time,
     detector: FaultDetector,
     copy_limiter: TokenBucket,
@@ -95,7 +97,7 @@ impl Dispatcher {
             late: BTreeSet::new(),
             monitored: BTreeSet::new(),
             next_hedge_at: Time::ZERO,
-            is_hedge_outstanding: false,
+            hedging_since: None,
             protected_until: Time::ZERO,
             detector: FaultDetector::default(),
             copy_limiter: TokenBucket::new(COPY_LIMIT),
@@ -210,11 +212,12 @@ impl Dispatcher {
             match self.get_submission(id).timer.take() {
                 Some((_, Timer::Acceptance)) => self.handle_acceptance_timeout(now, id),
                 Some((_, Timer::Finality)) => self.handle_finality_timeout(id),
+                Some((_, Timer::Monitoring)) => self.monitored.extend([id]),
                 Some((_, Timer::Backoff)) | None => {}
             }
             self.start_main_attempts(now, id);
         }
-        self.check_oldest_batch(now);
+        self.move_overtaken_batches(now);
         if self.next_hedge_at <= now {
             self.hedge_late_submission(now);
         }
@@ -380,7 +383,7 @@ impl Dispatcher {
                 false => self.validators.select_validator(now, get_attempt_count),
             };
             match validator {
-                Some(validator) if !submission.is_sent => {
+                Some(validator) if submission.first_sent_at.is_none() => {
                     self.start_main_attempt(now, id, validator);
                     self.copy_batch(now, id);
                 }
@@ -393,7 +396,7 @@ impl Dispatcher {
     /// The timeouts start again, because `validator` is not responsible for the time that has passed.
     fn start_main_attempt(&mut self, now: Time, id: SubmissionId, validator: ValidatorId) {
         let submission = self.get_submission(id);
-        submission.is_sent = true;
+        submission.first_sent_at.get_or_insert(now);
         let (hedge_count, transmission_time) =
             (submission.hedge_count, submission.transmission_time);
         match submission.find_attempt(validator) {
@@ -514,29 +517,52 @@ impl Dispatcher {
     fn handle_finality_timeout(&mut self, id: SubmissionId) {
         self.mark_late(id);
         let submission = &self.submissions[&id];
-        if submission.batch_size_bytes.is_some() && !submission.is_moved {
-            self.monitored.insert(id);
+        if let Some(main) = submission.find_main_attempt()
+            && let Some(first_sent_at) = submission.first_sent_at
+            && submission.batch_size_bytes.is_some()
+        {
+            // So the requests of a batch grow only with the logarithm of its delay.
+            self.set_timer(
+                id,
+                main.sent_at + (main.sent_at - first_sent_at),
+                Timer::Monitoring,
+            );
         }
     }
 
     fn mark_late(&mut self, id: SubmissionId) {
         if self.late.is_empty() {
-            (self.next_hedge_at, self.is_hedge_outstanding) = (Time::ZERO, false);
+            (self.next_hedge_at, self.hedging_since) = (Time::ZERO, None);
         }
         self.late
             .insert((self.submissions[&id].hedge_count, Reverse(id)));
     }
 
     /// C3.
-    fn check_oldest_batch(&mut self, now: Time) {
+    fn move_overtaken_batches(&mut self, now: Time) {
         self.detector.advance_time(now);
-        if let Some(submission) = self.monitored.first().map(|id| &self.submissions[id])
-            && let Some(main) = submission.find_main_attempt()
-            && self
-                .detector
-                .is_overtaken(main.sent_at + submission.transmission_time)
-        {
-            self.suspect_validator(now, main.id.validator, MAX_HEDGES_PER_SUSPICION);
+        while let Some(&id) = self.monitored.first() {
+            let submission = &self.submissions[&id];
+            if let Some(main) = submission.find_main_attempt() {
+                let validator = main.id.validator;
+                if !self
+                    .detector
+                    .is_overtaken(main.sent_at + submission.transmission_time)
+                {
+                    return;
+                }
+                if self.get_primary() == Some(validator) || self.is_healthy(now, validator) {
+                    let is_recent = self.is_recent(now, submission);
+                    if !self.replace_validator(now, validator) {
+                        return;
+                    }
+                    if is_recent {
+                        self.start_protection(now, validator);
+                    }
+                }
+                self.move_submission(now, id, validator);
+            }
+            self.monitored.remove(&id);
         }
     }
 
@@ -550,11 +576,15 @@ impl Dispatcher {
             return;
         }
         self.hedge_limiter.consume_tokens(1, now);
-        if std::mem::replace(&mut self.is_hedge_outstanding, true) {
+        if self.hedging_since.is_some() {
             // The backups may be faulty too.
             self.validators.replace_backups(now);
         }
-        self.next_hedge_at = now + self.get_finality_timeout() / 2;
+        let duration = now - *self.hedging_since.get_or_insert(now);
+        self.next_hedge_at = now
+            + (duration / 2)
+                .min(HEDGE_LIFETIME)
+                .max(self.get_finality_timeout() / 2);
         self.late.pop_first();
         self.late.insert((hedge_count + 1, Reverse(id)));
         let submission = self.get_submission(id);
@@ -579,14 +609,21 @@ impl Dispatcher {
         let Some(submission) = self.take_submission(attempt.id.submission) else {
             return;
         };
-        self.is_hedge_outstanding &= submission.hedge_count == 0;
+        self.hedging_since.take_if(|_| submission.hedge_count > 0);
         let was_final = attempt
             .acceptance
             .is_some_and(|acceptance| acceptance.finalized_height >= height);
         let main = submission.find_main_attempt().unwrap_or(attempt);
         let is_new_batch = submission.batch_size_bytes.is_some() && !was_final;
-        if is_new_batch {
-            self.detector.record_execution(now, submission.started_at);
+        // The batches of a backlog can overtake each other, but are all slow.
+        if now < submission.last_sent_at + self.get_finality_timeout() * 3 / 2 {
+            if submission.hedge_count > 0 && submission.batch_size_bytes.is_some() {
+                // The batches that went to its validator before it need no margin.
+                let sent_at = main.sent_at + submission.transmission_time + REORDERING_MARGIN;
+                self.detector.record_execution(now, sent_at);
+            } else if is_new_batch {
+                self.detector.record_execution(now, submission.started_at);
+            }
         }
         let late_at = main.sent_at + submission.transmission_time + self.get_finality_timeout();
         let independent_before = if was_final && main.sent_at < attempt.sent_at {
@@ -600,39 +637,55 @@ impl Dispatcher {
             }
             return;
         };
+        let validator = main.id.validator;
+        // Two slow batches can also mean an overload, so the pending ones stay until they are overtaken.
         if self
             .detector
-            .record_miss(now, main.id.validator, independent_before)
+            .record_miss(now, validator, independent_before)
+            && self.replace_validator(now, validator)
+            && was_final
         {
-            // Two slow batches can also mean an overload, to which hedges would add.
-            let max_hedge_count = if was_final {
-                MAX_HEDGES_PER_SUSPICION
-            } else {
-                0
-            };
-            self.suspect_validator(now, main.id.validator, max_hedge_count);
+            if self.is_recent(now, &submission) {
+                self.start_protection(now, validator);
+            }
+            self.handle_failure(now, validator, Failure::Faulty);
         }
     }
 
-    fn suspect_validator(&mut self, now: Time, validator: ValidatorId, max_hedge_count: usize) {
-        if !self.admit_suspicion(now, 0) {
-            return;
+    /// An older submission has been through a stall or a queue, whose backlog may still be draining.
+    fn is_recent(&self, now: Time, submission: &Submission) -> bool {
+        now < submission.started_at + self.get_finality_timeout() + MAX_DETECTION_TIME
+    }
+
+    /// Gives a suspected validator no new batches. Returns whether the rate limit permitted that.
+    fn replace_validator(&mut self, now: Time, validator: ValidatorId) -> bool {
+        let is_admitted = self.admit_suspicion(now, 0);
+        if is_admitted {
+            self.update_validators(now, |table| {
+                table.record_failure(now, validator, Failure::Faulty);
+            });
         }
+        is_admitted
+    }
+
+    fn move_submission(&mut self, now: Time, id: SubmissionId, suspect: ValidatorId) {
+        self.get_submission(id)
+            .demote_attempts(|attempt| attempt.id.validator == suspect);
+        self.start_main_attempts(now, id);
+    }
+
+    /// C5.
+    fn start_protection(&mut self, now: Time, suspect: ValidatorId) {
         self.protected_until = now + PROTECTION_DURATION;
-        let mut moved_ids = Vec::new();
-        for (&id, submission) in &mut self.submissions {
-            if submission
-                .find_main_attempt()
-                .is_some_and(|main| main.id.validator == validator)
-            {
-                submission.is_moved = true;
-                self.monitored.remove(&id);
-                moved_ids.push(id);
+        let affected = self.submissions.iter().filter(|(_, submission)| {
+            let main = submission.find_main_attempt();
+            main.is_some_and(|main| main.id.validator == suspect) && self.is_recent(now, submission)
+        });
+        for (index, id) in Vec::from_iter(affected.map(|(&id, _)| id).enumerate()) {
+            self.move_submission(now, id, suspect);
+            if index < MAX_HEDGES_PER_SUSPICION {
+                self.start_hedges(now, id);
             }
-        }
-        self.handle_failure(now, validator, Failure::Faulty);
-        for &id in moved_ids.iter().take(max_hedge_count) {
-            self.start_hedges(now, id);
         }
     }
 

@@ -38,6 +38,8 @@ pub(crate) enum Timer {
     Backoff,
     Acceptance,
     Finality,
+    /// The batch has waited at its validator for as long as at all earlier ones together.
+    Monitoring,
 }
 
 #[derive(Default)]
@@ -49,6 +51,8 @@ struct Usage {
 pub(crate) struct Submission {
     id: SubmissionId,
     pub started_at: Time,
+    /// The start of the latest attempt.
+    pub last_sent_at: Time,
     pub batch_size_bytes: Option<usize>,
     /// Extends each timeout by the time to transmit this batch and those ahead of it.
     pub transmission_time: Duration,
@@ -58,14 +62,11 @@ pub(crate) struct Submission {
     /// The number of main attempts to keep open while a report awaits confirmation.
     pub report_parallelism: Option<usize>,
     pub timer: Option<(Time, Timer)>,
-    /// Whether a main attempt has started.
-    pub is_sent: bool,
+    /// The start of the first main attempt.
+    pub first_sent_at: Option<Time>,
     pub is_copied: bool,
     /// Whether any validator has accepted it while being ready.
     pub is_accepted: bool,
-    /// Whether it was pending at a validator that became suspected. It then counts against no
-    /// other, because the delay may have a cause in the batch itself.
-    pub is_moved: bool,
     pub hedge_count: u32,
     pub decline_count: u32,
 }
@@ -80,16 +81,16 @@ impl Submission {
         Self {
             id,
             started_at,
+            last_sent_at: started_at,
             batch_size_bytes,
             transmission_time,
             attempts: Vec::new(),
             usage: BTreeMap::new(),
             report_parallelism: None,
             timer: None,
-            is_sent: false,
+            first_sent_at: None,
             is_copied: false,
             is_accepted: false,
-            is_moved: false,
             hedge_count: 0,
             decline_count: 0,
         }
@@ -150,6 +151,7 @@ impl Submission {
             index: usage.attempt_count,
         };
         usage.attempt_count += 1;
+        self.last_sent_at = now;
         self.attempts.push(Attempt {
             id,
             role,

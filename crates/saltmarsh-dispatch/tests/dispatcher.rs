@@ -11,6 +11,8 @@ const VALIDATOR_COUNT: u32 = 151;
 const ROUND_TRIPS_MS: [u64; 4] = [2, 60, 80, 160];
 /// From the arrival of a batch at an honest validator to its finality.
 const FINALITY_DELAY_MS: u64 = 400;
+/// The target under attack.
+const MAX_LATENCY_MS: u64 = 3000;
 const SEED_COUNT: u8 = 40;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -250,6 +252,27 @@ fn busy_client_replaces_a_faulty_primary() {
 }
 
 #[test]
+fn burst_without_later_batches_gets_past_a_faulty_primary() {
+    for fault in [Fault::Drop, Fault::Withhold] {
+        let mut fixture = Fixture::start(0);
+        fixture.faults.insert(fixture.get_primary(), fault);
+        fixture.submit_batches(100, 0);
+        assert!(fixture.drain_batches() <= MAX_LATENCY_MS, "{fault:?}");
+    }
+}
+
+#[test]
+fn backlog_that_the_primary_dropped_during_a_stall_moves_once() {
+    let mut fixture = Fixture::start(0);
+    fixture.faults.insert(fixture.get_primary(), Fault::Drop);
+    fixture.is_stalled = true;
+    fixture.submit_batches(1500, 10);
+    fixture.is_stalled = false;
+    fixture.drain_batches();
+    assert!(fixture.batch_request_count < 2 * 1500 + 100);
+}
+
+#[test]
 fn occasional_payer_replaces_a_primary_that_withholds_two_acknowledgements() {
     let mut fixture = Fixture::start(0);
     fixture
@@ -268,7 +291,7 @@ fn finds_an_honest_validator_when_the_primary_and_all_backups_collude() {
             fixture.faults.insert(validator, Fault::Drop);
         }
         fixture.submit_batches(500, 10);
-        assert!(fixture.drain_batches() <= 3000);
+        assert!(fixture.drain_batches() <= MAX_LATENCY_MS);
     }
 }
 

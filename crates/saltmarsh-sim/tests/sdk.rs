@@ -41,7 +41,7 @@ fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_fault
             report.load.max <= Duration::from_secs(3),
             "{fault:?}: {report}"
         );
-        assert!(sdk.get_requests_per_batch() < 2.0, "{fault:?}: {report}");
+        assert!(sdk.get_requests_per_batch() < 3.0, "{fault:?}: {report}");
     }
 }
 
