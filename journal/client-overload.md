@@ -1,5 +1,8 @@
 # Requests of many clients under overload
 
+This is the client of release 0.2.0, measured with the benchmark of commit aac3101.
+[The dispatcher](client-dispatch.md) replaces it.
+
 ## Problem
 
 `single_transfers` collapsed ([runs](single-transfers.md)), and the client multiplied the load in four ways:

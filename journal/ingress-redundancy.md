@@ -1,5 +1,8 @@
 # Getting past malicious ingress validators
 
+This is the client of release 0.2.0, measured with the benchmark of commit aac3101.
+[The dispatcher](client-dispatch.md) replaces it.
+
 ## Problem
 
 With any 50 of 151 validators malicious, p99 must stay within 1,000 ms at 400 ms blocks and 700 ms at
