@@ -1,5 +1,6 @@
 """The SDK of the Saltmarsh settlement network. Start with `Participant` or `Client`."""
 
+from ._native import Key
 from .client import Client, Feed, StatementRange
 from .errors import (
     ConfigError,
@@ -14,6 +15,7 @@ from .errors import (
     RefusedError,
     RequestError,
     SaltmarshError,
+    SignerError,
     UnresolvedError,
 )
 from .models import (
@@ -35,6 +37,7 @@ from .models import (
     ProvenBlock,
     ProvenReceipt,
     Receipt,
+    Signer,
     Statement,
     StatementEntry,
     Supply,
@@ -63,6 +66,7 @@ __all__ = [
     "IncompleteError",
     "Institution",
     "InvalidProofError",
+    "Key",
     "OperationRejectedError",
     "Outbox",
     "OutboxError",
@@ -81,6 +85,8 @@ __all__ = [
     "RefusedError",
     "RequestError",
     "SaltmarshError",
+    "Signer",
+    "SignerError",
     "Statement",
     "StatementEntry",
     "StatementRange",

@@ -29,6 +29,10 @@ class PayeeError(RequestError):
     """The account does not exist, or another institution owns it. Nothing was sent."""
 
 
+class SignerError(SaltmarshError):
+    """The signer returned no valid signature. The batch was not sent."""
+
+
 class InvalidProofError(SaltmarshError):
     """A proof or transition chain does not verify against the trust anchor."""
 

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from os import PathLike
-from typing import Final, Literal, NamedTuple, TypeAlias
+from typing import Final, Literal, NamedTuple, Protocol, TypeAlias
 from uuid import UUID
 
 AUTHORITY: Final = 2**32 - 1
@@ -25,6 +25,17 @@ Outcome: TypeAlias = Literal[
     "guard_mismatch",
     "guard_required",
 ]
+
+
+class Signer(Protocol):
+    """A key whose secret part need not be in this process. `Key` is one."""
+
+    @property
+    def public_key(self) -> str:
+        """`SCHEME:HEXADECIMAL`, or PEM for ML-DSA-44."""
+
+    def sign_message(self, message: bytes) -> bytes:
+        """Return the signature. Several of the SDK's threads may call it at once."""
 
 
 class Transfer(NamedTuple):

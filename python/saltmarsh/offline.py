@@ -35,10 +35,16 @@ def generate_batch_id() -> UUID:
 
 
 def generate_key(
-    key_file: FilePath, scheme: Literal["falcon-512", "ml-dsa-44"] = "falcon-512"
+    key_file: FilePath,
+    scheme: Literal["falcon-512", "ml-dsa-44"] = "falcon-512",
+    *,
+    passphrase: str | None = None,
 ) -> str:
-    """Write a secret key to the new file `key_file`, and return the public key."""
-    return _native.generate_key(key_file, scheme)
+    """Write a secret key to the new file `key_file`, and return the public key.
+
+    With a `passphrase`, the file is encrypted.
+    """
+    return _native.generate_key(key_file, scheme, passphrase)
 
 
 def verify_proof(

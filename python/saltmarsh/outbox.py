@@ -10,7 +10,7 @@ from uuid import UUID
 
 from . import _native
 from .errors import OutboxError
-from .models import FilePath, PaymentReceipt, Receipt, Transfer
+from .models import FilePath, PaymentReceipt, Receipt, Signer, Transfer
 from .participant import Participant
 
 if TYPE_CHECKING:
@@ -83,9 +83,9 @@ class Outbox:
         fields = await asyncio.to_thread(self._native.find_payment, reference)
         return None if fields is None else self._build_receipt(fields)
 
-    async def rotate_key(self, key_file: FilePath) -> None:
+    async def rotate_key(self, new_key: FilePath | Signer) -> None:
         """Replace the participant's key, and sign the unfinished payments with the new one."""
-        await asyncio.to_thread(self._native.rotate_key, key_file)
+        await asyncio.to_thread(self._native.rotate_key, new_key)
 
     def _build_receipt(self, fields: "_ReceiptFields") -> PaymentReceipt:
         payment, is_repeated, outcome, batch_id, index, height, timestamp_ms = fields

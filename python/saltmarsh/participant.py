@@ -7,20 +7,20 @@ from uuid import UUID
 from . import _native
 from .client import Client
 from .errors import IncompleteError, SaltmarshError
-from .models import ISSUANCE_ACCOUNT, FilePath, Receipt, Transfer
+from .models import ISSUANCE_ACCOUNT, FilePath, Receipt, Signer, Transfer
 from .offline import Batch
 
 
 class Participant:
-    """A client with the signing key that its configuration file names.
+    """A client with `signer`, or else with the key that its configuration file names.
 
     Each method that submits uses new batch IDs, so calling it twice pays twice. To survive a crash
     or Ctrl-C, pay through `open_outbox`.
     """
 
-    def __init__(self, config: FilePath | Client) -> None:
+    def __init__(self, config: FilePath | Client, *, signer: Signer | None = None) -> None:
         self.client = config if isinstance(config, Client) else Client(config)
-        self._native = _native.Participant(self.client._native, self.client.config_file)
+        self._native = _native.Participant(self.client._native, self.client.config_file, signer)
         self.id = self._native.get_id()
 
     def sign_transfers(
@@ -91,8 +91,8 @@ class Participant:
         first_account = self._native.open_accounts(owner, account_count)
         return range(first_account, first_account + account_count)
 
-    def rotate_own_key(self, key_file: FilePath) -> None:
-        """Replace this participant's key with the secret key in `key_file`."""
+    def rotate_own_key(self, key_file: FilePath | Signer) -> None:
+        """Replace this participant's key with an unencrypted key file, or with a signer."""
         self._native.rotate_own_key(key_file)
 
     def rotate_key(self, participant: int, public_key: str) -> None:

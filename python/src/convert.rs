@@ -7,8 +7,8 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyString};
 use saltmarsh_client::outbox::Payment;
-use saltmarsh_client::types::{Decode, json};
-use saltmarsh_client::{AccountId, Batch, PublicKey, Reference, Transfer, parse_reference};
+use saltmarsh_client::types::Decode;
+use saltmarsh_client::{AccountId, Batch, PublicKey, Reference, Transfer, keys, parse_reference};
 
 pub fn format_json(value: impl serde::Serialize) -> String {
     serde_json::to_string(&value).expect("API types are serializable")
@@ -28,7 +28,7 @@ pub fn parse_json<T: serde::de::DeserializeOwned>(name: &str, text: &str) -> PyR
 }
 
 pub fn parse_public_key(text: &str) -> PyResult<PublicKey> {
-    json::parse_public_key(text.trim()).map_err(|cause| build_value_error("public_key", cause))
+    keys::parse_public_key(text).map_err(|cause| build_value_error("public_key", cause))
 }
 
 pub fn decode_batch(encoding: &[u8]) -> PyResult<Batch> {

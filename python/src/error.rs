@@ -63,6 +63,7 @@ impl IntoException for SubmitError {
                 ("OperationRejectedError", outcome.to_string(), key)
             }
             Self::Malformed(_) => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
+            Self::Signer(_) => return build_exception("SignerError", "signer_failed", self, None),
             Self::NotSent(cause) => return cause.into_exception(),
         };
         build_exception(class_name, &code, self, Some(key))
@@ -82,6 +83,7 @@ impl IntoException for OutboxError {
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
             Self::Pending(_) => ("UnresolvedError", "unresolved", None),
+            Self::UnsignedRetry { key, .. } => ("UnresolvedError", "unresolved", Some(key)),
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),

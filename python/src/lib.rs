@@ -6,6 +6,7 @@ mod convert;
 mod error;
 mod executor;
 mod feed;
+mod keys;
 mod offline;
 mod outbox;
 mod participant;
@@ -14,6 +15,8 @@ mod participant;
 mod _native {
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::keys::Key;
     #[pymodule_export]
     use crate::offline::{
         describe_batch, generate_batch_id, generate_key, list_transfers, verify_proof,

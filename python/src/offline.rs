@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use saltmarsh_client::api::TransferJson;
-use saltmarsh_client::api::files::{FileError, write_secret_key};
+use saltmarsh_client::api::files::FileError;
 use saltmarsh_client::api::report::ProofReport;
+use saltmarsh_client::keys::write_key_file;
 use saltmarsh_client::types::{Decode, Proof, TransitionChain, TrustAnchor, json};
 use saltmarsh_client::{SecretKey, read_genesis};
 
@@ -38,11 +39,16 @@ pub fn describe_batch(encoding: &[u8]) -> PyResult<(u32, String, String)> {
 }
 
 #[pyfunction]
-pub fn generate_key(py: Python<'_>, path: PathBuf, scheme: &str) -> PyResult<String> {
+pub fn generate_key(
+    py: Python<'_>,
+    path: PathBuf,
+    scheme: &str,
+    passphrase: Option<&str>,
+) -> PyResult<String> {
     let scheme = json::parse_scheme(scheme).map_err(|cause| build_value_error("scheme", cause))?;
     py.detach(|| {
         let secret_key = SecretKey::generate(scheme);
-        write_secret_key(&path, &secret_key).map_err(build_config_error)?;
+        write_key_file(&path, &secret_key, passphrase).map_err(build_config_error)?;
         Ok(json::format_public_key(secret_key.public_key()))
     })
 }

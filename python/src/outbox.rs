@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
-use saltmarsh_client::api::files::read_secret_key;
 use saltmarsh_client::outbox::{OutboxOptions, Payment, PaymentReceipt, PaymentResult};
 
 use crate::convert::{extract_payment, extract_reference};
-use crate::error::{IntoException, build_config_error};
+use crate::error::IntoException;
 use crate::executor::Executor;
+use crate::keys::extract_signer;
 use crate::participant::Participant;
 
 /// The payer, payee, amount and reference.
@@ -181,8 +181,8 @@ impl Outbox {
         Ok(receipts[0].map(convert_receipt))
     }
 
-    fn rotate_key(&self, py: Python<'_>, key_file: PathBuf) -> PyResult<()> {
-        let new_key = read_secret_key(&key_file).map_err(build_config_error)?;
+    fn rotate_key(&self, py: Python<'_>, new_key: &Bound<'_, PyAny>) -> PyResult<()> {
+        let new_key = extract_signer(new_key)?;
         self.executor
             .block_on(py, self.inner.rotate_key(new_key))
             .map(drop)

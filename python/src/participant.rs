@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use saltmarsh_client::api::files::read_secret_key;
+use saltmarsh_client::api::files::ClientFile;
 use saltmarsh_client::{Outcome, ParticipantId, SubmitError, TransferReceipt};
 
 use crate::client::Client;
 use crate::convert::{extract_transfers, parse_argument, parse_public_key};
 use crate::error::{IntoException, build_config_error};
 use crate::executor::Executor;
+use crate::keys::extract_signer;
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Participant {
@@ -30,10 +31,25 @@ enum ResultGroup<'py> {
 #[pymethods]
 impl Participant {
     #[new]
-    fn new(client: &Client, config_file: PathBuf) -> PyResult<Self> {
-        Ok(Self {
-            inner: saltmarsh_client::Participant::from_client(client.inner.clone(), &config_file)
+    fn new(
+        client: &Client,
+        config_file: PathBuf,
+        signer: Option<&Bound<'_, PyAny>>,
+        py: Python<'_>,
+    ) -> PyResult<Self> {
+        let connection = client.inner.clone();
+        let inner = match signer {
+            Some(signer) => {
+                let file = ClientFile::read(&config_file).map_err(build_config_error)?;
+                let id = file.participant.unwrap_or(ParticipantId::AUTHORITY);
+                saltmarsh_client::Participant::new(connection, id, extract_signer(signer)?)
+            }
+            None => py
+                .detach(|| saltmarsh_client::Participant::from_client(connection, &config_file))
                 .map_err(build_config_error)?,
+        };
+        Ok(Self {
+            inner,
             executor: client.executor.clone(),
         })
     }
@@ -107,8 +123,8 @@ impl Participant {
         Ok(first_account.0)
     }
 
-    fn rotate_own_key(&self, py: Python<'_>, key_file: PathBuf) -> PyResult<()> {
-        let new_key = read_secret_key(&key_file).map_err(build_config_error)?;
+    fn rotate_own_key(&self, py: Python<'_>, new_key: &Bound<'_, PyAny>) -> PyResult<()> {
+        let new_key = extract_signer(new_key)?;
         self.executor
             .block_on(py, self.inner.rotate_own_key(&new_key))
             .map(drop)

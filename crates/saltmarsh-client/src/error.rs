@@ -19,6 +19,9 @@ pub enum ConfigError {
     },
     #[error("the CA certificates are invalid: {0}")]
     Certificates(String),
+    /// A token or a passphrase is unusable.
+    #[error("{0}")]
+    Key(String),
     /// The message omits the variable's value, which can contain a password.
     #[error(
         "{variable} is not of the form http[s]://[USER:PASSWORD@]HOST[:PORT]; percent-encode \
@@ -99,7 +102,7 @@ impl ClientError {
 /// The reason why a batch is not acknowledged.
 ///
 /// Submitting the same batch again is always safe. Signing its transfers under a new batch ID is
-/// safe only after [`Self::Expired`], [`Self::Malformed`] and [`Self::NotSent`].
+/// safe only after [`Self::Expired`], [`Self::Malformed`], [`Self::Signer`] and [`Self::NotSent`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SubmitError {
     /// Terminal: the batch did not execute and never will.
@@ -118,6 +121,9 @@ pub enum SubmitError {
     /// The content violates a limit of the batch format. Nothing was sent.
     #[error("the batch is malformed: {0}")]
     Malformed(DecodeError),
+    /// The [`Signer`](crate::Signer) returned no valid signature. Nothing was sent.
+    #[error("the signer failed: {0}")]
+    Signer(String),
     /// A read that precedes signing failed. Nothing was sent.
     #[error("no batch was sent: {0}")]
     NotSent(ClientError),

@@ -1,16 +1,19 @@
 //! The high-level interface of a participant or the authority: batching, signing and submitting.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use saltmarsh_api::files::{ClientFile, FileError, read_secret_key};
+use saltmarsh_api::files::{ClientFile, FileError};
 use saltmarsh_api::{Cursor, Execution, SupplyResponse};
-use saltmarsh_crypto::{PublicKey, SecretKey};
+use saltmarsh_crypto::{PublicKey, Signature};
 use saltmarsh_types::{
     AccountId, Batch, BatchContent, BatchId, BatchKey, Operation, Outcome, ParticipantId,
-    Reference, Transfer,
+    Reference, Transfer, build_possession_message,
 };
 
+use crate::keys::{Passphrase, Signer, load_signer, read_passphrase_file, sign_and_verify};
 use crate::{Client, ConfigError, SubmitError};
 
 /// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
@@ -19,6 +22,8 @@ const TRANSFERS_PER_BATCH: usize = 1000;
 const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// How often an operation is signed again after another one took the next unused number.
 const MAX_NUMBERING_RETRIES: usize = 16;
+/// A later signature would be of an expired batch, under the default `batch_ttl_ms`.
+const SIGNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The final result of one transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,15 +61,15 @@ impl TransferReceipt {
 pub struct Participant {
     client: Client,
     id: ParticipantId,
-    secret_key: SecretKey,
+    signer: Arc<dyn Signer>,
 }
 
 impl Participant {
-    pub fn new(client: Client, id: ParticipantId, secret_key: SecretKey) -> Self {
+    pub fn new(client: Client, id: ParticipantId, signer: impl Signer) -> Self {
         Self {
             client,
             id,
-            secret_key,
+            signer: Arc::new(signer),
         }
     }
 
@@ -75,15 +80,28 @@ impl Participant {
 
     /// Uses `client` with the identity and key in the TOML file at `config_path`.
     pub fn from_client(client: Client, config_path: &Path) -> Result<Self, ConfigError> {
+        Self::from_client_with_prompt(client, config_path, |_| {
+            Err(FileError::invalid(config_path, "its key requires passphrase_file").into())
+        })
+    }
+
+    /// Like [`Self::from_client`]. If the key needs a passphrase and the configuration has no
+    /// `passphrase_file`, it calls `get_passphrase` with the key's location.
+    pub fn from_client_with_prompt(
+        client: Client,
+        config_path: &Path,
+        get_passphrase: impl FnOnce(&Path) -> Result<Passphrase, ConfigError>,
+    ) -> Result<Self, ConfigError> {
         let file = ClientFile::read(config_path)?;
-        let key_file = file
-            .key_file
-            .ok_or_else(|| FileError::invalid(config_path, "signing requires key_file"))?;
-        Ok(Self::new(
-            client,
-            file.participant.unwrap_or(ParticipantId::AUTHORITY),
-            read_secret_key(&key_file)?,
-        ))
+        let location = file.get_key_location().ok_or_else(|| {
+            FileError::invalid(config_path, "signing requires key_file or key_uri")
+        })?;
+        let signer = load_signer(location, || match &file.passphrase_file {
+            Some(path) => read_passphrase_file(path),
+            None => get_passphrase(location),
+        })?;
+        let id = file.participant.unwrap_or(ParticipantId::AUTHORITY);
+        Ok(Self { client, id, signer })
     }
 
     pub fn client(&self) -> &Client {
@@ -95,7 +113,7 @@ impl Participant {
     }
 
     pub fn public_key(&self) -> &PublicKey {
-        self.secret_key.public_key()
+        self.signer.public_key()
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch
@@ -105,13 +123,21 @@ impl Participant {
             id,
             participant: self.id,
         };
-        Batch::sign(
-            self.client.genesis().network_id(),
-            key,
-            content,
-            &self.secret_key,
-        )
-        .map_err(SubmitError::Malformed)
+        let assemble_batch = |signature| {
+            Batch::assemble(key, content, |_| signature).map_err(SubmitError::Malformed)
+        };
+        let network_id = self.client.genesis().network_id();
+        let message = assemble_batch(Signature::new())?.get_signing_message(network_id);
+        assemble_batch(sign_and_verify(&self.signer, &message)?)
+    }
+
+    pub(crate) async fn sign_in_background(
+        &self,
+        id: BatchId,
+        content: BatchContent,
+    ) -> Result<Batch, SubmitError> {
+        let participant = self.clone();
+        run_signer(move || participant.sign_batch(id, &content)).await
     }
 
     /// Signs 1 to 4,000 `transfers`, which execute in order.
@@ -235,14 +261,17 @@ impl Participant {
     /// `new_key`. Pending batches signed with the old key can no longer execute.
     pub async fn rotate_own_key(
         &self,
-        new_key: &SecretKey,
+        new_key: &(impl Signer + Clone),
     ) -> Result<TransferReceipt, SubmitError> {
-        let network_id = self.client.genesis().network_id();
-        self.send_operation(Operation::build_key_rotation(
-            network_id,
-            self.id(),
-            new_key,
-        ))
+        let (signer, public_key) = (new_key.clone(), new_key.public_key().clone());
+        let message =
+            build_possession_message(self.client.genesis().network_id(), self.id, &public_key);
+        let signature = run_signer(move || sign_and_verify(&signer, &message)).await?;
+        self.send_operation(Operation::RotateParticipantKey {
+            participant: self.id,
+            public_key,
+            possession_proof: Some(signature),
+        })
         .await
     }
 
@@ -319,7 +348,22 @@ impl Participant {
         content: &BatchContent,
     ) -> Result<(BatchKey, Execution), SubmitError> {
         let id = self.client.generate_batch_id().await;
-        let batch = self.sign_batch(id.map_err(SubmitError::NotSent)?, content)?;
+        let batch = self
+            .sign_in_background(id.map_err(SubmitError::NotSent)?, content.clone())
+            .await?;
         Ok((batch.key(), self.client.submit_batch(&batch).await?))
     }
+}
+
+/// Runs `sign` on its own thread, because an external signer blocks.
+async fn run_signer<T: Send + 'static>(
+    sign: impl FnOnce() -> Result<T, SubmitError> + Send + 'static,
+) -> Result<T, SubmitError> {
+    let reason = match tokio::time::timeout(SIGNER_TIMEOUT, tokio::task::spawn_blocking(sign)).await
+    {
+        Ok(Ok(result)) => return result,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no signature within the timeout of {SIGNER_TIMEOUT:?}"),
+    };
+    Err(SubmitError::Signer(reason))
 }

@@ -208,6 +208,8 @@ fn build_client_file(
         genesis_file: root.get_genesis_file(),
         participant: (signer != ParticipantId::AUTHORITY).then_some(signer),
         key_file: Some(root.get_participant_key_file(signer)),
+        key_uri: None,
+        passphrase_file: None,
         ca_file: has_tls.then(|| root.get_tls_ca_file()),
         endpoints: (0..spec.validator_count as u32)
             .map(|id| EndpointEntry {

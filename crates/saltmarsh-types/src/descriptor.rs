@@ -293,9 +293,14 @@ impl ValidatorDescriptor {
 
     /// Completes a result of [`Self::sign_request`], typically on an offline machine.
     pub fn add_administration_signature(mut self, administration_key: &SecretKey) -> Self {
-        let message = build_tagged_message(ADMINISTRATION_TAG, &self.compute_digest());
-        self.administration_signature = administration_key.sign(&message);
+        self.administration_signature =
+            administration_key.sign(&self.build_administration_message());
         self
+    }
+
+    /// Returns the message of `administration_signature`.
+    pub fn build_administration_message(&self) -> Vec<u8> {
+        build_tagged_message(ADMINISTRATION_TAG, &self.compute_digest())
     }
 
     /// Returns the hash of the context and the fields. It excludes the signatures.

@@ -134,14 +134,18 @@ pub struct Approval {
 }
 
 impl Approval {
+    /// Returns the message of `signature`.
+    pub fn build_message(proposal_digest: &Digest) -> Vec<u8> {
+        build_tagged_message(APPROVAL_TAG, proposal_digest)
+    }
+
     pub fn sign(
         proposal: &MembershipProposal,
         validator: ValidatorId,
         administration_key: &SecretKey,
     ) -> Self {
         let proposal_digest = proposal.compute_digest();
-        let signature =
-            administration_key.sign(&build_tagged_message(APPROVAL_TAG, &proposal_digest));
+        let signature = administration_key.sign(&Self::build_message(&proposal_digest));
         Self {
             proposal_digest,
             validator,
@@ -187,12 +191,17 @@ pub enum ValidatorChange {
 }
 
 impl ValidatorChange {
+    /// Returns the message of the `authorization` of an update to `descriptor`.
+    pub fn build_update_message(descriptor: &ValidatorDescriptor) -> Vec<u8> {
+        build_tagged_message(UPDATE_TAG, &descriptor.compute_digest())
+    }
+
     /// Authorizes `descriptor`, which may name another administration key.
     pub fn sign_update(
         descriptor: ValidatorDescriptor,
         current_administration_key: &SecretKey,
     ) -> Self {
-        let message = build_tagged_message(UPDATE_TAG, &descriptor.compute_digest());
+        let message = Self::build_update_message(&descriptor);
         Self::Update {
             descriptor,
             authorization: current_administration_key.sign(&message),

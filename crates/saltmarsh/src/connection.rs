@@ -66,9 +66,10 @@ impl ConnectionArguments {
     }
 
     pub fn build_participant(&self) -> Result<Participant> {
-        Ok(Participant::from_client(
+        Ok(Participant::from_client_with_prompt(
             self.build_client()?,
             self.find_config_file()?,
+            crate::keys::read_passphrase,
         )?)
     }
 
@@ -76,7 +77,7 @@ impl ConnectionArguments {
     pub fn get_signer(&self) -> Result<ParticipantId> {
         let file = ClientFile::read(self.find_config_file()?)?;
         file.participant
-            .or(file.key_file.map(|_| ParticipantId::AUTHORITY))
+            .or(file.get_key_location().map(|_| ParticipantId::AUTHORITY))
             .context("the configuration names no participant; pass --participant")
     }
 

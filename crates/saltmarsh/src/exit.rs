@@ -38,6 +38,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     print_diagnostic!("error: {error:#}");
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),
+        Some(OutboxError::UnsignedRetry { .. }) => return UNRESOLVED.into(),
         _ => error.downcast_ref(),
     };
     ExitCode::from(match cause {

@@ -10,6 +10,7 @@ mod commands;
 mod connection;
 mod exit;
 mod files;
+mod keys;
 mod local_network;
 mod parsers;
 mod payment_file;

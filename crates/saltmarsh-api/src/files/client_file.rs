@@ -16,6 +16,10 @@ pub struct ClientFile {
     /// The participant that `key_file` signs for. Omit it for the authority's key.
     pub participant: Option<ParticipantId>,
     pub key_file: Option<PathBuf>,
+    /// A PKCS#11 URI, instead of `key_file`.
+    pub key_uri: Option<String>,
+    /// A file with mode 0600 whose first line is the passphrase of `key_file` or the PIN of `key_uri`.
+    pub passphrase_file: Option<PathBuf>,
     /// PEM certificates that replace the system's trusted roots for `https` endpoints.
     pub ca_file: Option<PathBuf>,
     /// How many validators must report a batch as expired or invalid; by default f + 1.
@@ -39,6 +43,14 @@ impl ClientFile {
     /// Reads the file at `path` and resolves its relative paths.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut file: Self = read_toml(path)?;
+        if let Some(uri) = &file.key_uri
+            && (file.key_file.is_some() || !uri.starts_with("pkcs11:"))
+        {
+            return Err(FileError::invalid(
+                path,
+                "key_uri must start with pkcs11:, and excludes key_file",
+            ));
+        }
         let token_files = file
             .endpoints
             .iter_mut()
@@ -46,11 +58,19 @@ impl ClientFile {
         for relative_path in token_files
             .chain([&mut file.genesis_file])
             .chain(&mut file.key_file)
+            .chain(&mut file.passphrase_file)
             .chain(&mut file.ca_file)
         {
             *relative_path = path.with_file_name(&relative_path);
         }
         Ok(file)
+    }
+
+    /// Returns `key_file` or `key_uri`.
+    pub fn get_key_location(&self) -> Option<&Path> {
+        self.key_file
+            .as_deref()
+            .or(self.key_uri.as_ref().map(Path::new))
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {

@@ -17,7 +17,7 @@ use toml_parser::lexer::TokenKind::{Dot, LeftCurlyBracket, LeftSquareBracket};
 
 pub use self::client_file::{ClientFile, EndpointEntry};
 pub use self::secret::{
-    OPERATOR_TOKEN_FILE_NAME, read_secret_file, read_secret_key, write_secret_key,
+    OPERATOR_TOKEN_FILE_NAME, parse_secret_key, read_secret_file, read_secret_key, write_secret_key,
 };
 pub use self::write::{
     replace_file, replace_private_file, sync_parent_directory, write_secret_file,

@@ -55,12 +55,17 @@ pub fn write_secret_key(path: &Path, secret_key: &SecretKey) -> Result<(), FileE
 
 /// Reads a file written by [`write_secret_key`].
 pub fn read_secret_key(path: &Path) -> Result<SecretKey, FileError> {
+    parse_secret_key(path, &read_secret_file(path)?)
+}
+
+/// Parses the `contents` of such a file at `path`.
+pub fn parse_secret_key(path: &Path, contents: &str) -> Result<SecretKey, FileError> {
     let parse_key = |line: &str| {
         let (name, digits) = line.strip_prefix(SECRET_KEY_PREFIX)?.split_once(':')?;
         let bytes = Zeroizing::new(hex::decode(digits).ok()?);
         SecretKey::decode(Scheme::from_name(name)?, &bytes).ok()
     };
-    parse_key(read_secret_file(path)?.trim()).ok_or_else(|| {
+    parse_key(contents.trim()).ok_or_else(|| {
         FileError::invalid(
             path,
             format!(

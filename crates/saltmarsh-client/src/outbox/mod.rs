@@ -21,7 +21,6 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use saltmarsh_crypto::SecretKey;
 use saltmarsh_types::{Height, Reference};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
@@ -35,7 +34,7 @@ use pending::PendingSet;
 use queue::Queue;
 use sender::Sender;
 
-use crate::{Participant, SubmitError, TransferReceipt};
+use crate::{Participant, Signer, SubmitError, TransferReceipt};
 
 /// Up to this many payments of one call share a batch, in which they execute in order.
 pub const PAYMENTS_PER_BATCH: usize = 1000;
@@ -259,19 +258,19 @@ impl Outbox {
     }
 
     /// Replaces the participant's key on the chain, and signs the unfinished payments with it.
-    pub async fn rotate_key(&self, new_key: SecretKey) -> Result<TransferReceipt, SubmitError> {
+    pub async fn rotate_key(&self, new_key: impl Signer) -> Result<TransferReceipt, SubmitError> {
+        let new_key = Arc::new(new_key);
         let _rotation = self.0.sender.rotation_lock.write().await;
         let participant = self.0.sender.participant.borrow().clone();
         let receipt = participant.rotate_own_key(&new_key).await?;
-        self.set_secret_key(new_key);
+        self.set_signer(new_key);
         Ok(receipt)
     }
 
-    /// Signs the unfinished and all later payments with `secret_key`, after a rotation elsewhere.
-    pub fn set_secret_key(&self, secret_key: SecretKey) {
+    /// Signs the unfinished and all later payments with `signer`, after a rotation elsewhere.
+    pub fn set_signer(&self, signer: impl Signer) {
         self.0.sender.participant.send_modify(|participant| {
-            *participant =
-                Participant::new(participant.client().clone(), participant.id(), secret_key);
+            *participant = Participant::new(participant.client().clone(), participant.id(), signer);
         });
     }
 

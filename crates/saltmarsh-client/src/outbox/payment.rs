@@ -125,6 +125,11 @@ pub enum OutboxError {
     Pending(Box<Self>),
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    #[error("batch {} may have executed or may still execute, and cannot be replaced: {cause}", key.id)]
+    UnsignedRetry {
+        key: BatchKey,
+        cause: Box<SubmitError>,
+    },
     /// A local file failed. A durable outbox may have sent the payment nevertheless.
     #[error("{0}")]
     Record(String),

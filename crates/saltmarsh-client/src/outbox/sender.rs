@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::follower::{FLUSH_PAYMENT_COUNT, Follower, SyncTarget};
 use super::pending::{Instruction, PendingSet};
 use super::sequence::{Sequence, find_guard_start};
-use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt, run_blocking};
+use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt};
 use crate::{Client, Participant, SubmitError, TransferReceipt};
 
 /// How long a payment waits for others to share its batch.
@@ -158,6 +158,12 @@ impl BatchJob {
                     )),
                     Some(&key),
                 ) => SubmitError::Unresolved { key, cause }.into(),
+                (Err(OutboxError::Submit(cause @ SubmitError::Signer(_))), Some(&key)) => {
+                    OutboxError::UnsignedRetry {
+                        key,
+                        cause: cause.into(),
+                    }
+                }
                 (Err(error), _) => error,
             };
             let pending = &self.sender.pending;
@@ -310,7 +316,7 @@ impl BatchJob {
         };
         let mut key_changes = sender.participant.subscribe();
         let participant = key_changes.borrow_and_update().clone();
-        let batch = run_blocking(move || Ok(participant.sign_batch(key.id, &content)?)).await?;
+        let batch = participant.sign_in_background(key.id, content).await?;
         let result = tokio::select! {
             result = sender.client.submit_batch(&batch) => result,
             _ = key_changes.changed() => {

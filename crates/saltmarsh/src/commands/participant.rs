@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_api::files::read_secret_key;
-use saltmarsh_crypto::{PublicKey, SecretKey, hash_bytes};
+use saltmarsh_client::Signer;
+use saltmarsh_crypto::{PublicKey, hash_bytes};
 use saltmarsh_types::ParticipantId;
 use serde_json::json;
 
-use super::key::read_public_key;
 use crate::connection::ConnectionArguments;
+use crate::keys::{open_signer, read_public_key};
 use crate::output::{OutputArguments, format_signer, print_field};
 use crate::parsers::parse_signer;
 
@@ -45,7 +45,7 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         public_key: PathBuf,
         /// The new secret key, which replacing your own key requires [default: --public-key without `.pub`]
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE_OR_URI")]
         secret_key: Option<PathBuf>,
     },
     /// Make the chain reject your transfers unless it can check that their references are paid once
@@ -116,9 +116,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     })
 }
 
-fn read_new_secret_key(path: &Path, expected: &PublicKey) -> Result<SecretKey> {
-    let key = read_secret_key(path).context(
-        "replacing your own key requires a signature of the new key; pass its file as --secret-key",
+fn read_new_secret_key(path: &Path, expected: &PublicKey) -> Result<impl Signer + Clone> {
+    let key = open_signer(path).context(
+        "replacing your own key requires a signature of the new key; pass its file or URI as --secret-key",
     )?;
     ensure!(
         key.public_key() == expected,

@@ -7,6 +7,7 @@ mod data_directory;
 mod disk_loss;
 mod find;
 mod host_faults;
+mod keys;
 mod leaders;
 mod local_network;
 mod old_journals;

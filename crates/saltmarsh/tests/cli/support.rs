@@ -44,13 +44,18 @@ pub fn build_command(directory: &Path, arguments: &str) -> Command {
     command
         .current_dir(directory)
         .env_remove("SALTMARSH_CONFIG")
+        .env_remove("SALTMARSH_PASSPHRASE_FILE")
         .env("SALTMARSH_STATE_DIRECTORY", directory.join(STATE_DIRECTORY))
         .args(arguments.split_whitespace());
     command
 }
 
 pub fn run_command(directory: &Path, arguments: &str) -> Output {
-    let output = build_command(directory, arguments).output().unwrap();
+    collect_output(&mut build_command(directory, arguments))
+}
+
+pub fn collect_output(command: &mut Command) -> Output {
+    let output = command.output().unwrap();
     Output {
         exit_code: output.status.code().unwrap(),
         stdout: String::from_utf8(output.stdout).unwrap(),

@@ -13,8 +13,8 @@ use saltmarsh_types::{
 };
 use serde::Deserialize;
 
-use crate::commands::key::read_public_key;
 use crate::commands::validator::descriptor::{UsedValues, parse_name, read_descriptor};
+use crate::keys::read_public_key;
 use crate::parsers::parse_time_ms;
 
 /// The network file. Relative paths start at its directory.

@@ -9,8 +9,8 @@ mod submit;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use saltmarsh_api::files::read_secret_key;
 use saltmarsh_api::files::{read_json_document, write_json};
+use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{
     Approval, DescriptorContext, DescriptorFields, Height, MembershipProposal, ValidatorSet,
 };
@@ -38,7 +38,7 @@ enum Action {
         #[command(flatten)]
         review: ReviewArguments,
         /// The secret administration key
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE_OR_URI")]
         administration_key: PathBuf,
         /// The file to write [default: approval-ID.json]
         #[arg(long, short, value_name = "FILE")]
@@ -77,7 +77,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             administration_key,
             output,
         } => {
-            let key = read_secret_key(&administration_key)?;
+            let key = crate::keys::open_signer(&administration_key)?;
             let (proposal, current) = review.review_proposal()?;
             let approver = current
                 .members()
@@ -91,7 +91,13 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 )
             })?;
             let output = output.unwrap_or_else(|| format!("approval-{}.json", approver.id).into());
-            write_json(&output, &Approval::sign(&proposal, approver.id, &key))?;
+            let proposal_digest = proposal.compute_digest();
+            let approval = Approval {
+                proposal_digest,
+                validator: approver.id,
+                signature: sign_and_verify(&key, &Approval::build_message(&proposal_digest))?,
+            };
+            write_json(&output, &approval)?;
             print_line!(
                 "Wrote {}: the approval of validator {} ({:?})",
                 output.display(),

@@ -14,7 +14,7 @@ use saltmarsh_types::{
 
 use super::descriptor::{parse_api_url, parse_name, parse_peer_address, print_changes};
 use super::find_own_entry;
-use crate::commands::key::read_public_key;
+use crate::keys::read_public_key;
 use crate::output::print_field;
 
 #[derive(clap::Args)]

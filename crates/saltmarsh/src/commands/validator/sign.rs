@@ -3,22 +3,23 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_api::files::read_secret_key;
 use saltmarsh_api::files::{read_json_document, write_json};
+use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{DescriptorContext, ValidatorChange, ValidatorDescriptor};
 
 use super::descriptor::{check_descriptor, format_fingerprint};
 use super::request::print_request;
+use crate::keys::open_signer;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The file of `saltmarsh validator request`
     request: PathBuf,
     /// The secret administration key that the request names
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE_OR_URI")]
     administration_key: PathBuf,
     /// The administration key that an update replaces
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE_OR_URI")]
     previous_administration_key: Option<PathBuf>,
     /// The file to write [default: update.json for an update, otherwise descriptor.json]
     #[arg(long, short, value_name = "FILE")]
@@ -27,11 +28,11 @@ pub struct Arguments {
 
 pub fn sign_request(arguments: Arguments) -> Result<()> {
     let request: ValidatorDescriptor = read_json_document(&arguments.request)?;
-    let key = read_secret_key(&arguments.administration_key)?;
+    let key = open_signer(&arguments.administration_key)?;
     let previous_key = arguments
         .previous_administration_key
         .as_deref()
-        .map(read_secret_key)
+        .map(open_signer)
         .transpose()?;
     let request_path = arguments.request.display();
     ensure!(
@@ -40,7 +41,10 @@ pub fn sign_request(arguments: Arguments) -> Result<()> {
         arguments.administration_key.display(),
         format_fingerprint(&request.fields.administration_key)
     );
-    let descriptor = request.add_administration_signature(&key);
+    let descriptor = ValidatorDescriptor {
+        administration_signature: sign_and_verify(&key, &request.build_administration_message())?,
+        ..request
+    };
     check_descriptor(&descriptor, &descriptor.context)
         .with_context(|| format!("{request_path} is invalid"))?;
     let is_update = matches!(descriptor.context, DescriptorContext::Update { .. });
@@ -51,9 +55,14 @@ pub fn sign_request(arguments: Arguments) -> Result<()> {
     print_request(&descriptor)?;
     if is_update {
         let output = arguments.output.unwrap_or("update.json".into());
+        let message = ValidatorChange::build_update_message(&descriptor);
+        let authorization = sign_and_verify(&previous_key.unwrap_or(key), &message)?;
         write_json(
             &output,
-            &ValidatorChange::sign_update(descriptor, &previous_key.unwrap_or(key)),
+            &ValidatorChange::Update {
+                descriptor,
+                authorization,
+            },
         )?;
         print_line!(
             "Wrote {}. Submit it with `saltmarsh governance submit`.",

@@ -187,7 +187,7 @@ async fn pays_through_key_rotations() {
     assert!(rotation.unwrap().outcome.is_settled());
     let result = outbox.send_payment(build_payment(20_000)).await;
     assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
-    outbox.set_secret_key(second_key);
+    outbox.set_signer(second_key);
     pay_numbers(&outbox, 20_000..20_001).await;
     assert_paid_once(&network, 20_001).await;
 }
