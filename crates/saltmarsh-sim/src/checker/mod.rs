@@ -212,7 +212,7 @@ impl Checker {
         self.record_proposal(payload);
         if let Some((signed, message)) = payload.get_vote().zip(payload.message.as_ref()) {
             if !self.is_byzantine(node) && !self.has_sent_vote(node, &signed.vote) {
-                self.check_vote_position(node, &signed.vote, &message.status);
+                self.votes.step_votes.push((signed.vote, message.status));
                 if signed.vote.kind == VoteKind::Finalize {
                     self.nodes[node].open_votes.push_back((signed.vote, time));
                 }

@@ -21,6 +21,8 @@ pub(super) struct VoteModel {
     pub views: BTreeSet<View>,
     proposed_headers: BTreeMap<Digest, Box<Header>>,
     pub proposed_payload_bytes: u64,
+    /// The new honest votes of the current step, each with the status at the end of that step.
+    pub step_votes: Vec<(Vote, Status)>,
 }
 
 /// Returns the vote that sorts before all others of `view`.
@@ -118,8 +120,16 @@ impl Checker {
         }
     }
 
+    /// Checks the votes of a step of `node` once all are recorded, because a later one may complete
+    /// the finalization that the status of an earlier one advertises.
+    pub fn check_step_votes(&mut self, node: NodeIndex) {
+        for (vote, status) in std::mem::take(&mut self.votes.step_votes) {
+            self.check_vote_position(node, &vote, &status);
+        }
+    }
+
     /// Checks a new `vote` of `node` against the `status` with which it is sent.
-    pub(super) fn check_vote_position(&self, node: NodeIndex, vote: &Vote, status: &Status) {
+    fn check_vote_position(&self, node: NodeIndex, vote: &Vote, status: &Status) {
         if !self.are_rules_checked {
             return;
         }

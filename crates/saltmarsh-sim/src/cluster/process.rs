@@ -355,6 +355,7 @@ impl Cluster {
         for (destination, message) in output.messages {
             self.emit_payload(node, destination, Payload::from_message(message));
         }
+        self.checker.check_step_votes(node);
         // A step that has more to do has not judged its timers yet.
         if let Some(consensus) = components.validator.get_consensus()
             && consensus.get_deadline() > self.time - process.started_at
