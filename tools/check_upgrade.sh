@@ -8,7 +8,7 @@
 #   pipelined  The same with a block interval of 1 ms, so that several views are in progress.
 #   one-down   Like pipelined, with one validator down before the others are killed.
 #   nullified  The others are killed as soon as a view is nullified without one, which stays down
-#              until version 2.
+#              until version 3.
 #   stalled    Three are down, so the others hold nullify votes without a certificate.
 #   mixed      They are replaced one at a time, and all are killed again around the version change.
 #   payments   The command-line program pays a file, instead of the load.
@@ -215,7 +215,7 @@ start_new_validators() {
 change_protocol_version() {
     local validator
     run_logged "$new_program" export validators
-    run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version 2 \
+    run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version 3 \
         "${parameter_options[@]}"
     for validator in {0..4}; do
         run_logged "$new_program" governance approve proposal.json --genesis network/genesis.json \
@@ -232,13 +232,13 @@ change_protocol_version() {
     last_validator=6
     start_new_validators 6
     wait_until_all_vote
-    wait_until is_version_2
+    wait_until is_version_3
     # After failures, a term lasts up to 64 s.
     wait_for_increase 0 term
 }
 
-is_version_2() {
-    [[ $(fetch_path 0 v1/network) == *'"protocol_version":2'* ]]
+is_version_3() {
+    [[ $(fetch_path 0 v1/network) == *'"protocol_version":3'* ]]
 }
 
 # A file that the old program paid is not paid again after the upgrade.
@@ -256,7 +256,7 @@ run_payments() {
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
             run_logged "$new_program" import-journals files
             ;;
-        version-2)
+        version-3)
             cp files/payments.csv copy.csv
             run_logged "$new_program" transfer --file files/payments.csv
             run_logged "$new_program" transfer --file copy.csv
@@ -309,7 +309,7 @@ for scenario in "${scenarios[@]}"; do
     ((last_validator < 6)) || wait_until "$new_program" status --all
     run_payments version-1
     change_protocol_version
-    run_payments version-2
+    run_payments version-3
     check_history
 done
 echo "Every upgrade passed."

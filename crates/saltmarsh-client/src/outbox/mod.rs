@@ -2,6 +2,10 @@
 //!
 //! The chain enforces that: see `docs/outbox.md`. The outbox stores each payment, batches it with
 //! others, and signs and sends it until it has a verified result.
+//!
+//! ```no_run
+#![doc = include_str!("../../examples/outbox_payment.rs")]
+//! ```
 
 mod database;
 mod follower;

@@ -27,7 +27,8 @@ impl ReferenceLog {
         guard: Option<Guard>,
         reference: [u8; 16],
     ) -> Result<(), Outcome> {
-        if let Some(guard) = guard {
+        if let Some(mut guard) = guard {
+            guard.height = guard.height.min(height.saturating_sub(1));
             let checked_count = self
                 .entry_heights
                 .partition_point(|&entry| entry <= guard.height);
@@ -111,6 +112,34 @@ impl Accounts {
                         .iter()
                         .any(|&account| self.get_owner(account) == Some(participant))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn applies_the_guard_rules_in_order() {
+        let mut log = ReferenceLog::default();
+        for (height, guard, reference, expected) in [
+            (1, None, 1, Ok(())),
+            (1, Some((0, 0)), 1, Err(DUPLICATE_REFERENCE)),
+            (1, Some((9, 0)), 1, Err(DUPLICATE_REFERENCE)),
+            (2, Some((1, 0)), 2, Err(GUARD_MISMATCH)),
+            (65, Some((0, 0)), 1, Err(DUPLICATE_REFERENCE)),
+            (66, Some((0, 1)), 2, Err(STALE_GUARD)),
+            (66, Some((1, 1)), 1, Ok(())),
+        ] {
+            let guard = guard.map(|(height, reference_count)| Guard {
+                height,
+                reference_count,
+            });
+            assert_eq!(
+                log.append_reference(height, guard, [reference; 16]),
+                expected
+            );
         }
     }
 }

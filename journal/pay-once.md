@@ -1,0 +1,83 @@
+# Paying a reference once
+
+## Problem
+
+Release 0.2.0 reserved each reference in a local SQLite file. Deleting that file and repeating
+`transfer --reference` paid again, with exit code 0, in three of three runs. A second host has the same effect. A set
+of all references in the ledger would grow by 14 GB a day, so the chain must check a local cache with little state.
+
+## The chain's mechanism
+
+Only the last option was built. The others were rejected on paper.
+
+| Option | Result |
+|---|---|
+| Writer generations, raised by compare-and-swap | Two rounds for a single transfer, unless the first batch also takes over. Then a busy host starves the other, whose expected value is always outdated, and n concurrent commands take n rounds. The clone of a running process passes as its writer. |
+| A sequence per slot | One batch in flight per slot. 50,000 payments/s with 3 ms batches and 600 ms of latency have 200 batches in flight, and a payment whose slot is busy waits a whole round. |
+| One sequence per signer, with a window of recent references | Chosen. The guard says which prefix of the log the signer checked, and the ledger checks the rest, as optimistic concurrency control does. |
+
+The window has no writers, so hosts, clones and retries are one case: any attempt may be signed again at any time,
+and the client stores no batch. The count is the proof of completeness: the client holds that many distinct, proven
+entries, and the chain accepts the guard only if there are no others.
+
+Rejected transfers enter the log too. Otherwise a late copy of a batch could settle after the caller was told
+`insufficient_funds`. Unguarded ones enter it, or an older gateway of the same participant would go unnoticed.
+
+The window is 64 blocks, which bounds both the state and the lookups per transfer. It is 3.2 s at 50 ms.
+`cargo bench -p saltmarsh-ledger`, three alternating runs at a load average of about 50, medians for a full block:
+
+| Scenario | `validate_block`, ms | `build_block`, ms | Memory per ledger |
+|---|---|---|---|
+| `version_2` | 2.00, 1.88, 2.29 | 1.72, 1.59, 1.99 | |
+| `reference`: version 3 without guards | 2.00, 2.17, 2.26 | 1.77, 1.99, 2.06 | 4.4 MB more |
+| `oldest_guards`: every reference against 30 blocks in the median | 4.86, 5.15, 3.51 | 4.75, 4.97, 4.32 | 11 MB more |
+
+**The first format was wrong.** Its batch digest covered the guard, which no receipt authenticates. A validator could
+have changed the guard in a proof, and so shown any executed batch as a conflict. The signature now covers the
+guard, and the digest and proofs omit it.
+
+## Versions 1 and 2
+
+Refusing to pay would stop every payer between the upgrade of its client and that of the network. Checking the feed
+alone fails with two hosts. But these versions already have a compare-and-swap: a batch ID executes once. IDs whose
+validity ranges tile block time, numbered within each range, give one sequence per signer. It must continue to the
+end of the period of the upgrade, in which an unguarded batch can still execute.
+
+## The record
+
+A count stored beside a plain table is not enough. A file that mixes old and new pages can have the new count and an
+old index, and the chain would accept its guard. Scanning the table at each start costs time in proportion to the
+history, and misses a restore under a running process. So the index is a hash table of blobs, whose checksums are in
+the same row as the count. A test replaces each page in turn with its older version.
+
+## Kills
+
+`cargo test -p saltmarsh --test cli 200_kills -- --ignored`: two processes paid the same 100,000 references through
+200 SIGKILLs, 175 of them followed by deleted, truncated or restored files. The feed had each reference once, both
+hosts had the feed's receipts, and the chain rejected 63,262 duplicates. It took 282 s.
+
+## Latency
+
+The goal is at most 10 ms more p99 than ready-made batches, at 50,000 individual payments/s. The rate is sustained.
+The latency goal was missed on the shared 32-core machine, and has not been measured on an idle one.
+
+| State | Load average | p99 with the outbox, ms | Without, ms |
+|---|---|---|---|
+| A result waits for the queue's sync, on a busy disk | 46 to 55 | 4,400, 333 | 83, 87 |
+| The same, with the files in memory | 26 to 31 | 77, 75 | 62 |
+| A result does not wait for the sync; batches collect for 2 ms instead of 3 | 29 to 34 | 118, 115, 93 | 73, 68, 59 |
+| Nor for its insertion into the history | 34 to 69 | 117, 189, 119 | 68, 71, 68 |
+| The same | 55 to 75 | 342, 328, 204, 152, 151 | 74 to 79 |
+
+The load hides the gain of each change. A trace before the last one gave these medians and p99s, at a load average of 35:
+batching 3.0 and 6.8 ms, lookup 1.0 and 7.0, signing 0.5 and 4.3, insertion 2.4 and 9.4, waking the callers 0.5 and 2.4. The
+first is only a timer, so much of the tail is probably scheduling. The process uses about two cores, a task per payment included,
+against 0.4 for the baseline.
+
+At 10,000 payments/s and a load average of 52 to 83, p99 was 83 ms, 20 s and 74 ms, against 2.3 s, 65 ms and 64 ms.
+Both outliers spent most of their CPU time in the kernel, and were not traced.
+
+## Open
+
+Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
+blocks by signer would remove the scan.
