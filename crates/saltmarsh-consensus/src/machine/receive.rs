@@ -176,6 +176,12 @@ impl Consensus {
         }
         // A slice would keep the allocation of the whole message, outside the sender's quota.
         message.signed.signature = Bytes::copy_from_slice(&message.signed.signature);
+        // An obsolete vote is never verified, so only its rate can show that it is a flood.
+        let latest_vote = self.votes.get_latest_vote(sender, vote.kind);
+        if !self.accepts_vote(&vote) && latest_vote.is_some_and(|latest| latest.vote == vote) {
+            self.requests
+                .record_received_request(self.clock.now(), sender)?;
+        }
         self.votes.record_latest_vote(&message.signed);
         if vote.kind == VoteKind::Notarize {
             self.window

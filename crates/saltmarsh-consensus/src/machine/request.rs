@@ -27,11 +27,7 @@ impl Consensus {
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {
-            if matches!(item, Item::Block(..) | Item::Shards(..))
-                && self.subscriptions.record_shortage(self.clock.now())
-            {
-                self.update_subscriptions();
-            }
+            self.widen_subscriptions(item);
             let holders = (self.peers.list_statuses())
                 .filter(|(peer, status)| self.may_hold_item(*peer, status, item))
                 .map(|(peer, _)| (peer, self.peers.get_round_trip(peer).unwrap_or_default()))
@@ -39,6 +35,31 @@ impl Consensus {
             for peer in self.requests.select_sources(&mut self.clock, item, holders) {
                 self.request_item(peer, item);
             }
+        }
+    }
+
+    /// Subscribes to more voters if the overdue `item` is a block that lacks shards (C9).
+    fn widen_subscriptions(&mut self, item: Item) {
+        let required_count = self.payloads.coder().data_shard_count();
+        let view = match item {
+            Item::Block(view, _) | Item::Shards(view, _) => view,
+            Item::Header(view, digest)
+                if self.inbox.list_shards(view, digest).count() < required_count =>
+            {
+                view
+            }
+            _ => return,
+        };
+        let voters = self.config.validators.list_indexes().filter(|&peer| {
+            self.votes
+                .get_vote(peer, VoteKind::Notarize, view)
+                .is_some()
+        });
+        if self
+            .subscriptions
+            .record_shortage(self.clock.now(), voters.collect())
+        {
+            self.update_subscriptions();
         }
     }
 

@@ -105,8 +105,9 @@ impl RepairRequests {
         let mut due_items = Vec::new();
         for item in missing_items {
             // What a response revealed to be missing, such as a parent, needs no grace period.
-            let is_revealed =
-                has_progressed && matches!(item, Item::Block(..) | Item::Certificate(..));
+            // Nor does a header, which is small, and whose proposal should have preceded the votes.
+            let is_revealed = matches!(item, Item::Header(..))
+                || (has_progressed && matches!(item, Item::Block(..) | Item::Certificate(..)));
             let attempts = earlier_items.remove(&item).unwrap_or(Attempts {
                 count: 0,
                 next_at: if is_revealed {

@@ -351,3 +351,13 @@ fn simultaneous_suspensions_end_two_seconds_apart() {
             .eq([30, 32, 34])
     );
 }
+
+#[test]
+fn flood_of_an_obsolete_vote_is_an_offense() {
+    let mut fixture = Fixture::start_leader(31, 0);
+    let (block, peer) = (fixture.build_first_block(PAYLOAD), fixture.peers[0]);
+    fixture.deliver_final_block(&block);
+    let body = Body::Vote(fixture.build_vote(peer, block.get_finalize_vote()));
+    (0..1000).for_each(|_| fixture.deliver_body(peer, body.clone()));
+    assert_eq!(fixture.take_offenses(), [(peer, Offense::RequestFlood)]);
+}
