@@ -176,9 +176,14 @@ impl Consensus {
         }
         // A slice would keep the allocation of the whole message, outside the sender's quota.
         message.signed.signature = Bytes::copy_from_slice(&message.signed.signature);
-        // An obsolete vote is never verified, so only its rate can show that it is a flood.
-        let latest_vote = self.votes.get_latest_vote(sender, vote.kind);
-        if !self.accepts_vote(&vote) && latest_vote.is_some_and(|latest| latest.vote == vote) {
+        // An honest peer repeats an obsolete vote rarely, and only with its journaled signature.
+        if let Some(latest) = self.votes.get_latest_vote(sender, vote.kind)
+            && latest.vote == vote
+            && !self.accepts_vote(&vote)
+        {
+            if *latest != message.signed {
+                self.votes.verify_vote(&message.signed)?;
+            }
             self.requests
                 .record_received_request(self.clock.now(), sender)?;
         }

@@ -361,3 +361,14 @@ fn flood_of_an_obsolete_vote_is_an_offense() {
     (0..1000).for_each(|_| fixture.deliver_body(peer, body.clone()));
     assert_eq!(fixture.take_offenses(), [(peer, Offense::RequestFlood)]);
 }
+
+#[test]
+fn obsolete_vote_that_is_repeated_with_another_signature_is_verified() {
+    let mut fixture = Fixture::start_voter();
+    let (block, peer) = (fixture.build_first_block(PAYLOAD), fixture.peers[0]);
+    fixture.deliver_final_block(&block);
+    let mut message = fixture.build_vote(peer, block.get_finalize_vote());
+    message.signed.signature = vec![1; message.signed.signature.len()].into();
+    fixture.deliver_body(peer, Body::Vote(message));
+    assert_eq!(fixture.take_offenses(), [(peer, Offense::InvalidSignature)]);
+}

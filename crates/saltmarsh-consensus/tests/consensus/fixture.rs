@@ -3,6 +3,7 @@
 //! Every step checks that no two own votes conflict, that every sent vote is journaled, and that
 //! every certificate verifies. A test fails if it does not take every offense that it caused.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
@@ -15,8 +16,8 @@ use saltmarsh_consensus::{
 };
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_vote, sign_vote};
 use saltmarsh_types::{
-    Block, Decode, Digest, Encode, Epoch, Header, ProtocolVersion, ValidatorIndex, ValidatorSet,
-    View, Vote, VoteKind,
+    Block, Decode, Digest, Encode, Epoch, Header, ProtocolVersion, SignedVote, ValidatorIndex,
+    ValidatorSet, View, Vote, VoteKind,
 };
 
 /// Longer than any view timeout, retransmission interval or rotation of repair requests.
@@ -134,6 +135,8 @@ pub struct Fixture {
     /// Whether connected peers repeat their latest status, answer probes and abstain from each
     /// lottery. The rotation then selects every leader.
     pub are_peers_responsive: bool,
+    /// Signatures are randomized, but a peer repeats the one that it has journaled.
+    peer_votes: RefCell<BTreeMap<(ValidatorIndex, Vote), SignedVote>>,
     latest_statuses: BTreeMap<ValidatorIndex, Status>,
     pub now: Now,
     pub wal: Vec<Record>,
@@ -210,6 +213,7 @@ impl Fixture {
             peer_status,
             are_peers_responsive: true,
             latest_statuses: BTreeMap::new(),
+            peer_votes: RefCell::default(),
             now,
             wal: Vec::new(),
             effects: Effects::default(),
@@ -458,8 +462,12 @@ impl Fixture {
     }
 
     pub fn build_vote(&self, signer: ValidatorIndex, vote: Vote) -> VoteMessage {
+        let mut peer_votes = self.peer_votes.borrow_mut();
+        let signed = peer_votes
+            .entry((signer, vote))
+            .or_insert_with(|| sign_vote(self.validators(), vote, signer));
         VoteMessage {
-            signed: sign_vote(self.validators(), vote, signer),
+            signed: signed.clone(),
             shard: None,
         }
     }

@@ -12,10 +12,10 @@ use crate::fixture::{
 };
 
 const BLOCK_INTERVAL: Duration = Duration::from_millis(400);
-/// 3T / 4.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(450);
+/// 7T / 8.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(525);
 /// The same after a last block, while no quorum advertises the new term.
-const LONE_HANDOVER_TIMEOUT: Duration = Duration::from_millis(750);
+const LONE_HANDOVER_TIMEOUT: Duration = Duration::from_millis(825);
 /// The time for the first proposal after genesis.
 const FIRST_TIMEOUT: Duration = BLOCK_INTERVAL.saturating_add(HANDOVER_TIMEOUT);
 

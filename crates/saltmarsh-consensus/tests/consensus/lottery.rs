@@ -142,13 +142,13 @@ fn lowest_ticket_wins_once_all_live_validators_have_entered() {
 }
 
 #[test]
-fn lottery_closes_a_quarter_of_t_after_a_quorum_has_entered_and_ignores_later_tickets() {
+fn lottery_closes_three_eighths_of_t_after_a_quorum_has_entered_and_ignores_later_tickets() {
     let (mut election, ranking) = Election::start(2);
     election.deliver_echoes(&ranking);
     election.fail_terms_before(2);
     election.fixture.advance_time(50 * MILLISECOND);
     election.deliver_tickets(2, &ranking[2..6]);
-    election.fixture.advance_time(149 * MILLISECOND);
+    election.fixture.advance_time(224 * MILLISECOND);
     assert_eq!(election.get_leader(), None);
     election.fixture.advance_time(MILLISECOND);
     election.deliver_tickets(2, &ranking[..2]);

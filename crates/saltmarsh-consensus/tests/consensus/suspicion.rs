@@ -15,7 +15,7 @@ fn get_timeout_ms(fixture: &Fixture) -> u128 {
 #[test]
 fn suspicion_is_broadcast_at_once_and_restricts_no_vote() {
     let (mut fixture, chain) = Fixture::start_in_second_term(4, 1);
-    fixture.advance_time(450 * MILLISECOND);
+    fixture.advance_time(525 * MILLISECOND);
     let mut messages = fixture.effects.messages.iter();
     assert!(
         messages
@@ -92,7 +92,7 @@ fn suspicion_outlasts_a_late_proposal_by_t_and_censorship_by_4t() {
         let (mut fixture, chain) = Fixture::start_in_second_term(4, 8);
         match cause {
             FailureCause::Censorship => fixture.consensus.report_censorship(Term(2)),
-            _ => fixture.advance_time(450 * MILLISECOND),
+            _ => fixture.advance_time(525 * MILLISECOND),
         }
         for (index, block) in chain.iter().enumerate() {
             fixture.deliver_final_block(block);
