@@ -128,6 +128,14 @@ groups:
         annotations:
           summary: "At the current rate the disk is full within 7 days."
 
+      - alert: SaltmarshArchiveBehind
+        expr: saltmarsh_archive_pending_blocks > 4096
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} blocks are not archived, so they cannot be pruned."
+
       - alert: SaltmarshHistoryIncomplete
         expr: saltmarsh_sync_missing_blocks > 0 and delta(saltmarsh_sync_missing_blocks[15m]) >= 0
         for: 15m

@@ -1,8 +1,9 @@
 //! The handles that a validator's threads share.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
 use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId, ValidatorSet};
 
 use crate::RelayChannel;
+use crate::sync::ArchiveRead;
 
 /// What a connected peer claims to have finalized. Only a certificate makes it true.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,6 +30,8 @@ pub struct Services {
     pub block_store: BlockStore,
     pub snapshots: SnapshotStore,
     pub evidence: EvidenceStore,
+    /// Leads to the thread that reads archived blocks for peers.
+    pub archive_read_sender: OnceLock<SyncSender<Weak<ArchiveRead>>>,
     pub(crate) own_id: ValidatorId,
     pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,
     pub(crate) is_serving: AtomicBool,

@@ -1,5 +1,7 @@
 //! The node's TOML file. Unknown keys are errors, and relative paths start at the file's directory.
 
+mod archive;
+
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -10,6 +12,8 @@ use saltmarsh_storage::BlockStoreConfig;
 use saltmarsh_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::ArchiveConfig;
+pub(crate) use self::archive::ArchiveLocation;
 use crate::error::{IoContext, NodeError, Result};
 
 const DEFAULT_PEER_PORT: u16 = 7400;
@@ -32,6 +36,7 @@ pub struct NodeConfig {
     pub peer: PeerConfig,
     pub api: ApiConfig,
     pub storage: StorageConfig,
+    pub archive: Option<ArchiveConfig>,
     pub catch_up: CatchUpConfig,
     pub log: LogConfig,
 }
@@ -47,6 +52,7 @@ impl Default for NodeConfig {
             peer: PeerConfig::default(),
             api: ApiConfig::default(),
             storage: StorageConfig::default(),
+            archive: None,
             catch_up: CatchUpConfig::default(),
             log: LogConfig::default(),
         }
@@ -137,6 +143,8 @@ pub struct StorageConfig {
     pub max_payload_age_s: Option<u64>,
     /// The oldest payloads beyond this total size are pruned. By default all are kept.
     pub max_payload_bytes: Option<u64>,
+    /// Allows the two keys above without an archive, which loses the pruned payloads.
+    pub prune_without_archive: bool,
     /// Memory for decoded blocks.
     pub cache_size_bytes: usize,
 }
@@ -147,8 +155,15 @@ impl Default for StorageConfig {
             min_free_bytes: 512 << 20,
             max_payload_age_s: None,
             max_payload_bytes: None,
+            prune_without_archive: false,
             cache_size_bytes: BlockStoreConfig::default().cache_size_bytes,
         }
+    }
+}
+
+impl StorageConfig {
+    pub(crate) fn has_prune_policy(&self) -> bool {
+        self.max_payload_age_s.is_some() || self.max_payload_bytes.is_some()
     }
 }
 
@@ -231,6 +246,9 @@ impl NodeConfig {
         for path in paths.into_iter().flatten() {
             *path = base_directory.join(&path);
         }
+        if let Some(archive) = &mut config.archive {
+            archive.resolve_paths(&base_directory);
+        }
         Ok(config)
     }
 
@@ -310,6 +328,15 @@ impl NodeConfig {
                     "{key} is {value}, outside the range {minimum} to {maximum}"
                 )));
             }
+        }
+        if let Some(archive) = &self.archive {
+            archive.parse_location()?;
+        } else if self.storage.has_prune_policy() && !self.storage.prune_without_archive {
+            return Err(NodeError::Config(
+                "storage.max_payload_age_s and storage.max_payload_bytes delete history; add an \
+                 [archive] section, or accept the loss with storage.prune_without_archive = true"
+                    .to_owned(),
+            ));
         }
         if self.key_directory.starts_with(&self.data_directory) {
             return Err(NodeError::Config(format!(

@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod archive_store;
 mod chain;
 mod clock;
 mod clock_monitor;
@@ -21,9 +22,11 @@ mod term_history;
 
 pub use access::{AccessScope, AccessTokens};
 pub use api::build_openapi_document;
+pub use archive_store::ArchiveStore;
 pub use clock::read_clocks;
 pub use config::{
-    ApiConfig, CatchUpConfig, LogConfig, LogFormat, NodeConfig, PeerConfig, StorageConfig,
+    ApiConfig, ArchiveConfig, CatchUpConfig, LogConfig, LogFormat, NodeConfig, PeerConfig,
+    StorageConfig,
 };
 pub use error::{NodeError, Result};
 #[cfg(feature = "hooks")]

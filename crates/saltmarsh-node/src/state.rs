@@ -11,9 +11,11 @@ use saltmarsh_api::{CatchUpProgress, RecentBlock, UpcomingLeader};
 use saltmarsh_consensus::Counters;
 use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
+use saltmarsh_storage::BlockStore;
 use saltmarsh_types::{Digest, ValidatorId, View};
 use tokio::sync::{Notify, watch};
 
+use crate::archive_store::ArchiveStore;
 use crate::chain::ChainSnapshot;
 use crate::config::NodeConfig;
 use crate::disk_monitor::DiskMonitor;
@@ -77,6 +79,9 @@ pub(crate) struct NodeState {
     pub config: NodeConfig,
     pub own_id: ValidatorId,
     pub services: Arc<Services>,
+    /// A handle to `services.block_store` whose reads of pruned blocks wait for `archive`.
+    pub history: BlockStore,
+    pub archive: Option<Arc<ArchiveStore>>,
     pub transport: Transport,
     #[cfg(feature = "hooks")]
     pub hooks: Box<dyn NodeHooks>,
@@ -118,6 +123,9 @@ impl NodeState {
     /// Makes every thread exit. The first error among all calls becomes the node's result.
     pub fn request_stop(&self, result: Result<()>) {
         self.is_stopping.store(true, Ordering::Release);
+        if let Some(archive) = &self.archive {
+            archive.close();
+        }
         // The receiver is gone only after the node has stopped.
         let _ = self.stop_sender.send(result);
         for waker in [&self.consensus_waker, &self.batch_waker, &self.sync_waker] {

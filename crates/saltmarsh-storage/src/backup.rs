@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use saltmarsh_types::{Genesis, Height};
 
+use crate::block_store::archive::CATALOG_DIRECTORIES;
 use crate::block_store::{COMMIT_PATHS, IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY};
 use crate::error::check_argument;
 use crate::file_system::{IoContext, sync_path};
@@ -34,7 +35,7 @@ pub struct BackupSize {
 /// which appears only when it is complete. Files that are unchanged since the backup in
 /// `previous_directory` are hard-linked to it, and so are the segments pruned since then.
 ///
-/// Returns the sizes, and the ranges of heights whose blocks the backup has.
+/// Returns the sizes, and the ranges of heights whose blocks are in the backup or in the archive.
 pub fn back_up_history(
     genesis: &Genesis,
     data_directory: &Path,
@@ -69,7 +70,9 @@ pub fn back_up_history(
         MUTABLE_DIRECTORY,
         evidence_store::DIRECTORY,
     ];
-    for directory in first_directories.into_iter().chain(IMMUTABLE_DIRECTORIES) {
+    let directories = first_directories.into_iter().chain(IMMUTABLE_DIRECTORIES);
+    // A catalog is written before its segments are pruned.
+    for directory in directories.chain(CATALOG_DIRECTORIES) {
         let destination_directory = partial_directory.join(directory);
         builder
             .create(&destination_directory)
@@ -113,8 +116,11 @@ fn complete_history(
     previous_directory: Option<&Path>,
     size: &mut BackupSize,
 ) -> Result<Vec<RangeInclusive<Height>>> {
-    let open_store =
-        |file_system| BlockStore::open(Arc::new(file_system), genesis, BlockStoreConfig::default());
+    let config = BlockStoreConfig {
+        has_archive: true,
+        ..BlockStoreConfig::default()
+    };
+    let open_store = |file_system| BlockStore::open(Arc::new(file_system), genesis, config);
     let store = open_store(DiskFileSystem::open(directory)?)?;
     store.prune_absent_segments()?;
     if let Some(previous_directory) = previous_directory {
@@ -129,7 +135,7 @@ fn complete_history(
             sync_path(&path.with_file_name("."))
         })?;
     }
-    Ok(store.list_available_ranges())
+    Ok(store.list_stored_ranges(true))
 }
 
 /// Returns the copied size. The files are overwritten in place, so they are read until two reads agree.

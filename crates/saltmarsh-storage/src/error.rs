@@ -50,6 +50,9 @@ pub enum StorageError {
     MissingChunk { height: Height, index: u32 },
     #[error("cannot write {path}: an earlier write or sync failed; restart the validator")]
     Poisoned { path: &'static str },
+    /// The object store failed or returned false data. The validator continues.
+    #[error("cannot use /{name} in the archive: {reason}")]
+    Archive { name: String, reason: String },
 }
 
 impl StorageError {
@@ -76,6 +79,13 @@ impl StorageError {
 
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
+    }
+
+    pub fn archive(name: &str, reason: impl ToString) -> Self {
+        Self::Archive {
+            name: name.to_owned(),
+            reason: reason.to_string(),
+        }
     }
 
     pub(crate) fn corrupt(path: &str, reason: impl ToString) -> Self {

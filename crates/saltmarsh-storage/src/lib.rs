@@ -17,10 +17,14 @@ mod wal;
 
 pub use backup::{BackupSize, back_up_history};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
+pub use block_store::archive::{
+    ArchiveWindow, ArchiveWriter, ArchivedSnapshot, MAX_OBJECT_BYTES, ObjectStore,
+    SnapshotUploader, list_archived_windows,
+};
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
     BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
-    ScrubProgress,
+    ScrubProgress, find_state_root_header,
 };
 pub use copy::copy_history;
 pub use error::{Result, StorageError, reject_newer_format};

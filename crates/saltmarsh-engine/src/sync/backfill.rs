@@ -100,7 +100,7 @@ impl Backfill {
                 self.retained_height = headers.get(pruned_count).map(|header| header.height);
                 let (pruned, retained) = headers.split_at(pruned_count);
                 block_store.backfill_headers(pruned)?;
-                if self.refused_height.is_some() {
+                if self.refused_height.is_some() || block_store.has_archive() {
                     block_store.backfill_headers_of_missing_payloads(retained)?;
                 }
                 Ok(())
@@ -109,7 +109,8 @@ impl Backfill {
         }
     }
 
-    /// Returns a predicate for the blocks whose payloads the local prune policy excludes.
+    /// Returns a predicate for the blocks whose payloads the local prune policy excludes. With an
+    /// archive, only a verified copy there ends the need for a payload.
     fn build_prune_filter(
         &self,
         unix_ms: u64,
@@ -124,13 +125,17 @@ impl Backfill {
             services.block_store.get_tip(),
             services.block_store.get_prune_height(),
         );
-        let max_prunable_height = get_max_prunable_height(services);
+        let max_prunable_height = match services.block_store.has_archive() {
+            true => None,
+            false => Some(get_max_prunable_height(services)),
+        };
         move |header| {
             let age = Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms));
             let is_selected = max_payload_age.is_some_and(|max_age| age > max_age)
                 || max_payload_bytes
                     .is_some_and(|max_bytes| estimate_payload_bytes(header, &tip) > max_bytes);
-            header.height < prune_height || (is_selected && header.height <= max_prunable_height)
+            header.height < prune_height
+                || (is_selected && Some(header.height) <= max_prunable_height)
         }
     }
 
@@ -156,6 +161,12 @@ impl Backfill {
             return Ok(());
         }
         request_transition(step, requester)?;
+        // Headers let the validator authenticate the blocks that its archive already has.
+        if step.services.block_store.has_archive()
+            && let Some(gap) = step.missing.headers.first().cloned()
+        {
+            self.request_range(step, requester, Purpose::BackfillHeaders, gap)?;
+        }
         // The newest gap has its own request, so that an unobtainable gap cannot block a repair.
         if let [_, .., newest] = &step.missing.heights[..]
             && self.refused_height.is_none()
@@ -311,12 +322,12 @@ impl Backfill {
         }
         self.pruned_retry_at = step.now + self.config.pruned_retry_interval;
         let mut first_height = step.services.block_store.get_prune_height();
-        for available in step.services.block_store.list_available_ranges() {
+        for available in step.services.block_store.list_stored_ranges(true) {
             if first_height < *available.start() {
                 let heights = first_height..=available.start().previous();
                 return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
             }
-            first_height = available.end().next();
+            first_height = first_height.max(available.end().next());
         }
         Ok(())
     }

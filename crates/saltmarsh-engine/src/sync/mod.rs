@@ -3,6 +3,7 @@
 //!
 //! Nothing is stored or imported before it is authenticated, and nothing unsolicited is retained.
 
+mod archive_read;
 mod backfill;
 mod block_window;
 mod budget;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Decode, Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
 
+pub use self::archive_read::ArchiveRead;
 use self::backfill::Backfill;
 use self::catch_up::CatchUp;
 pub use self::config::{ServerLimits, SyncConfig};

@@ -72,6 +72,7 @@ pub fn open_engine(
         block_store,
         snapshots,
         evidence,
+        archive_read_sender: Default::default(),
         own_id: config.own_id,
         relay_channel: Default::default(),
         is_serving: false.into(),

@@ -34,17 +34,16 @@ impl Pass {
     }
 }
 
+pub(super) fn get_random_delay(node: &NodeState) -> Duration {
+    let state = node.services.ledger.get_state();
+    let max_delay_ms = MAX_DELAY_INTERVALS * state.validator_set().parameters().block_interval_ms;
+    Duration::from_millis(rand::random_range(0..=max_delay_ms))
+}
+
 pub(super) fn run_account_index_loop(node: &NodeState) -> Result<()> {
     lower_thread_priority();
-    let get_max_delay_ms = || {
-        let state = node.services.ledger.get_state();
-        MAX_DELAY_INTERVALS * state.validator_set().parameters().block_interval_ms
-    };
     let mut previous_pass = None;
-    while sleep_unless_stopping(
-        node,
-        Duration::from_millis(rand::random_range(0..=get_max_delay_ms())),
-    ) {
+    while sleep_unless_stopping(node, get_random_delay(node)) {
         let Some(height) = node.get_snapshot().map(|snapshot| snapshot.height()) else {
             continue;
         };
@@ -65,7 +64,7 @@ pub(super) fn run_account_index_loop(node: &NodeState) -> Result<()> {
 
 /// Builds the missing files, latest first.
 fn update_account_index(node: &NodeState) -> Result<(), StorageError> {
-    let store = &node.services.block_store;
+    let store = &node.history;
     store.prune_account_index()?;
     let (height, account_count) = {
         let state = node.services.ledger.get_state();
@@ -100,7 +99,7 @@ pub(super) fn run_reference_index_loop(node: &NodeState) -> Result<()> {
         if std::mem::replace(&mut indexed_run_count, run_count) == run_count {
             continue;
         }
-        let (store, mut throttle) = (&node.services.block_store, Throttle::new(node));
+        let (store, mut throttle) = (&node.history, Throttle::new(node));
         let should_continue = || throttle.finish_step() && node.describe_low_disk_space().is_none();
         if let Err(error) = store.update_reference_index(should_continue) {
             tracing::warn!(%error, "cannot update the reference index");
@@ -146,7 +145,7 @@ impl<'a> Throttle<'a> {
 }
 
 /// Returns `false` if the node is stopping. Shutdown unparks the thread.
-fn sleep_unless_stopping(node: &NodeState, duration: Duration) -> bool {
+pub(super) fn sleep_unless_stopping(node: &NodeState, duration: Duration) -> bool {
     let deadline = Instant::now() + duration;
     while !node.is_stopping() && Instant::now() < deadline {
         std::thread::park_timeout(deadline.saturating_duration_since(Instant::now()));

@@ -279,6 +279,7 @@ async fn pruned_history_is_an_error_and_later_statements_still_reconcile() {
         configure_frequent_checkpoints(spec);
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
     })
     .await;
     let endpoint = cluster.get_endpoint(0);

@@ -233,6 +233,7 @@ async fn batch_in_a_pruned_segment_is_pruned_and_never_expired() {
         configure_frequent_checkpoints(spec);
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
     })
     .await;
     let endpoint = cluster.get_endpoint(0);

@@ -15,13 +15,13 @@ pub struct BlocksAboveTip {
 }
 
 impl BlockStore {
-    /// Reads the summary of every record in every segment.
+    /// Reads the summary of every record in the segments that can have such blocks.
     pub fn find_blocks_above_tip(&self) -> Result<BlocksAboveTip> {
         let directory = &self.0.directory;
         let commit = self.0.writer.lock().last_commit.clone();
         let end = commit.segments_end;
         let mut blocks = BlocksAboveTip::default();
-        for segment_id in segment::list_segment_ids(directory)? {
+        for segment_id in segment::list_segment_ids(directory)?.into_iter().rev() {
             let read_boundary = |id| match id < end.segment_id {
                 true => segment::read_boundary(directory, id),
                 false => Ok(Some(end)),
@@ -38,6 +38,12 @@ impl BlockStore {
                     false => &mut blocks.uncommitted_height,
                 };
                 *highest = Some(Height(height)).max(*highest);
+            }
+            let earlier_segments = segment::read_boundary(directory, segment_id)?;
+            if earlier_segments
+                .is_some_and(|earlier| earlier.end_height <= commit.chain.tip.height.next().0)
+            {
+                break;
             }
         }
         Ok(blocks)

@@ -123,9 +123,20 @@ impl BlockStore {
         }
     }
 
-    /// Returns the ascending ranges of blocks that are neither pruned nor missing, without I/O.
+    /// Returns the ascending ranges of blocks that this handle can read, without I/O.
     pub fn list_available_ranges(&self) -> Vec<RangeInclusive<Height>> {
-        let chain = self.0.state.lock().chain.clone();
+        self.list_stored_ranges(self.1.is_some())
+    }
+
+    /// Returns the ascending ranges of blocks that are local or, with `include_archived`, archived.
+    pub fn list_stored_ranges(&self, include_archived: bool) -> Vec<RangeInclusive<Height>> {
+        let (mut chain, archived_heights) = {
+            let state = self.0.state.lock();
+            (state.chain.clone(), state.archive.heights.clone())
+        };
+        for range in archived_heights.into_iter().filter(|_| include_archived) {
+            chain.pruned_payloads.remove(range);
+        }
         let unavailable =
             &(&chain.missing_headers | &chain.missing_payloads) | &chain.pruned_payloads;
         convert_ranges(unavailable.gaps(&(0..chain.tip.height.next().0)), Height)

@@ -45,6 +45,22 @@ fn get_validator_set_path(epoch: u64) -> String {
     format!("{VALIDATOR_SET_DIRECTORY}/{epoch:010}{EPOCH_SUFFIX}")
 }
 
+/// Like [`BlockStore::find_state_root_header`], for any source of headers.
+pub fn find_state_root_header<E>(
+    checkpoint_height: Height,
+    delay_blocks: u64,
+    get_header: impl Fn(Height) -> Result<Lookup<Header>, E>,
+) -> Result<Lookup<Header>, E> {
+    let mut height = checkpoint_height;
+    loop {
+        height.0 = height.0.saturating_add(delay_blocks);
+        match get_header(height)? {
+            Lookup::Available(header) if header.checkpoint_height < checkpoint_height => {}
+            lookup => return Ok(lookup),
+        }
+    }
+}
+
 impl State {
     pub(super) fn add_validator_set(&mut self, validator_set: ValidatorSet) {
         let epoch = validator_set.epoch().0;
@@ -149,16 +165,10 @@ impl BlockStore {
 
     /// Returns the first header whose `checkpoint_height` is at least `checkpoint_height`.
     pub fn find_state_root_header(&self, checkpoint_height: Height) -> Result<Lookup<Header>> {
-        let mut height = checkpoint_height;
-        loop {
-            height.0 = height
-                .0
-                .saturating_add(self.0.checkpoint_schedule.delay_blocks);
-            match self.get_header(height)? {
-                Lookup::Available(header) if header.checkpoint_height < checkpoint_height => {}
-                lookup => return Ok(lookup),
-            }
-        }
+        let delay_blocks = self.0.checkpoint_schedule.delay_blocks;
+        find_state_root_header(checkpoint_height, delay_blocks, |height| {
+            self.get_header(height)
+        })
     }
 
     /// Returns the key under which `finalization` can be permanent.

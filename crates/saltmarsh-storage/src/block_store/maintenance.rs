@@ -2,6 +2,8 @@
 
 mod merge;
 
+use std::ops::Range;
+
 use saltmarsh_types::{HEADER_BYTES, Height};
 
 use super::flush::Writer;
@@ -31,14 +33,24 @@ pub struct ScrubProgress {
 
 impl BlockStore {
     /// Removes the oldest whole segments that `policy` selects and whose blocks are all below
-    /// `min_retained_height`. Returns the height below which payloads are pruned.
+    /// `min_retained_height` and, with an archive, verified there. Returns
+    /// the height below which payloads are pruned.
     pub fn prune_payloads(
         &self,
         policy: PrunePolicy,
         min_retained_height: Height,
     ) -> Result<Height> {
         self.run_write(|writer| {
-            let start = self.select_retained_segments(writer, policy, min_retained_height)?;
+            let mut start = self.select_retained_segments(writer, policy, min_retained_height)?;
+            if self.has_archive() {
+                let unverified_height = {
+                    let mut state = self.0.state.lock();
+                    state.archive.requested_prune_height = start.end_height;
+                    Height(state.get_first_unverified_height())
+                };
+                let min_retained_height = min_retained_height.min(unverified_height);
+                start = self.select_retained_segments(writer, policy, min_retained_height)?;
+            }
             if start != writer.segments.start {
                 writer.segments.start = start;
                 if start == writer.segments.end {
@@ -55,6 +67,13 @@ impl BlockStore {
     /// Returns the height below which [`Self::prune_payloads`] removed every payload.
     pub fn get_prune_height(&self) -> Height {
         Height(self.0.state.lock().chain.prune_height)
+    }
+
+    pub(super) fn are_payloads_pruned(&self, heights: Range<u64>) -> bool {
+        let state = self.0.state.lock();
+        // The genesis block has no payload.
+        let heights = heights.start.max(1)..heights.end;
+        state.chain.pruned_payloads.gaps(&heights).next().is_none()
     }
 
     /// Returns the boundary before the first segment to retain.

@@ -9,6 +9,7 @@
 
 mod above_tip;
 pub(crate) mod account_index;
+pub(crate) mod archive;
 mod backfill;
 mod cache;
 mod commit;
@@ -36,11 +37,13 @@ use saltmarsh_types::{
 };
 
 pub use self::above_tip::BlocksAboveTip;
+use self::archive::{ArchiveReader, ArchiveState};
 pub use self::backfill::MissingRanges;
 use self::cache::Cache;
 pub(crate) use self::commit::COMMIT_PATHS;
 use self::commit::ChainState;
 use self::epochs::FinalizationKey;
+pub use self::epochs::find_state_root_header;
 use self::flush::Writer;
 use self::header_files::HeaderFiles;
 pub use self::lookup::Lookup;
@@ -71,6 +74,8 @@ pub struct BlockStoreConfig {
     pub segment_block_period_ms: u64,
     /// Approximate bound on the memory of cached decoded blocks.
     pub cache_size_bytes: usize,
+    /// Whether pruning waits until an [`archive::ArchiveWriter`] has verified the archived copy.
+    pub has_archive: bool,
 }
 
 impl Default for BlockStoreConfig {
@@ -80,6 +85,7 @@ impl Default for BlockStoreConfig {
             segment_block_count: 1024,
             segment_block_period_ms: NOMINAL_BLOCK_INTERVAL_MS,
             cache_size_bytes: 8 << 20,
+            has_archive: false,
         }
     }
 }
@@ -134,6 +140,7 @@ struct State {
     tail: Layer,
     /// Earlier layers, oldest first.
     frozen_layers: Vec<Arc<Layer>>,
+    archive: ArchiveState,
 }
 
 impl State {
@@ -167,7 +174,7 @@ struct Shared {
 ///
 /// After one write fails, every later write fails.
 #[derive(Clone)]
-pub struct BlockStore(Arc<Shared>);
+pub struct BlockStore(Arc<Shared>, Option<Arc<ArchiveReader>>);
 
 impl BlockStore {
     /// Appends consecutive finalized `blocks` in memory, where they are readable at once.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltmarsh_types::{Digest, Genesis, ProtocolVersion};
 
+use super::archive::ArchiveState;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
 use super::flush::Writer;
 use super::header_files::HeaderFiles;
@@ -31,7 +32,7 @@ impl BlockStore {
         let subdirectories = [IMMUTABLE_DIRECTORIES.as_slice(), &[MUTABLE_DIRECTORY]].concat();
         let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
         let (commit_files, commit, integrity) = CommitFiles::open(&directory)?;
-        let store = Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             config,
             checkpoint_schedule: genesis
                 .parameters()
@@ -60,7 +61,8 @@ impl BlockStore {
                 is_poisoned: false,
             }),
             directory,
-        }));
+        });
+        let store = Self(shared, None);
         let mut commit = match commit {
             Some(commit) => commit,
             None => store.reconstruct_commit()?,
@@ -68,6 +70,10 @@ impl BlockStore {
         commit.chain.is_tip_lowered |= integrity == Integrity::Damaged;
         store.restore_locations(&mut commit)?;
         store.install_commit(commit)?;
+        if config.has_archive {
+            let archive = ArchiveState::load(&store.0.directory)?;
+            store.0.state.lock().archive = archive;
+        }
         Ok(store)
     }
 

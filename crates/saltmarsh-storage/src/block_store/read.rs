@@ -10,7 +10,7 @@ use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBatch, ExecutedBlock, He
 use super::commit::ChainState;
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
 use super::segment::{self, Location};
-use super::{BlockStore, Lookup};
+use super::{BlockStore, Lookup, State};
 use crate::{Result, reject_newer_format};
 
 /// A finalized batch.
@@ -22,6 +22,11 @@ pub struct FoundBatch {
 }
 
 impl FoundBatch {
+    pub(super) fn find(block: Arc<ExecutedBlock>, key: BatchKey) -> Option<Self> {
+        let batch_index = block.batches.iter().position(|batch| batch.key() == key)?;
+        Some(Self { block, batch_index })
+    }
+
     pub fn get_executed_batch(&self) -> ExecutedBatch<'_> {
         self.block
             .list_batches()
@@ -36,6 +41,7 @@ enum BlockSource {
     /// The encoding of an empty block, which is that of its header.
     Empty(Bytes),
     Segment(Location),
+    Archive(Arc<ExecutedBlock>),
 }
 
 /// Returns the first value of `range` that satisfies the monotonic `predicate`, or `range.end`.
@@ -79,10 +85,23 @@ impl BlockStore {
 
     /// Returns the block at `height`. An empty block is available whenever its header is.
     pub fn get_block(&self, height: Height) -> Result<Lookup<Arc<ExecutedBlock>>> {
-        convert_to_lookup(
-            self.locate_block(height.0)
-                .and_then(|source| self.decode_block(height.0, source)),
-        )
+        convert_to_lookup(self.read_block(height.0))
+    }
+
+    pub(super) fn read_block(&self, height: u64) -> ReadResult<Arc<ExecutedBlock>> {
+        self.read_source(height, |source| self.decode_block(height, source))
+    }
+
+    /// Calls `read` with the local source of the block at `height`, or else the archived one.
+    fn read_source<T>(
+        &self,
+        height: u64,
+        read: impl Fn(BlockSource) -> ReadResult<T>,
+    ) -> ReadResult<T> {
+        match self.locate_block(height).and_then(&read) {
+            Err(ReadError::Pruned) => read(BlockSource::Archive(self.read_archived_block(height)?)),
+            result => result,
+        }
     }
 
     /// Whether [`Self::get_block`] would currently neither read nor decode the block at `height`.
@@ -97,17 +116,15 @@ impl BlockStore {
 
     /// Like [`Self::get_block`], without evicting other blocks from the cache.
     pub fn get_uncached_block(&self, height: Height) -> Result<Lookup<Arc<ExecutedBlock>>> {
-        convert_to_lookup(
-            self.locate_block(height.0)
-                .and_then(|source| self.decode_uncached_block(height.0, source)),
-        )
+        convert_to_lookup(self.read_source(height.0, |source| {
+            self.decode_uncached_block(height.0, source)
+        }))
     }
 
     /// Returns the encoding of [`Self::get_block`] without decoding or caching it.
     pub fn get_encoded_block(&self, height: Height) -> Result<Lookup<Bytes>> {
         convert_to_lookup(
-            self.locate_block(height.0)
-                .and_then(|source| self.read_encoded_block(height.0, source)),
+            self.read_source(height.0, |source| self.read_encoded_block(height.0, source)),
         )
     }
 
@@ -147,21 +164,29 @@ impl BlockStore {
         let mut result = Ok(None);
         let mut height = heights.start().0;
         while height <= heights.end().0 {
-            match self.find_batch_in_block(key, height) {
-                Ok(None) => height += 1,
+            let search = match self.find_batch_in_block(key, height) {
+                Err(ReadError::Pruned) => {
+                    self.find_archived_batch(key, height..heights.end().0.saturating_add(1))
+                }
+                search => search.map(|found| (found, height + 1)),
+            };
+            match search {
+                Ok((None, end_height)) => height = end_height,
                 Err(error @ (ReadError::Pruned | ReadError::Missing | ReadError::Corrupt)) => {
                     result = result.and(Err(error));
-                    let chain = &self.0.state.lock().chain;
+                    let State { chain, archive, .. } = &*self.0.state.lock();
                     let gap = chain
                         .pruned_payloads
                         .get(&height)
                         .or(chain.missing_payloads.get(&height));
-                    height = gap.map_or(height + 1, |gap| gap.end);
+                    let gap_end = gap.map_or(height + 1, |gap| gap.end);
+                    let mut starts = archive.heights.iter().map(|range| range.start);
+                    height = gap_end.min(starts.find(|&start| start > height).unwrap_or(gap_end));
                 }
                 Err(ReadError::AboveTip) => {
                     return convert_to_lookup(result.and(Err(ReadError::AboveTip)));
                 }
-                final_result => return convert_to_lookup(final_result),
+                search => return convert_to_lookup(search.map(|(found, _)| found)),
             }
         }
         convert_to_lookup(result)
@@ -170,7 +195,7 @@ impl BlockStore {
     fn find_batch_in_block(&self, key: BatchKey, height: u64) -> ReadResult<Option<FoundBatch>> {
         let source = self.locate_block(height)?;
         let may_contain_batch = match &source {
-            BlockSource::Memory(_) => true,
+            BlockSource::Memory(_) | BlockSource::Archive(_) => true,
             BlockSource::Empty(_) => false,
             BlockSource::Segment(location) => self.require_intact_payload(
                 height,
@@ -180,9 +205,7 @@ impl BlockStore {
         if !may_contain_batch {
             return Ok(None);
         }
-        let block = self.decode_block(height, source)?;
-        let batch_index = block.batches.iter().position(|batch| batch.key() == key);
-        Ok(batch_index.map(|batch_index| FoundBatch { block, batch_index }))
+        Ok(FoundBatch::find(self.decode_block(height, source)?, key))
     }
 
     pub(super) fn read_header(&self, height: u64) -> ReadResult<Header> {
@@ -281,7 +304,7 @@ impl BlockStore {
 
     fn read_encoded_block(&self, height: u64, source: BlockSource) -> ReadResult<Bytes> {
         match source {
-            BlockSource::Memory(block) => Ok(block.to_bytes().into()),
+            BlockSource::Memory(block) | BlockSource::Archive(block) => Ok(block.to_bytes().into()),
             BlockSource::Empty(encoding) => Ok(encoding),
             BlockSource::Segment(location) => {
                 self.require_intact_payload(height, location.read_block(&self.0.directory)?)

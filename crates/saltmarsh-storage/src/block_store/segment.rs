@@ -101,7 +101,7 @@ impl RecordSummary {
     }
 }
 
-fn compute_fingerprint(key: BatchKey) -> Checksum {
+pub(super) fn compute_fingerprint(key: BatchKey) -> Checksum {
     compute_checksum(&[&key.participant.0.to_be_bytes(), key.id.as_bytes()])
 }
 

@@ -16,6 +16,7 @@ use crate::faults::share_file_system;
 pub const TIP: usize = 30;
 pub const EPOCH_BOUNDARIES: [usize; 2] = [12, 21];
 pub const CONFIG: BlockStoreConfig = BlockStoreConfig {
+    has_archive: false,
     segment_size_bytes: 1 << 20,
     segment_block_count: 4,
     segment_block_period_ms: 0,

@@ -1,6 +1,7 @@
 //! Tests of the public storage interface, by topic.
 
 mod account_index;
+mod archive;
 mod backfill;
 mod block_rate;
 mod block_store;

@@ -3,6 +3,7 @@
 mod extraction;
 mod findings;
 mod history;
+mod incremental;
 #[path = "../support/workspace.rs"]
 mod workspace;
 

@@ -27,14 +27,14 @@ impl Network {
         }
     }
 
-    fn edit_config(&self, index: usize, edit: impl FnOnce(&mut NodeConfig)) {
+    pub fn edit_config(&self, index: usize, edit: impl FnOnce(&mut NodeConfig)) {
         let path = self.generated.layout.get_node_config_file(index);
         let mut config = NodeConfig::load(&path).unwrap();
         edit(&mut config);
         config.save(&path).unwrap();
     }
 
-    fn wait_for_log(&self, index: usize, expected: &str) {
+    pub fn wait_for_log(&self, index: usize, expected: &str) {
         let path = self.generated.layout.get_log_file(index);
         wait_until(|| fs::read_to_string(&path).unwrap().contains(expected));
     }
@@ -107,7 +107,10 @@ fn a_chain_of_backups_keeps_the_blocks_that_the_validator_pruned() {
             .run_validator_command(index, &format!("backup {name}"))
             .assert_result(0, "with blocks 0 to");
     }
-    network.edit_config(0, |config| config.storage.max_payload_bytes = Some(0));
+    network.edit_config(0, |config| {
+        config.storage.max_payload_bytes = Some(0);
+        config.storage.prune_without_archive = true;
+    });
     network.start_validators();
     network.wait_for_log(0, "pruned payloads");
     network

@@ -50,6 +50,7 @@ fn never_reports_a_pruned_transfer_as_absent() {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
     });
     network.start_validators();
     pay_reference(&network, UETR, 1, 0);

@@ -2,6 +2,7 @@
 
 mod administration;
 mod api_limits;
+mod archive;
 mod compatibility;
 mod data_directory;
 mod disk_loss;

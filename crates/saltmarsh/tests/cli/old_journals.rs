@@ -223,6 +223,7 @@ async fn does_not_pay_the_rows_of_a_batch_whose_blocks_are_pruned() {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
     });
     network.start_validators();
     let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);

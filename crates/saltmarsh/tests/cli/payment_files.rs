@@ -210,6 +210,7 @@ fn pays_a_new_file_but_not_an_old_one_again_after_pruning_and_a_lost_record() {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.batch_ttl_ms = 6000;
         spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
     });
     network.start_validators();
     write_payments(&network, 5);

@@ -1,11 +1,13 @@
-//! Balances at past heights, derived from the nearest known balance: the latest state, genesis, or
-//! an earlier result. Whole index windows cost one lookup each; the rest is read from blocks.
+//! Balances at past heights, derived from the nearest known balance: the latest state, genesis, an
+//! archived snapshot or an earlier result. Whole index windows cost one lookup each; the rest is read
+//! from blocks.
 
 use std::ops::Range;
 
 use saltmarsh_api::{ErrorCode, FeedEntry};
-use saltmarsh_storage::IndexWindow;
-use saltmarsh_types::{AccountId, ExecutedBlock, Genesis, Height, list_balance_changes};
+use saltmarsh_ledger::SnapshotManifest;
+use saltmarsh_storage::{ArchivedSnapshot, IndexWindow, ObjectStore};
+use saltmarsh_types::{AccountId, Decode, ExecutedBlock, Genesis, Height, list_balance_changes};
 
 use super::history::ChainReader;
 use super::scan::{BlockScan, list_entries};
@@ -15,6 +17,8 @@ use crate::api::state::balance_cache::KnownBalance;
 /// The work limit of one search, checked between windows: about 3,000 full blocks, or ten months of
 /// indexed history.
 const MAX_SEARCH_BYTES: u64 = 512 << 20;
+/// A shorter search in the archive takes fewer requests than reading a snapshot.
+const MIN_SNAPSHOT_DISTANCE_BLOCKS: u64 = IndexWindow::BLOCK_COUNT;
 
 /// Returns the balance of `account` before `height`, which is at most 1 above that of `reader`.
 pub async fn find_balance(
@@ -75,16 +79,63 @@ fn find_nearest_balance(reader: &ChainReader, account: AccountId, height: Height
         .unwrap_or(height..=height);
     let cache = reader.context.api.balance_cache.list_balances(account);
     let cached = cache.iter().filter(|known| known.height <= latest.height);
-    *[&latest, &genesis]
+    let get_cost = |known_height: Height| {
+        (
+            !reachable_heights.contains(&known_height),
+            known_height.0.abs_diff(height.0),
+        )
+    };
+    let nearest = *[&latest, &genesis]
         .into_iter()
         .chain(cached)
-        .min_by_key(|known| {
-            (
-                !reachable_heights.contains(&known.height),
-                known.height.0.abs_diff(height.0),
-            )
-        })
-        .expect("there are at least two candidates")
+        .min_by_key(|known| get_cost(known.height))
+        .expect("there are at least two candidates");
+    let archive = reader.context.api.archive.as_ref().filter(|_| {
+        reader.block_store().is_only_archived(height)
+            && get_cost(nearest.height) > (false, MIN_SNAPSHOT_DISTANCE_BLOCKS)
+    });
+    let archived = archive.and_then(|archive| {
+        let is_useful = |height| get_cost(height) < get_cost(nearest.height);
+        read_archived_balance(reader, &**archive, account, height, is_useful)
+            .inspect_err(|error| archive.log_failure(error))
+            .ok()?
+    });
+    archived.unwrap_or(nearest)
+}
+
+/// Returns the balance in the archived snapshot near `height`, if that balance's height `is_useful`.
+fn read_archived_balance(
+    reader: &ChainReader,
+    archive: &dyn ObjectStore,
+    account: AccountId,
+    height: Height,
+    is_useful: impl Fn(Height) -> bool,
+) -> Result<Option<KnownBalance>, Box<dyn std::error::Error>> {
+    let snapshot = ArchivedSnapshot::find(archive, height)?;
+    let Some(snapshot) = snapshot.filter(|snapshot| is_useful(snapshot.height().next())) else {
+        return Ok(None);
+    };
+    let header = reader
+        .block_store()
+        .find_state_root_header(snapshot.height())?;
+    let Some(header) = header.into_option() else {
+        return Ok(None);
+    };
+    let manifest = SnapshotManifest::from_bytes(snapshot.read_manifest()?)?;
+    manifest.verify(snapshot.height(), &header.state_root)?;
+    let balance = match manifest.find_account_chunk(account) {
+        Ok(index) => {
+            let chunk = snapshot.read_chunk(index as u32)?;
+            manifest.build_account_path(account, chunk)?.record.balance
+        }
+        // The account was opened later.
+        Err(_) => 0,
+    };
+    Ok(Some(KnownBalance {
+        account,
+        height: snapshot.height().next(),
+        balance,
+    }))
 }
 
 /// Returns 0 for an account that was opened after genesis.

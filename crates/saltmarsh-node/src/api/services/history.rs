@@ -1,7 +1,7 @@
 //! Reads of stored history, limited to one snapshot's height.
 //!
-//! Pruned, missing and corrupt data is reported as such, never as absent. An I/O error stops the
-//! validator.
+//! Pruned, missing and corrupt data is reported as such, never as absent. A local I/O error stops
+//! the validator.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -43,7 +43,7 @@ impl ChainReader {
     }
 
     pub fn block_store(&self) -> &BlockStore {
-        &self.context.node().services.block_store
+        &self.context.api.history
     }
 
     /// Unwraps the lookup of `subject`, which the snapshot shows to exist.
@@ -69,6 +69,14 @@ impl ChainReader {
     pub fn handle_storage_error(&self, error: StorageError) -> ApiError {
         if matches!(error, StorageError::InvalidArgument { .. }) {
             return ApiError::from_internal_error(error);
+        }
+        if matches!(error, StorageError::Archive { .. }) {
+            // The cause names the operator's bucket, so only the log has it.
+            if let Some(archive) = &self.context.api.archive {
+                archive.log_failure(&error);
+            }
+            let message = "this validator cannot read its archive";
+            return ApiError::new(ErrorCode::HistoryUnavailable, message);
         }
         self.context.node().request_stop(Err(error.into()));
         ApiError::new(ErrorCode::Internal, "the validator's storage failed")

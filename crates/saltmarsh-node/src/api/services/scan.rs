@@ -6,9 +6,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use saltmarsh_api::{Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, MAX_PAGE_ENTRIES};
-use saltmarsh_storage::{AccountActivity, IndexWindow, REFERENCE_RUN_BLOCKS};
+use saltmarsh_storage::{AccountActivity, BlockStore, IndexWindow, REFERENCE_RUN_BLOCKS};
 use saltmarsh_types::{
     AccountId, ExecutedBlock, Height, Outcome, ParticipantId, Receipt, Reference, Transfer,
 };
@@ -25,6 +26,8 @@ const RECENT_BLOCK_COUNT: u64 = 8;
 pub const MAX_PAGE_SCAN_BYTES: u64 = 256 << 20;
 /// The cost of an index lookup, and of a block in addition to its payload.
 const READ_COST_BYTES: u64 = 8 << 10;
+/// Makes a page end after about two seconds of reading the archive.
+const ARCHIVE_COST_BYTES_PER_MS: u64 = MAX_PAGE_SCAN_BYTES / 2000;
 
 impl RequestContext {
     /// Runs `scan`, which reads no block below `min_height`, on the scan thread. Dropping the
@@ -126,16 +129,26 @@ impl<'a> BlockScan<'a> {
         Ok(None)
     }
 
+    /// Calls `read`, and counts its duration as work if `height` is only in the archive.
+    fn read_store<T>(&mut self, height: Height, read: impl FnOnce(&BlockStore) -> T) -> T {
+        let (store, started_at) = (self.reader.block_store(), Instant::now());
+        let output = read(store);
+        if store.has_archive() && store.is_only_archived(height) {
+            self.scanned_bytes +=
+                started_at.elapsed().as_millis() as u64 * ARCHIVE_COST_BYTES_PER_MS;
+        }
+        output
+    }
+
     /// Returns the index record of the scan's account, if `window` is indexed.
     pub fn find_activity(&mut self, window: IndexWindow) -> Option<AccountActivity> {
         self.scanned_bytes += READ_COST_BYTES;
-        let result = self
-            .reader
-            .block_store()
-            .find_account_activity(window, self.account?);
-        result
-            .inspect_err(|error| tracing::warn!(%error, "cannot read the account index"))
-            .ok()?
+        let account = self.account?;
+        self.read_store(window.heights().start, |store| {
+            store.find_account_activity(window, account)
+        })
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the account index"))
+        .ok()?
     }
 
     /// Moves the first index run of `remaining_heights` to `candidates`.
@@ -143,9 +156,9 @@ impl<'a> BlockScan<'a> {
         let Range { start, end } = self.remaining_heights;
         self.scanned_bytes += READ_COST_BYTES;
         let result = self
-            .reader
-            .block_store()
-            .find_reference_candidates(reference, start)
+            .read_store(start, |store| {
+                store.find_reference_candidates(reference, start)
+            })
             .inspect_err(|error| tracing::warn!(%error, "cannot read the reference index"));
         let (heights, run_end) = match result {
             Ok(Some(found)) => (found.heights, found.end_height),
@@ -182,12 +195,12 @@ impl<'a> BlockScan<'a> {
     }
 
     fn read_block(&mut self, height: Height) -> ApiResult<Arc<ExecutedBlock>> {
-        let store = self.reader.block_store();
+        let is_recent = self.reader.is_recent(height);
         // Old blocks must not evict the ones that acknowledgements need.
-        let lookup = match self.reader.is_recent(height) {
+        let lookup = self.read_store(height, |store| match is_recent {
             true => store.get_block(height),
             false => store.get_uncached_block(height),
-        };
+        });
         let block = self
             .reader
             .require_available(lookup, format_args!("block {height}"))?;

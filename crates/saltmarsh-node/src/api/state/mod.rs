@@ -1,5 +1,6 @@
 //! What all requests share: access tokens, caches and bounded resources.
 
+mod archive;
 pub mod authenticator;
 pub mod balance_cache;
 mod batch_waiters;
@@ -13,6 +14,9 @@ pub mod worker_pool;
 
 use std::sync::Arc;
 
+use saltmarsh_storage::BlockStore;
+
+use self::archive::WorkerArchive;
 use self::authenticator::Authenticator;
 use self::balance_cache::BalanceCache;
 use self::batch_waiters::BatchWaiters;
@@ -53,6 +57,9 @@ impl MemoryBudget {
 
 pub struct ApiState {
     pub node: Arc<NodeState>,
+    /// Reads pruned blocks from `archive`, which only the jobs of the pools can wait for.
+    pub history: BlockStore,
+    pub archive: Option<Arc<WorkerArchive>>,
     pub authenticator: Authenticator,
     pub proof_cache: ProofCache,
     pub balance_cache: BalanceCache,
@@ -60,9 +67,9 @@ pub struct ApiState {
     pub block_filters: BlockFilters,
     pub batch_waiters: BatchWaiters,
     /// For proofs, disk reads and large encodings.
-    pub read_pool: WorkerPool,
+    pub read_pool: Arc<WorkerPool>,
     /// For the feed and statements. Its one thread has a low priority.
-    pub scan_pool: WorkerPool,
+    pub scan_pool: Arc<WorkerPool>,
     pub scans: Arc<Capacity>,
     pub requests: Arc<Capacity>,
     pub waiters: Arc<Capacity>,
@@ -78,15 +85,21 @@ impl ApiState {
         let config = &node.config.api;
         let budget = MemoryBudget::new(config);
         let max_requests = config.max_concurrent_requests;
+        let archive = node.archive.clone().map(WorkerArchive::new).map(Arc::new);
         Self {
+            history: match &archive {
+                Some(archive) => node.history.with_archive(archive.clone()),
+                None => node.history.clone(),
+            },
+            archive,
             authenticator: Authenticator::new(config),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),
             certificate_sessions: CertificateSessions::default(),
             block_filters: BlockFilters::default(),
             batch_waiters: BatchWaiters::default(),
-            read_pool: WorkerPool::default(),
-            scan_pool: WorkerPool::default(),
+            read_pool: Arc::default(),
+            scan_pool: Arc::default(),
             scans: Capacity::new("feed consumers and statements", MAX_SCANS),
             requests: Capacity::new("concurrent requests", max_requests),
             waiters: Capacity::new("requests that wait for finality", max_requests),

@@ -4,9 +4,13 @@
 //! time (start-time fair queueing). A job is a future that calls [`tokio::task::yield_now`] between
 //! short steps and awaits nothing else, so a new queue waits for one step, not for one job. A queue
 //! has at most one started job per thread, which bounds the memory of partial results.
+//!
+//! A step that waits for the network calls [`run_blocking`], so that another thread replaces it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -15,6 +19,23 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use super::owner::Owner;
+
+/// Bound on the concurrent calls of [`run_blocking`] in one pool.
+const MAX_BLOCKED_STEPS: usize = 64;
+/// The same for one queue.
+const MAX_BLOCKED_STEPS_PER_QUEUE: usize = 16;
+
+thread_local! {
+    static CURRENT_STEP: RefCell<Option<Step>> = const { RefCell::new(None) };
+}
+
+struct Step {
+    pool: Arc<WorkerPool>,
+    key: QueueKey,
+    /// Whether another thread has replaced this one.
+    is_replaced: bool,
+    blocked_time: Duration,
+}
 
 /// Separates an owner's jobs, so that its long ones do not delay its short ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +61,8 @@ struct Schedule {
     queues: BTreeMap<QueueKey, Queue>,
     /// The start time of the latest step. An idle queue earns no credit before it.
     virtual_time: Duration,
+    /// The queue of each step whose thread was replaced.
+    blocked_keys: Vec<QueueKey>,
     is_closed: bool,
 }
 
@@ -50,15 +73,16 @@ impl Schedule {
         queue
     }
 
+    /// The jobs of a queue with many blocked steps wait, so that they leave room for other owners.
     fn take_job(&mut self) -> Option<(QueueKey, Job)> {
         self.queues
             .retain(|_, queue| !queue.jobs.is_empty() || queue.start_time > self.virtual_time);
-        let backlog = self
-            .queues
-            .iter_mut()
-            .filter(|(_, queue)| !queue.jobs.is_empty());
+        let backlog = self.queues.iter_mut().filter(|(key, queue)| {
+            let blocked_keys = self.blocked_keys.iter().filter(|blocked| blocked == key);
+            !queue.jobs.is_empty() && blocked_keys.count() < MAX_BLOCKED_STEPS_PER_QUEUE
+        });
         let Some((&key, queue)) = backlog.min_by_key(|(_, queue)| queue.start_time) else {
-            self.queues.clear();
+            self.queues.retain(|_, queue| !queue.jobs.is_empty());
             return None;
         };
         self.virtual_time = self.virtual_time.max(queue.start_time);
@@ -96,23 +120,49 @@ impl WorkerPool {
         receiver
     }
 
-    /// Runs jobs on this thread until [`Self::close`].
-    pub fn run_worker(&self) {
+    /// Runs jobs on this thread until [`Self::close`], or until another thread has replaced it.
+    pub fn run_worker(self: &Arc<Self>) {
         while let Some((key, mut job)) = self.wait_for_job() {
+            CURRENT_STEP.set(Some(Step {
+                pool: self.clone(),
+                key,
+                is_replaced: false,
+                blocked_time: Duration::ZERO,
+            }));
             let started_at = Instant::now();
             // The process's panic hook handles a panic of the job.
             let result = catch_unwind(AssertUnwindSafe(|| {
                 job.as_mut().poll(&mut Context::from_waker(Waker::noop()))
             }));
+            let step = CURRENT_STEP.take().expect("the step was set above");
             let mut schedule = self.schedule.lock();
             if !schedule.is_closed {
                 let queue = schedule.get_queue(key);
-                queue.start_time += started_at.elapsed();
+                queue.start_time += started_at.elapsed().saturating_sub(step.blocked_time);
                 if matches!(result, Ok(Poll::Pending)) {
                     queue.jobs.push_front(job);
                 }
             }
+            if step.is_replaced {
+                let index = schedule.blocked_keys.iter().position(|&other| other == key);
+                schedule
+                    .blocked_keys
+                    .swap_remove(index.expect("the step is blocked"));
+                self.has_changed.notify_all();
+                return;
+            }
         }
+    }
+
+    /// Starts a thread that replaces this one, whose name and priority it inherits.
+    fn replace_worker(self: &Arc<Self>, key: QueueKey) -> bool {
+        let mut schedule = self.schedule.lock();
+        let name = std::thread::current().name().unwrap_or_default().to_owned();
+        let (builder, pool) = (std::thread::Builder::new().name(name), self.clone());
+        let is_replaced = schedule.blocked_keys.len() < MAX_BLOCKED_STEPS
+            && builder.spawn(move || pool.run_worker()).is_ok();
+        schedule.blocked_keys.extend(is_replaced.then_some(key));
+        is_replaced
     }
 
     fn wait_for_job(&self) -> Option<(QueueKey, Job)> {
@@ -135,6 +185,19 @@ impl WorkerPool {
     }
 }
 
+/// Calls `wait` without delaying the pool's other jobs. Returns `None`, without calling it, outside
+/// a job or if [`MAX_BLOCKED_STEPS`] are waiting.
+pub fn run_blocking<T>(wait: impl FnOnce() -> T) -> Option<T> {
+    CURRENT_STEP.with_borrow_mut(|step| {
+        let step = step.as_mut()?;
+        step.is_replaced = step.is_replaced || step.pool.replace_worker(step.key);
+        let started_at = Instant::now();
+        let output = step.is_replaced.then(wait);
+        step.blocked_time += started_at.elapsed();
+        output
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use saltmarsh_types::ParticipantId;
@@ -142,8 +205,42 @@ mod tests {
     use super::*;
 
     #[test]
+    fn blocked_jobs_delay_no_other_queue_and_all_complete() {
+        let pool = Arc::new(WorkerPool::default());
+        let [first_owner, second_owner] = [0, 1].map(ParticipantId).map(Owner::Participant);
+        let lock = Arc::new(Mutex::new(7));
+        let guard = lock.lock();
+        let spawn_blocking_job = |_| {
+            let lock = lock.clone();
+            pool.spawn_job(first_owner, JobClass::Short, async move {
+                run_blocking(|| *lock.lock())
+            })
+        };
+        let blocked_jobs: Vec<_> = (0..2 * MAX_BLOCKED_STEPS).map(spawn_blocking_job).collect();
+        std::thread::scope(|scope| {
+            scope.spawn(|| pool.run_worker());
+            while pool.schedule.lock().blocked_keys.len() < MAX_BLOCKED_STEPS_PER_QUEUE {
+                std::thread::yield_now();
+            }
+            for key in [
+                (second_owner, JobClass::Short),
+                (first_owner, JobClass::Submission),
+            ] {
+                let job = pool.spawn_job(key.0, key.1, async { run_blocking(|| 8) });
+                assert_eq!(job.blocking_recv(), Ok(Some(8)));
+            }
+            drop(guard);
+            for job in blocked_jobs {
+                assert_eq!(job.blocking_recv(), Ok(Some(7)));
+            }
+            pool.close();
+        });
+        assert_eq!(run_blocking(|| 9), None);
+    }
+
+    #[test]
     fn endless_jobs_delay_neither_other_owners_nor_other_classes() {
-        let pool = WorkerPool::default();
+        let pool = Arc::new(WorkerPool::default());
         let [first_owner, second_owner] = [0, 1].map(ParticipantId).map(Owner::Participant);
         let spawn_endless_job = |_| {
             pool.spawn_job(first_owner, JobClass::Long, async {

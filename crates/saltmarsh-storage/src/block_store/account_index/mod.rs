@@ -27,7 +27,7 @@ const HEADER_PAGE_INDEX: u32 = u32::MAX;
 const PAGE_ENTRY_BYTES: usize = 8;
 
 /// [`Self::BLOCK_COUNT`] consecutive heights, starting at a multiple of that count.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct IndexWindow(u64);
 
 impl IndexWindow {
@@ -43,8 +43,12 @@ impl IndexWindow {
         Height(start)..Height(start.saturating_add(Self::BLOCK_COUNT))
     }
 
-    fn get_path(self) -> String {
-        format!("{INDEX_DIRECTORY}/{:012}{INDEX_SUFFIX}", self.0)
+    pub(super) fn get_path(self) -> String {
+        format!("{INDEX_DIRECTORY}/{}", self.format_name())
+    }
+
+    fn format_name(self) -> String {
+        format!("{:012}{INDEX_SUFFIX}", self.0)
     }
 }
 
@@ -64,46 +68,52 @@ impl BlockStore {
         window: IndexWindow,
         account: AccountId,
     ) -> Result<Option<AccountActivity>> {
-        let (file_system, path) = (&self.0.directory.file_system, window.get_path());
-        let Some(file) = file_system.open_file(&path)? else {
+        let path = window.get_path();
+        let Some(file) = self.open_index_file(&path)? else {
             return Ok(None);
         };
         let activity = self.read_activity(&*file, window, account)?;
-        if activity.is_none() && !file_system.is_read_only() {
-            file_system.remove_file(&path)?;
+        if activity.is_none() {
+            self.remove_index_file(&path)?;
         }
         Ok(activity)
     }
 
     /// Returns, in ascending order, the windows that have all their blocks and no index file.
     pub fn list_unindexed_windows(&self) -> Result<Vec<IndexWindow>> {
-        let indexed = self
-            .0
-            .directory
-            .list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        let indexed = self.list_index_files(INDEX_DIRECTORY)?;
         let complete = self.list_available_ranges().into_iter().flat_map(|range| {
             range.start().0.div_ceil(IndexWindow::BLOCK_COUNT)
                 ..range.end().next().0 / IndexWindow::BLOCK_COUNT
         });
         Ok(complete
-            .filter(|number| indexed.binary_search(number).is_err())
             .map(IndexWindow)
+            .filter(|window| indexed.binary_search(&window.format_name()).is_err())
             .collect())
     }
 
-    /// Removes the index files of the windows whose payloads are all pruned.
+    /// Removes the index files of the windows whose payloads are all pruned, unless they move to
+    /// an archive.
     pub fn prune_account_index(&self) -> Result<()> {
-        let directory = &self.0.directory;
-        let first_retained = IndexWindow::from_height(self.get_prune_height());
-        let numbers = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
-        numbers
-            .into_iter()
-            .filter(|&number| number < first_retained.0)
-            .try_for_each(|number| {
-                directory
-                    .file_system
-                    .remove_file(&IndexWindow(number).get_path())
-            })
+        if self.has_archive() {
+            return Ok(());
+        }
+        let mut windows = self.list_pruned_index_windows()?.into_iter();
+        windows.try_for_each(|window| self.remove_index_file(&window.get_path()))
+    }
+
+    /// Returns the windows that have a local index file and whose payloads are all pruned.
+    pub(super) fn list_pruned_index_windows(&self) -> Result<Vec<IndexWindow>> {
+        let numbers = self
+            .0
+            .directory
+            .list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        let mut windows: Vec<_> = numbers.into_iter().map(IndexWindow).collect();
+        windows.retain(|window| {
+            let heights = window.heights();
+            self.are_payloads_pruned(heights.start.0..heights.end.0)
+        });
+        Ok(windows)
     }
 
     fn read_activity(

@@ -20,8 +20,8 @@ impl BlockStore {
     /// `should_continue` is called between steps of a few milliseconds, and `false` ends the work.
     pub fn update_reference_index(&self, should_continue: impl FnMut() -> bool) -> Result<()> {
         let file_system = &self.0.directory.file_system;
-        let names = file_system.list_directory(DIRECTORY)?;
-        if names.is_empty() {
+        let names = self.list_index_files(DIRECTORY)?;
+        if file_system.list_directory(DIRECTORY)?.is_empty() {
             file_system.create_directory(DIRECTORY)?;
         }
         let stored_runs = names.iter().filter_map(|name| Run::parse_name(name));
@@ -51,15 +51,22 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
     }
 
     fn remove_run(&self, run: Run) -> Result<()> {
-        let file_system = &self.store.0.directory.file_system;
-        file_system.remove_file(&run.get_path())
+        self.store.remove_index_file(&run.get_path())
+    }
+
+    /// Returns the height below which no file is needed.
+    fn get_min_height(&self) -> Height {
+        match self.store.has_archive() {
+            true => Height(0),
+            false => self.store.get_prune_height(),
+        }
     }
 
     /// A crash after a merge leaves its inputs.
     fn remove_unused_runs(&self) -> Result<()> {
-        let prune_height = self.store.get_prune_height().0;
+        let min_height = self.get_min_height().0;
         for &run in &self.stored_runs {
-            if run.heights().end <= prune_height || self.find_covering_run(run) != Some(run) {
+            if run.heights().end <= min_height || self.find_covering_run(run) != Some(run) {
                 self.remove_run(run)?;
             }
         }
@@ -69,7 +76,7 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
     /// Covers each range of available blocks with the largest runs that fit.
     fn build_missing_runs(&mut self) -> Result<()> {
         for range in self.store.list_available_ranges().into_iter().rev() {
-            let start_height = self.store.get_prune_height().max(*range.start()).0;
+            let start_height = self.get_min_height().max(*range.start()).0;
             let mut end_height = Run::from_height(range.end().next().0, 0).first_height;
             while end_height > start_height
                 && (self.should_continue)()

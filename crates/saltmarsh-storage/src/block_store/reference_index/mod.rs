@@ -119,6 +119,16 @@ pub struct ReferenceCandidates {
 }
 
 impl BlockStore {
+    /// Returns the path and the first height of a local file that no merge needs and whose blocks
+    /// are all pruned.
+    pub(super) fn find_pruned_reference_file(&self) -> Result<Option<(String, u64)>> {
+        let names = self.0.directory.file_system.list_directory(DIRECTORY)?;
+        let mut runs = names.iter().filter_map(|name| Run::parse_name(name));
+        Ok(runs
+            .find(|run| run.level == LEVEL_COUNT - 1 && self.are_payloads_pruned(run.heights()))
+            .map(|run| (run.get_path(), run.first_height)))
+    }
+
     /// Searches the blocks from `from_height` to the end of the largest intact index file that
     /// covers it. Returns `None` if there is no such file.
     pub fn find_reference_candidates(

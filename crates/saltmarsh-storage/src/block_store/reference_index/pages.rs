@@ -31,7 +31,7 @@ pub(super) struct RunFile<'a> {
 
 impl<'a> RunFile<'a> {
     pub fn open(store: &'a BlockStore, run: Run) -> Result<Self, RunError> {
-        let file = store.0.directory.file_system.open_file(&run.get_path())?;
+        let file = store.open_index_file(&run.get_path())?;
         Self::new(store, run, file.ok_or(RunError::Unavailable)?)
     }
 
@@ -73,10 +73,7 @@ impl<'a> RunFile<'a> {
         {
             return Ok(entries);
         }
-        let file_system = &self.store.0.directory.file_system;
-        if !file_system.is_read_only() {
-            file_system.remove_file(&self.run.get_path())?;
-        }
+        self.store.remove_index_file(&self.run.get_path())?;
         Err(RunError::Unavailable)
     }
 

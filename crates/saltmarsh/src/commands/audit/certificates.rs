@@ -6,50 +6,37 @@ use std::sync::Arc;
 use anyhow::Result;
 use saltmarsh_storage::Lookup;
 use saltmarsh_types::{
-    Digest, Finalization, Height, ProofError, Transition, TransitionChain, VerifiedFinalization,
+    Digest, Finalization, Height, ProofError, TransitionChain, VerifiedFinalization,
 };
 
-use super::report::{Finding, FindingKind, Report, classify_lookup};
+use super::report::{Finding, FindingKind, Report};
+use super::source::Source;
 use super::{History, start_progress_bar};
 
-/// Returns the longest valid chain of the stored transitions, and reports why it ends early.
+/// Extends `chain` by the valid stored transitions, and reports why it ends early.
 pub(super) fn verify_transitions(
-    history: &History,
+    source: &dyn Source,
+    chain: &mut TransitionChain,
     report: &mut Report,
-) -> Result<TransitionChain> {
-    let mut chain = TransitionChain::new((*history.genesis).clone());
-    let tip = history.blocks.get_tip();
-    let transition_count = tip.epoch.0.saturating_add(tip.is_epoch_boundary().into());
-    let mut first_height = Height(1);
-    for _ in 0..transition_count {
-        let (epoch, next_epoch) = (report.epoch, report.epoch.next());
-        let finalization = classify_lookup(history.blocks.get_epoch_finalization(epoch)?);
-        let next_validators = classify_lookup(history.blocks.get_validator_set(next_epoch)?);
-        let (kind, description) = match (finalization, next_validators) {
-            (Err(kind), _) => (
-                kind,
-                format!("the last certificate of epoch {epoch} in finalizations/"),
+) -> Result<()> {
+    let tip = source.get_tip();
+    report.epoch = chain.latest_validator_set().epoch();
+    while report.epoch.0 < tip.epoch.0.saturating_add(tip.is_epoch_boundary().into()) {
+        let previous = chain.transitions().last();
+        let first_height = previous.map_or(Height(1), |previous| {
+            previous.finalization.header.height.next()
+        });
+        let next_epoch = report.epoch.next();
+        let transition = source.get_transition(report.epoch, first_height)?;
+        let (kind, description) = match transition.map(|transition| chain.push(transition)) {
+            Err(finding) => finding,
+            Ok(Err(error)) => (
+                FindingKind::Corrupt,
+                format!("the transition to epoch {next_epoch}: {error}"),
             ),
-            (_, Err(kind)) => (
-                kind,
-                format!("the set of epoch {next_epoch} in validator-sets/"),
-            ),
-            (Ok(finalization), Ok(next_validators)) => {
-                let last_height = finalization.header.height;
-                let finalization = Arc::unwrap_or_clone(finalization);
-                match chain.push(Transition {
-                    finalization,
-                    next_validators,
-                }) {
-                    Err(error) => (
-                        FindingKind::Corrupt,
-                        format!("the transition to epoch {next_epoch}: {error}"),
-                    ),
-                    Ok(()) => {
-                        (report.epoch, first_height) = (next_epoch, last_height.next());
-                        continue;
-                    }
-                }
+            Ok(Ok(())) => {
+                report.epoch = next_epoch;
+                continue;
             }
         };
         report.add_finding(Finding::for_range(
@@ -59,7 +46,7 @@ pub(super) fn verify_transitions(
         ));
         break;
     }
-    Ok(chain)
+    Ok(())
 }
 
 /// Verifies every stored finalization, and returns the digests of their blocks by height.
@@ -99,26 +86,23 @@ pub(super) fn collect_certified_digests(
             }
         }
     };
-    let interval_blocks = history.genesis.parameters().checkpoint_interval_blocks;
     let progress_bar = start_progress_bar("votes", report.tip_height.0, "blocks");
-    for height in (0..=report.tip_height.0)
-        .step_by(interval_blocks as usize)
-        .map(Height)
-    {
+    let min_height = report.start_height;
+    let mut visit = |height: Height, lookup: Lookup<Arc<Finalization>>| {
         progress_bar.set_position(height.0);
-        match history.blocks.get_checkpoint_finalization(height)? {
+        match lookup {
             Lookup::Available(finalization) => add_finalization(&finalization, report),
             Lookup::Corrupt => report.add_finding(Finding::new(
                 FindingKind::Corrupt,
                 height,
-                "the checkpoint's certificate in finalizations/",
+                history.describe_item("the checkpoint's certificate", "finalizations/"),
             )),
             _ => {}
         }
-    }
-    if let Some(finalization) = history.blocks.get_latest_finalization() {
-        add_finalization(&finalization, report);
-    }
+    };
+    history
+        .blocks
+        .visit_finalizations(history.genesis, min_height, &mut visit)?;
     Ok(digests)
 }
 

@@ -16,7 +16,7 @@ use saltmarsh_types::{
 use serde_json::json;
 
 use super::report::classify_lookup;
-use super::{History, start_progress_bar};
+use super::{DataDirectory, start_progress_bar};
 use crate::commands::proof::BundleArguments;
 use crate::files::{write_file, write_private_file};
 use crate::output::OutputArguments;
@@ -37,7 +37,7 @@ pub struct Arguments {
 }
 
 pub(super) fn extract_proof(
-    history: &History,
+    history: &DataDirectory,
     chain: TransitionChain,
     arguments: Arguments,
     output: OutputArguments,
@@ -89,7 +89,7 @@ fn require_stored<T>(lookup: Lookup<T>, subject: impl Display) -> Result<T> {
 }
 
 struct Extractor<'a> {
-    history: &'a History,
+    history: &'a DataDirectory,
     certified: &'a Header,
     builder: ClaimsBuilder,
 }
@@ -183,7 +183,11 @@ impl Extractor<'_> {
         let snapshot = height
             .and_then(|height| snapshots.pin_snapshot(height))
             .context("the history has no snapshot of a certified checkpoint")?;
-        let header = self.history.find_state_root_header(snapshot.height())?;
+        let header = self
+            .history
+            .blocks
+            .find_state_root_header(snapshot.height())?
+            .into_option();
         let header = header.with_context(|| {
             format!(
                 "the header with the state root of checkpoint {} is missing or corrupt",

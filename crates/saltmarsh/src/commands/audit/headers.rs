@@ -10,28 +10,34 @@ use super::{History, start_progress_bar};
 
 const UNCERTIFIED: &str = "no valid certificate is linked to these headers";
 
-/// Sets `report.certified_ranges`.
+/// Sets `report.certified_ranges` from `first_height` on.
 pub(super) fn check_headers(
     history: &History,
     chain: &TransitionChain,
+    first_height: Height,
     report: &mut Report,
 ) -> Result<()> {
     let certified_digests = collect_certified_digests(history, chain, report)?;
     let progress_bar = start_progress_bar("headers", report.tip_height.0, "blocks");
-    let mut previous_digest = Some(history.genesis.build_block().digest);
+    let mut previous_digest =
+        (first_height == Height(1)).then(|| history.genesis.build_block().digest);
     // The headers from this height to the previous one are linked, but not yet certified.
-    let mut first_linked_height = 1;
-    for height in progress_bar.wrap_iter(1..=report.tip_height.0) {
+    let mut first_linked_height = first_height.0;
+    let mut heights = first_height.0..=report.tip_height.0;
+    while let Some(height) = heights.next() {
+        progress_bar.set_position(height);
         let header = match classify_lookup(history.blocks.get_header(Height(height))?) {
             Ok(header) => header,
             Err(kind) => {
                 report.add_unverified_range(first_linked_height..height, UNCERTIFIED);
-                report.add_finding(Finding::new(
+                let next_height = history.blocks.skip_missing_headers(Height(height));
+                report.add_finding(Finding::for_range(
                     kind,
-                    Height(height),
-                    "the header in blocks/headers",
+                    Height(height)..=next_height.previous(),
+                    history.describe_item("the header", "blocks/headers"),
                 ));
-                (previous_digest, first_linked_height) = (None, height + 1);
+                (previous_digest, first_linked_height) = (None, next_height.0);
+                heights = next_height.0..=report.tip_height.0;
                 continue;
             }
         };

@@ -1,7 +1,7 @@
 //! Reads the certified blocks in order, executes them, and passes all other checks to workers.
 //!
-//! A replay starts at genesis and ends at a gap or an invalid block. It resumes at the next stored
-//! snapshot that a certified state root authenticates.
+//! A replay starts at genesis or at the previous audit's checkpoint, and ends at a gap or an invalid
+//! block. It resumes at the next stored snapshot that a certified state root authenticates.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use std::{iter, mem, thread};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use saltmarsh_ledger::{Ledger, SnapshotManifest};
+use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotManifest};
 use saltmarsh_storage::PinnedSnapshot;
-use saltmarsh_types::{Decode, Digest, ExecutedBlock, Height};
+use saltmarsh_types::{Decode, Digest, ExecutedBlock, Genesis, Height};
 
 use super::report::{Finding, FindingKind, Report, classify_lookup};
 use super::worker::{ReplayResult, Results, Task};
@@ -21,17 +21,22 @@ use super::{History, start_progress_bar};
 
 const MAX_QUEUED_TASKS_PER_THREAD: usize = 4;
 
-/// Checks the blocks of `report.certified_ranges` with `thread_count` workers.
+/// Checks the blocks of `report.certified_ranges` above `ledger` with `thread_count` workers.
+/// Returns the checkpoint at `report.checkpoint_height` if the replay computed it.
 pub(super) fn check_blocks(
     history: &History,
+    ledger: Ledger,
     thread_count: usize,
     report: &mut Report,
-) -> Result<()> {
-    let certified_ranges = report.certified_ranges.clone();
+) -> Result<Option<Checkpoint>> {
+    let mut certified_ranges = report.certified_ranges.clone();
+    certified_ranges.remove(0..report.start_height.next().0);
     let earlier_findings = mem::take(&mut report.findings);
     let results = Mutex::new(Results {
         report,
         diverged_heights: BTreeSet::new(),
+        last_checkpoint: None,
+        block_description: history.describe_item("the block", "segments/"),
     });
     thread::scope(|scope| {
         let (sender, receiver) = sync_channel::<Task>(thread_count * MAX_QUEUED_TASKS_PER_THREAD);
@@ -46,12 +51,14 @@ pub(super) fn check_blocks(
             results,
             sender,
         }
-        .replay_ranges()
+        .replay_ranges(ledger)
     })?;
 
     let Results {
         report,
         diverged_heights,
+        last_checkpoint,
+        ..
     } = results.into_inner();
     for height in diverged_heights {
         discard_diverged_results(report, height);
@@ -65,7 +72,7 @@ pub(super) fn check_blocks(
             );
         }
     }
-    Ok(())
+    Ok(last_checkpoint)
 }
 
 /// Removes the conclusions that depend on the execution of the corrupt block at `height`.
@@ -87,18 +94,21 @@ fn discard_diverged_results(report: &mut Report, height: Height) {
 }
 
 struct Replay<'a, 'report> {
-    history: &'a History,
+    history: &'a History<'a>,
     certified_ranges: &'a RangeSet<u64>,
     results: &'a Mutex<Results<'report>>,
     sender: SyncSender<Task>,
 }
 
 impl Replay<'_, '_> {
-    fn replay_ranges(self) -> Result<()> {
+    fn replay_ranges(self, initial_ledger: Ledger) -> Result<()> {
+        let mut initial_ledger = Some(initial_ledger);
         let progress_bar =
             start_progress_bar("replay", self.history.blocks.get_tip().height.0, "blocks");
         for range in self.certified_ranges.iter() {
-            let mut ledger = None;
+            let mut ledger = initial_ledger
+                .take()
+                .filter(|ledger| ledger.get_finalized_header().height.next().0 == range.start);
             for height in range.clone().map(Height) {
                 if ledger.is_none() {
                     ledger = self.restore_ledger(height.previous())?;
@@ -106,7 +116,8 @@ impl Replay<'_, '_> {
                 ledger = match self.read_block(height)? {
                     Ok(block) => self.process_block(block, ledger)?,
                     Err(kind) => {
-                        self.add_finding(Finding::new(kind, height, "the block in segments/"));
+                        let description = self.results.lock().block_description.clone();
+                        self.add_finding(Finding::new(kind, height, description));
                         None
                     }
                 };
@@ -205,19 +216,16 @@ impl Replay<'_, '_> {
             .map(|header| header.state_root))
     }
 
-    /// Returns the ledger after block `height` if genesis or an authenticated snapshot defines it.
+    /// Returns the ledger after block `height` if an authenticated snapshot defines it.
     fn restore_ledger(&self, height: Height) -> Result<Option<Ledger>> {
-        if height == Height(0) {
-            return Ok(Some(Ledger::from_genesis(self.history.genesis.clone())));
-        }
-        let Some(snapshot) = self.history.snapshots.pin_snapshot(height) else {
+        let snapshots = self.history.snapshots;
+        let Some(snapshot) = snapshots.and_then(|snapshots| snapshots.pin_snapshot(height)) else {
             return Ok(None);
         };
         Ok(self
             .find_certified_root(height)?
             .and_then(|certified_root| {
-                let ledger = self
-                    .load_snapshot(&snapshot, &certified_root)
+                let ledger = load_snapshot(self.history.genesis, &snapshot, &certified_root)
                     .context("the snapshot in snapshots/");
                 ledger
                     .inspect_err(|error| {
@@ -230,20 +238,20 @@ impl Replay<'_, '_> {
                     .ok()
             }))
     }
+}
 
-    fn load_snapshot(&self, snapshot: &PinnedSnapshot, certified_root: &Digest) -> Result<Ledger> {
-        let manifest = SnapshotManifest::from_bytes(snapshot.manifest().clone())?;
-        manifest.verify(snapshot.height(), certified_root)?;
-        let mut chunks = Vec::new();
-        for index in 0..manifest.chunk_count() {
-            let chunk = snapshot.read_chunk(index as u32)?;
-            manifest.verify_chunk(index, &chunk)?;
-            chunks.push(chunk);
-        }
-        Ok(Ledger::from_snapshot(
-            self.history.genesis.clone(),
-            &manifest,
-            chunks,
-        )?)
+pub(super) fn load_snapshot(
+    genesis: &Arc<Genesis>,
+    snapshot: &PinnedSnapshot,
+    certified_root: &Digest,
+) -> Result<Ledger> {
+    let manifest = SnapshotManifest::from_bytes(snapshot.manifest().clone())?;
+    manifest.verify(snapshot.height(), certified_root)?;
+    let mut chunks = Vec::new();
+    for index in 0..manifest.chunk_count() {
+        let chunk = snapshot.read_chunk(index as u32)?;
+        manifest.verify_chunk(index, &chunk)?;
+        chunks.push(chunk);
     }
+    Ok(Ledger::from_snapshot(genesis.clone(), &manifest, chunks)?)
 }

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fmt::{self, Display};
-use std::ops::{Range, RangeInclusive};
+use std::ops::{AddAssign, Range, RangeInclusive};
 
 use anyhow::Result;
 use rangemap::RangeSet;
 use saltmarsh_storage::Lookup;
-use saltmarsh_types::{Epoch, Genesis, Height, NetworkId};
-use serde::{Serialize, Serializer};
+use saltmarsh_types::{Epoch, Genesis, Header, Height, NetworkId};
+use serde::{Deserialize, Serialize, Serializer};
 
-use super::History;
 use crate::output::{format_amount, print_field};
 
 /// Further findings are only counted.
@@ -132,17 +131,27 @@ fn serialize_supply<S: Serializer>(
 }
 
 /// Counts over the certified blocks whose contents match their headers.
-#[derive(Default, Serialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub batch_count: u64,
     pub transfer_count: u64,
     pub rejected_transfer_count: u64,
 }
 
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.batch_count += other.batch_count;
+        self.transfer_count += other.transfer_count;
+        self.rejected_transfer_count += other.rejected_transfer_count;
+    }
+}
+
 #[derive(Serialize)]
 pub struct Report {
     pub passed: bool,
     pub network_id: NetworkId,
+    /// Earlier audits have checked the blocks up to this one. Only `totals` includes them.
+    pub start_height: Height,
     /// The highest block that the files claim to have.
     pub tip_height: Height,
     /// The highest nonempty block that was written after the commit of the tip. It is not audited.
@@ -161,6 +170,12 @@ pub struct Report {
     pub replayed_ranges: RangeSet<u64>,
     #[serde(flatten)]
     pub totals: Totals,
+    /// The checkpoint whose state root the tip has.
+    #[serde(skip)]
+    pub checkpoint_height: Height,
+    /// `totals` up to `checkpoint_height`.
+    #[serde(skip)]
+    pub checkpoint_totals: Totals,
     /// The checkpoints whose recomputed state root equals the certified one.
     #[serde(skip)]
     pub matched_checkpoints: BTreeSet<Height>,
@@ -173,11 +188,12 @@ pub struct Report {
 }
 
 impl Report {
-    pub(super) fn new(history: &History) -> Self {
+    pub(super) fn new(genesis: &Genesis, tip: &Header) -> Self {
         Self {
             passed: false,
-            network_id: *history.genesis.network_id(),
-            tip_height: history.blocks.get_tip().height,
+            network_id: *genesis.network_id(),
+            start_height: Height(0),
+            tip_height: tip.height,
             uncommitted_height: None,
             pin: None,
             epoch: Epoch(0),
@@ -185,12 +201,18 @@ impl Report {
             certified_ranges: RangeSet::new(),
             replayed_ranges: RangeSet::new(),
             totals: Totals::default(),
+            checkpoint_height: tip.checkpoint_height,
+            checkpoint_totals: Totals::default(),
             matched_checkpoints: BTreeSet::new(),
             state_root_count: 0,
             supply: None,
             findings: Vec::new(),
             omitted_finding_count: 0,
         }
+    }
+
+    pub fn continue_after(&mut self, start_height: Height, totals: Totals) {
+        (self.start_height, self.totals, self.checkpoint_totals) = (start_height, totals, totals);
     }
 
     pub fn add_finding(&mut self, finding: Finding) {
@@ -234,6 +256,9 @@ impl Report {
         } = self.totals;
         print_field("network ID", self.network_id)?;
         print_field("epochs", format!("0 to {}", self.epoch))?;
+        if self.start_height > Height(0) {
+            print_field("audited earlier", format_heights(1, self.start_height.0))?;
+        }
         print_field("certificates", self.certificate_count)?;
         print_field("certified", format_ranges(&self.certified_ranges))?;
         print_field("replayed", format_ranges(&self.replayed_ranges))?;

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltmarsh_ledger::{CheckpointJob, FinalizedState, InvalidBlock};
+use saltmarsh_ledger::{Checkpoint, CheckpointJob, FinalizedState, InvalidBlock};
 use saltmarsh_types::{Digest, ExecutedBlock, Height, ValidatorSet};
 
-use super::report::{Finding, FindingKind, Report};
+use super::report::{Finding, FindingKind, Report, Totals};
 
 /// What the sequential replay did with a block.
 pub enum ReplayResult {
@@ -35,6 +35,10 @@ pub struct Results<'a> {
     /// Heights that were executed with contents other than the certified ones. Every later result
     /// of the same replay is void.
     pub diverged_heights: BTreeSet<Height>,
+    /// The checkpoint at `report.checkpoint_height`.
+    pub last_checkpoint: Option<Checkpoint>,
+    /// Names a block and its location in a finding.
+    pub block_description: String,
 }
 
 impl Task {
@@ -45,10 +49,18 @@ impl Task {
                 job,
                 certified_root,
             } => {
-                let (height, replayed_root) = (job.height(), job.run().state_root());
-                let report = &mut results.lock().report;
+                let checkpoint = job.run();
+                let (height, replayed_root) = (checkpoint.height(), checkpoint.state_root());
+                let Results {
+                    report,
+                    last_checkpoint,
+                    ..
+                } = &mut *results.lock();
                 if replayed_root == certified_root {
                     report.matched_checkpoints.insert(height);
+                    if height == report.checkpoint_height {
+                        *last_checkpoint = Some(checkpoint);
+                    }
                 } else {
                     let description = format!(
                         "the certified state root is {certified_root}, but the replay gives {replayed_root}"
@@ -77,9 +89,11 @@ fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Resu
         _ => block.verify_contents(),
     };
     if let Err(error) = integrity {
-        let description =
-            format!("the block in segments/ does not match its certified header: {error}");
         let mut results = results.lock();
+        let description = format!(
+            "{} does not match its certified header: {error}",
+            results.block_description
+        );
         results
             .report
             .add_finding(Finding::new(FindingKind::Corrupt, height, description));
@@ -101,9 +115,15 @@ fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Resu
             .count();
     }
     let report = &mut results.lock().report;
-    report.totals.batch_count += block.batches.len() as u64;
-    report.totals.transfer_count += transfer_count as u64;
-    report.totals.rejected_transfer_count += rejected_count as u64;
+    let totals = Totals {
+        batch_count: block.batches.len() as u64,
+        transfer_count: transfer_count as u64,
+        rejected_transfer_count: rejected_count as u64,
+    };
+    report.totals += totals;
+    if height <= report.checkpoint_height {
+        report.checkpoint_totals += totals;
+    }
     if let Some(Err(error)) = validity {
         report.add_finding(Finding::new(FindingKind::Invalid, height, error));
     }

@@ -110,6 +110,7 @@ async fn refuses_to_pay_if_the_record_lacks_pruned_payments() {
             spec.parameters.checkpoint_interval_blocks = 4;
             spec.parameters.checkpoint_delay_blocks = 2;
             spec.node_config.storage.max_payload_bytes = Some(0);
+            spec.node_config.storage.prune_without_archive = true;
         });
         network.start_validators();
         let height = network.get_json(&format_transfer(0))["height"].clone();

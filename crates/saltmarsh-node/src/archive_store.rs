@@ -1,0 +1,246 @@
+//! Blocking access to a directory or an S3-compatible bucket.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ClientOptions, GetOptions, ObjectStoreExt, RetryConfig};
+use saltmarsh_storage::{ObjectStore, StorageError, create_private_directory};
+use saltmarsh_types::NetworkId;
+use serde::Deserialize;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::config::{ArchiveConfig, ArchiveLocation};
+use crate::error::{IoContext, NodeError, Result};
+
+/// A request may take this long in addition to its size divided by [`MIN_BYTES_PER_MS`].
+const BASE_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BYTES_PER_MS: u64 = 256;
+/// A listing of the root takes one request per 1,000 windows.
+const ROOT_LISTING_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_RETRY_COUNT: usize = 3;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+/// The objects of one network. Its methods panic on a thread of an asynchronous runtime.
+pub struct ArchiveStore {
+    backend: Box<dyn object_store::ObjectStore>,
+    prefix: Path,
+    /// The directory of `prefix`, if the backend is a file system.
+    directory: Option<PathBuf>,
+    /// `None` only during `drop`.
+    runtime: Option<Runtime>,
+    is_closed: watch::Sender<bool>,
+    pub(crate) request_count: AtomicU64,
+    pub(crate) failure_count: AtomicU64,
+}
+
+impl ArchiveStore {
+    /// Sends no request, so it succeeds while the store is unavailable.
+    pub fn open(config: &ArchiveConfig, network_id: &NetworkId) -> Result<Self> {
+        let build_error = |reason| NodeError::Config(format!("archive.location: {reason}"));
+        let (backend, prefix, directory): (Box<dyn object_store::ObjectStore>, _, _) = match config
+            .parse_location()?
+        {
+            ArchiveLocation::Directory(root) => {
+                let directory = root.join(network_id.to_string());
+                let directory = std::path::absolute(directory).add_file_context("resolve", root)?;
+                let backend = LocalFileSystem::new().with_fsync(true);
+                (
+                    Box::new(backend),
+                    Path::from_absolute_path(&directory),
+                    Some(directory),
+                )
+            }
+            ArchiveLocation::Bucket {
+                name,
+                prefix,
+                endpoint,
+                credentials_file,
+            } => {
+                let credentials = read_credentials(credentials_file)?;
+                let options = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+                // With explicit keys, the library contacts no credential or metadata service.
+                let backend = AmazonS3Builder::new()
+                    .with_bucket_name(name)
+                    .with_endpoint(endpoint)
+                    .with_region(config.region.as_deref().unwrap_or("us-east-1"))
+                    .with_access_key_id(credentials.access_key_id)
+                    .with_secret_access_key(credentials.secret_access_key)
+                    .with_client_options(options.with_timeout_disabled())
+                    .with_retry(RetryConfig {
+                        max_retries: MAX_RETRY_COUNT,
+                        ..RetryConfig::default()
+                    })
+                    .build()
+                    .map_err(|error| build_error(error.to_string()))?;
+                (
+                    Box::new(backend),
+                    Path::parse(format!("{prefix}/{network_id}")),
+                    None,
+                )
+            }
+        };
+        let prefix = prefix.map_err(|error| build_error(error.to_string()))?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("archive-io")
+            .on_thread_start(crate::runtime::lower_thread_priority)
+            .enable_all()
+            .build();
+        Ok(Self {
+            backend,
+            prefix,
+            directory,
+            runtime: Some(runtime.add_context("start the archive's runtime")?),
+            is_closed: watch::Sender::new(false),
+            request_count: AtomicU64::new(0),
+            failure_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Makes every current and later request fail.
+    pub(crate) fn close(&self) {
+        self.is_closed.send_replace(true);
+    }
+
+    fn get_path(&self, name: &str) -> Path {
+        self.prefix
+            .parts()
+            .chain(Path::from(name).parts())
+            .collect()
+    }
+
+    /// Fails if the configured directory does not exist, as when its file system is not mounted.
+    fn check_root_directory(&self, name: &str) -> Result<(), StorageError> {
+        match self
+            .directory
+            .as_ref()
+            .and_then(|directory| directory.parent())
+        {
+            Some(root) if !root.is_dir() => {
+                Err(self.record_failure(name, format!("{} is not a directory", root.display())))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn record_failure(&self, name: &str, reason: impl ToString) -> StorageError {
+        self.failure_count.fetch_add(1, Ordering::Relaxed);
+        StorageError::archive(name, reason)
+    }
+
+    fn run_request<T>(
+        &self,
+        name: &str,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, StorageError> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let mut is_closed = self.is_closed.subscribe();
+        let runtime = self.runtime.as_ref().expect("only drop takes the runtime");
+        let result = runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = is_closed.wait_for(|&is_closed| is_closed) => Err("the validator is stopping".to_owned()),
+                result = request => result.map_err(|error| error.to_string()),
+                () = tokio::time::sleep(timeout) => Err(format!("timeout after {timeout:?}")),
+            }
+        });
+        result.map_err(|reason| self.record_failure(name, reason))
+    }
+}
+
+fn compute_timeout(size_bytes: usize) -> Duration {
+    BASE_TIMEOUT + Duration::from_millis(size_bytes as u64 / MIN_BYTES_PER_MS)
+}
+
+fn read_credentials(path: &std::path::Path) -> Result<Credentials> {
+    // A parser's message could quote the secret.
+    toml::from_str(&saltmarsh_api::files::read_secret_file(path)?).map_err(|_| {
+        NodeError::from_invalid_file(
+            path,
+            "expected TOML with the strings access_key_id and secret_access_key",
+        )
+    })
+}
+
+impl ObjectStore for ArchiveStore {
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> Result<Bytes, StorageError> {
+        let length = (offsets.end - offsets.start) as usize;
+        let contents = self.run_request(name, compute_timeout(length), async {
+            let options = GetOptions::new().with_range(Some(offsets));
+            let response = self.backend.get_opts(&self.get_path(name), options).await?;
+            if self.directory.is_some() {
+                return response.bytes().await;
+            }
+            // A server's body can be longer than its headers say.
+            let (mut body, mut contents) = (response.into_stream(), Vec::with_capacity(length));
+            while contents.len() <= length
+                && let Some(part) = body.try_next().await?
+            {
+                contents.extend_from_slice(&part);
+            }
+            Ok(contents.into())
+        })?;
+        if contents.len() != length {
+            let reason = format!("received {} bytes; expected {length}", contents.len());
+            return Err(self.record_failure(name, reason));
+        }
+        Ok(contents)
+    }
+
+    fn write_object(&self, name: &str, contents: Bytes) -> Result<(), StorageError> {
+        self.check_root_directory(name)?;
+        if let Some(directory) = &self.directory {
+            create_private_directory(directory)
+                .map_err(|error| self.record_failure(name, error))?;
+        }
+        let (path, timeout) = (self.get_path(name), compute_timeout(contents.len()));
+        self.run_request(name, timeout, self.backend.put(&path, contents.into()))
+            .map(drop)
+    }
+
+    fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>, StorageError> {
+        self.check_root_directory(directory)?;
+        let timeout = match directory {
+            "" => ROOT_LISTING_TIMEOUT,
+            _ => BASE_TIMEOUT,
+        };
+        let path = self.get_path(directory);
+        let listing = self.run_request(
+            directory,
+            timeout,
+            self.backend.list_with_delimiter(Some(&path)),
+        )?;
+        let objects = listing.objects.into_iter();
+        let directories = listing.common_prefixes.into_iter().map(|path| (path, 0));
+        Ok(objects
+            .map(|object| (object.location, object.size))
+            .chain(directories)
+            .filter_map(|(path, size_bytes)| Some((path.filename()?.to_owned(), size_bytes)))
+            .collect())
+    }
+}
+
+impl Drop for ArchiveStore {
+    /// Dropping a runtime would wait for file operations, which can hang on a network file system.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The threads that wait for the archive's object store. No other thread waits for them, and a
+//! failure only postpones pruning.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use saltmarsh_engine::sync::ArchiveRead;
+use saltmarsh_storage::{ArchiveWriter, ObjectStore, SnapshotUploader};
+
+use super::indexer::{get_random_delay, sleep_unless_stopping};
+use super::lower_thread_priority;
+use crate::error::Result;
+use crate::state::NodeState;
+
+/// Peers' requests beyond this many are refused.
+pub(super) const MAX_QUEUED_READS: usize = 16;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_IDLE_DELAY: Duration = Duration::from_millis(200);
+/// Both retry intervals double from this value.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(16);
+const MAX_SKIPPED_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -> Result<()> {
+    lower_thread_priority();
+    let snapshots = &node.services.snapshots;
+    let mut writer = ArchiveWriter::new(&node.services.block_store, objects.clone());
+    let mut snapshot_uploader = SnapshotUploader::default();
+    let (mut delay, mut retried_at) = (Duration::ZERO, Instant::now());
+    let (mut error_interval, mut skipped_interval) = (MIN_RETRY_INTERVAL, MIN_RETRY_INTERVAL);
+    while sleep_unless_stopping(node, delay) {
+        if retried_at.elapsed() >= skipped_interval {
+            writer.retry_skipped_heights();
+            retried_at = Instant::now();
+            skipped_interval = MAX_SKIPPED_RETRY_INTERVAL.min(2 * skipped_interval);
+        }
+        let oldest_snapshot = snapshots.list_heights().into_iter().next();
+        let min_retained_height =
+            oldest_snapshot.filter(|_| node.config.storage.has_prune_policy());
+        let result = writer
+            .step(min_retained_height.unwrap_or_default())
+            .and_then(|has_worked| {
+                snapshot_uploader.upload_snapshot(&*objects, snapshots)?;
+                Ok(has_worked)
+            });
+        (delay, error_interval) = match result {
+            Ok(true) => (Duration::ZERO, MIN_RETRY_INTERVAL),
+            // Validators that share an archive then find most objects already uploaded.
+            Ok(false) => (MIN_IDLE_DELAY + get_random_delay(node), MIN_RETRY_INTERVAL),
+            Err(_) if node.is_stopping() => break,
+            Err(error) => {
+                tracing::warn!(%error, "cannot update the archive; unverified blocks are not pruned");
+                (
+                    error_interval,
+                    MAX_ERROR_RETRY_INTERVAL.min(2 * error_interval),
+                )
+            }
+        };
+    }
+    Ok(())
+}
+
+pub(super) fn run_peer_read_loop(
+    node: &NodeState,
+    reads: Receiver<Weak<ArchiveRead>>,
+) -> Result<()> {
+    lower_thread_priority();
+    while !node.is_stopping() {
+        match reads
+            .recv_timeout(STOP_POLL_INTERVAL)
+            .map(|read| read.upgrade())
+        {
+            Ok(Some(read)) => {
+                read.read_blocks(&node.history);
+                node.sync_waker.wake();
+            }
+            Ok(None) | Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => break,
+        }
+    }
+    Ok(())
+}

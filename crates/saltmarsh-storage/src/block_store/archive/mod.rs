@@ -1,0 +1,104 @@
+//! The archive: sealed history in an untrusted object store. `docs/archive.md` specifies the format.
+//!
+//! Invariants:
+//! - A payload is pruned only after this process has read its archived copy back.
+//! - Local headers authenticate archived blocks, and local catalogs everything else that is served.
+//! - Only a handle from [`BlockStore::with_archive`] sends requests, and it holds no lock meanwhile.
+
+mod catalog;
+mod index_file;
+mod read;
+mod snapshot;
+mod window;
+mod write;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use saltmarsh_types::Height;
+
+pub(crate) use self::catalog::CATALOG_DIRECTORIES;
+pub(super) use self::read::ArchiveReader;
+pub use self::snapshot::{ArchivedSnapshot, SnapshotUploader};
+pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, list_archived_windows};
+pub use self::write::ArchiveWriter;
+use super::{BlockStore, State};
+use crate::Result;
+
+/// A directory or bucket with one network's objects. Names are relative and separated by `/`.
+///
+/// Every failure is a [`crate::StorageError::Archive`].
+pub trait ObjectStore: Send + Sync {
+    /// Returns exactly the bytes at the nonempty range `offsets`.
+    fn read_object(&self, name: &str, offsets: Range<u64>) -> Result<Bytes>;
+
+    /// Atomically and durably sets the contents of `name`.
+    fn write_object(&self, name: &str, contents: Bytes) -> Result<()>;
+
+    /// Returns the last name component and the size of each object in `directory`, and its
+    /// subdirectories with size 0. The root is `""`.
+    fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>>;
+}
+
+#[derive(Default)]
+pub(super) struct ArchiveState {
+    /// The end height of each catalog by its first height.
+    catalogs: BTreeMap<u64, u64>,
+    /// The union of `catalogs`.
+    pub heights: RangeSet<u64>,
+    /// The heights whose objects this process has read back.
+    verified_heights: RangeSet<u64>,
+    /// The height below which the prune policy would have removed the payloads.
+    pub requested_prune_height: u64,
+}
+
+impl ArchiveState {
+    fn find_catalog(&self, height: u64) -> Option<Range<u64>> {
+        let (&start, &end) = self.catalogs.range(..=height).next_back()?;
+        (height < end).then_some(start..end)
+    }
+
+    fn insert_catalog(&mut self, heights: Range<u64>) {
+        self.catalogs.insert(heights.start, heights.end);
+        self.heights.insert(heights);
+    }
+}
+
+impl State {
+    /// Returns the lowest height whose payload is neither pruned nor verified in the archive.
+    pub(super) fn get_first_unverified_height(&self) -> u64 {
+        get_first_absent(&(&self.archive.verified_heights | &self.chain.pruned_payloads))
+    }
+}
+
+fn get_first_absent(heights: &RangeSet<u64>) -> u64 {
+    heights.get(&0).map_or(0, |range| range.end)
+}
+
+impl BlockStore {
+    /// Returns a handle to this store that reads pruned blocks and index files from `objects`.
+    pub fn with_archive(&self, objects: Arc<dyn ObjectStore>) -> Self {
+        Self(self.0.clone(), Some(Arc::new(ArchiveReader::new(objects))))
+    }
+
+    /// Whether [`super::BlockStoreConfig::has_archive`] is set.
+    pub fn has_archive(&self) -> bool {
+        self.0.config.has_archive
+    }
+
+    /// Whether the block at `height` is pruned and in the archive.
+    pub fn is_only_archived(&self, height: Height) -> bool {
+        let state = self.0.state.lock();
+        state.archive.heights.contains(&height.0) && state.chain.pruned_payloads.contains(&height.0)
+    }
+
+    /// Returns the lowest height whose block is neither in the archive nor pruned.
+    pub fn get_archive_height(&self) -> Height {
+        let state = self.0.state.lock();
+        let heights = &state.archive.heights | &state.chain.pruned_payloads;
+        Height(get_first_absent(&heights))
+    }
+}

@@ -1,0 +1,105 @@
+//! One snapshot per period of blocks, which bounds the search for an old balance. A state root
+//! authenticates it, and losing it costs only time, so it needs no catalog.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use saltmarsh_types::Height;
+
+use super::ObjectStore;
+use super::window::read_whole_object;
+use crate::{IndexWindow, Result, SnapshotStore, StorageError};
+
+const PERIOD_BLOCKS: u64 = 16 * IndexWindow::BLOCK_COUNT;
+const MANIFEST_SUFFIX: &str = ".manifest";
+
+fn get_directory(height: Height) -> String {
+    format!("snapshots/{:012}", height.0 - height.0 % PERIOD_BLOCKS)
+}
+
+fn get_manifest_name(height: Height) -> String {
+    format!("{:012}{MANIFEST_SUFFIX}", height.0)
+}
+
+fn get_chunk_name(height: Height, index: u32) -> String {
+    format!("{:012}.{index:06}.chunk", height.0)
+}
+
+/// A snapshot in the archive. Nothing that it returns is authenticated.
+pub struct ArchivedSnapshot<'a> {
+    objects: &'a dyn ObjectStore,
+    object_sizes: BTreeMap<String, u64>,
+    height: Height,
+}
+
+impl<'a> ArchivedSnapshot<'a> {
+    /// Returns a snapshot of the period that contains `height`.
+    pub fn find(objects: &'a dyn ObjectStore, height: Height) -> Result<Option<Self>> {
+        let directory = get_directory(height);
+        let object_sizes = objects.list_directory(&directory)?;
+        let height = object_sizes
+            .keys()
+            .filter_map(|name| name.strip_suffix(MANIFEST_SUFFIX)?.parse().ok())
+            .map(Height)
+            .find(|&height| get_directory(height) == directory);
+        Ok(height.map(|height| Self {
+            objects,
+            object_sizes,
+            height,
+        }))
+    }
+
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn read_manifest(&self) -> Result<Bytes> {
+        self.read_object(&get_manifest_name(self.height))
+    }
+
+    pub fn read_chunk(&self, index: u32) -> Result<Bytes> {
+        self.read_object(&get_chunk_name(self.height, index))
+    }
+
+    fn read_object(&self, name: &str) -> Result<Bytes> {
+        let full_name = format!("{}/{name}", get_directory(self.height));
+        match self.object_sizes.get(name) {
+            Some(&size_bytes) => read_whole_object(self.objects, &full_name, size_bytes),
+            None => Err(StorageError::archive(&full_name, "it does not exist")),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SnapshotUploader {
+    /// The directory of the latest period that is known to have a snapshot.
+    complete_directory: String,
+}
+
+impl SnapshotUploader {
+    /// Uploads the latest of `snapshots`, manifest last, unless its period has one.
+    pub fn upload_snapshot(
+        &mut self,
+        objects: &dyn ObjectStore,
+        snapshots: &SnapshotStore,
+    ) -> Result<()> {
+        let height = snapshots.list_heights().pop();
+        let Some(snapshot) = height.and_then(|height| snapshots.pin_snapshot(height)) else {
+            return Ok(());
+        };
+        let height = snapshot.height();
+        let directory = get_directory(height);
+        if directory != self.complete_directory
+            && ArchivedSnapshot::find(objects, height)?.is_none()
+        {
+            let write_object =
+                |name, contents| objects.write_object(&format!("{directory}/{name}"), contents);
+            for index in 0..snapshot.chunk_count() {
+                write_object(get_chunk_name(height, index), snapshot.read_chunk(index)?)?;
+            }
+            write_object(get_manifest_name(height), snapshot.manifest().clone())?;
+        }
+        self.complete_directory = directory;
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Audits that continue from an earlier result, and audits of an archive.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use saltmarsh_node::{ArchiveConfig, ArchiveStore};
+use saltmarsh_storage::{ArchiveWriter, PrunePolicy};
+use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
+use saltmarsh_types::{Height, ValidatorId};
+use serde_json::{Value, json};
+
+use crate::history::HistoryWriter;
+use crate::workspace::Workspace;
+use crate::{sign_payments, write_history};
+
+/// Appends payments of `amount` up to `last_height`. A validator rotates its keys before the last.
+fn extend_history(writer: &mut HistoryWriter, last_height: u64, amount: u64) {
+    for height in writer.store.get_tip().height.next().0..=last_height {
+        let mut batches = vec![sign_payments(writer, amount)];
+        if height + 20 == last_height {
+            let id = build_batch_id(writer.get_next_timestamp_ms(), 1);
+            let rotation = build_key_rotation(
+                writer.ledger.get_validator_set(),
+                ValidatorId(2),
+                (height / 2000 + 1) as _,
+            );
+            batches.push(rotation.build_batch(id).unwrap());
+        }
+        let block = writer.build_block(&batches);
+        writer.append_block(block);
+    }
+    writer.store.flush().unwrap();
+}
+
+/// Returns the directory of the network's objects.
+fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
+    let location = workspace.get_path("archive");
+    fs::create_dir_all(&location).unwrap();
+    fs::create_dir_all(workspace.get_path("data/archived-blocks")).unwrap();
+    let config = ArchiveConfig {
+        location,
+        ..ArchiveConfig::default()
+    };
+    let network_id = writer.network.genesis.network_id();
+    let objects = Arc::new(ArchiveStore::open(&config, network_id).unwrap());
+    let mut archive_writer = ArchiveWriter::new(&writer.store, objects);
+    while archive_writer.step(Height(0)).unwrap() {}
+    config.location.join(network_id.to_string())
+}
+
+#[track_caller]
+fn assert_same_conclusions(report: &Value, expected: &Value) {
+    for field in [
+        "pin",
+        "epoch",
+        "batch_count",
+        "transfer_count",
+        "rejected_transfer_count",
+        "supply",
+    ] {
+        assert!(
+            !expected[field].is_null() && report[field] == expected[field],
+            "{field}: {report:#}"
+        );
+    }
+}
+
+#[test]
+fn continues_without_the_blocks_that_it_has_audited() {
+    const COMMAND: &str = "audit data --state-directory state";
+    let workspace = Workspace::new();
+    let mut writer = write_history(&workspace, 30);
+    writer.store.flush().unwrap();
+    let first = workspace.run_json(COMMAND);
+    assert_eq!(first["replayed_ranges"], json!([[1, 30]]));
+    assert_same_conclusions(&workspace.run_json(COMMAND), &first);
+
+    extend_history(&mut writer, 60, 1);
+    let expected = workspace.run_json("audit data");
+    let policy = PrunePolicy {
+        min_timestamp_ms: None,
+        max_size_bytes: Some(0),
+    };
+    assert!(writer.store.prune_payloads(policy, Height(25)).unwrap() > Height(20));
+    workspace.assert_failure("audit data", "pruned");
+    for start_height in [24, 56] {
+        let report = workspace.run_json(COMMAND);
+        assert_eq!(report["replayed_ranges"], json!([[start_height + 1, 60]]));
+        assert_same_conclusions(&report, &expected);
+    }
+    let old_pin = first["pin"].as_str().unwrap();
+    workspace.run_json(&format!("{COMMAND} --pin {old_pin}"));
+    workspace.assert_failure(
+        &format!("{COMMAND} --pin {}", old_pin.replacen("30:", "29:", 1)),
+        "conflicts",
+    );
+}
+
+#[test]
+fn rejects_a_fork_a_shorter_history_and_a_damaged_result() {
+    let [workspace, other] = [(); 2].map(|()| Workspace::new());
+    let mut writer = write_history(&workspace, 30);
+    writer.store.flush().unwrap();
+    saltmarsh_storage::copy_history(&workspace.get_path("data"), &workspace.get_path("shorter"))
+        .unwrap();
+    extend_history(&mut writer, 31, 1);
+    workspace.run_json("audit data --state-directory state");
+    let result = workspace.read_file("state/audit.json");
+
+    // Signatures are randomized, so this history of the same genesis has other blocks.
+    drop(write_history(&other, 40));
+    let fork = other.get_path("data").display().to_string();
+    for (location, expected) in [
+        ("shorter", "the pinned block is not"),
+        (&fork, "conflicts with the pin"),
+    ] {
+        let output =
+            workspace.run_expecting(&format!("audit {location} --state-directory state"), 1);
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains(expected),
+            "{output:?}"
+        );
+        assert_eq!(workspace.read_file("state/audit.json"), result);
+    }
+    workspace.assert_failure(
+        "audit data --state-directory shorter",
+        "is a validator's data directory",
+    );
+    workspace.write_file("state/snapshots/000000000024.000000.chunk", "");
+    workspace.assert_failure("audit data --state-directory state", "state is damaged");
+}
+
+#[test]
+fn audits_an_archive_and_finds_every_damaged_object() {
+    const COMMAND: &str = "audit archive --state-directory state";
+    let workspace = Workspace::new();
+    let mut writer = write_history(&workspace, 30);
+    extend_history(&mut writer, 1030, 1);
+    let directory = update_archive(&workspace, &writer);
+    for (name, expected_kind) in [
+        ("000000000000-000000001023.blocks", "missing"),
+        ("000000000000-000000001023.headers", "missing"),
+        ("000000000019-000000000019.transition", "missing"),
+        ("000000001016-000000001016.finalization", ""),
+    ] {
+        let path = directory.join("000000000000").join(name);
+        let contents = fs::read(&path).unwrap();
+        let mut altered = contents.clone();
+        altered[contents.len() / 2] ^= 1;
+        fs::write(&path, altered).unwrap();
+        let output = workspace.run_expecting(COMMAND, 1);
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains("corrupt at"),
+            "{output:?}"
+        );
+        // Any later certificate replaces a missing one.
+        if !expected_kind.is_empty() {
+            fs::remove_file(&path).unwrap();
+            workspace.assert_failure(COMMAND, expected_kind);
+        }
+        fs::write(&path, contents).unwrap();
+    }
+    assert_eq!(
+        workspace.run_json(COMMAND)["replayed_ranges"],
+        json!([[1, 1016]])
+    );
+
+    extend_history(&mut writer, 2040, 1);
+    let expected = workspace.run_json("audit data");
+    extend_history(&mut writer, 2047, 1);
+    update_archive(&workspace, &writer);
+    assert_same_conclusions(&workspace.run_json(COMMAND), &expected);
+    fs::remove_dir_all(directory.join("000000000000")).unwrap();
+    assert_same_conclusions(&workspace.run_json(COMMAND), &expected);
+    workspace.assert_failure("audit archive", "missing at heights 1 to 1023");
+}
