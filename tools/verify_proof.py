@@ -58,12 +58,13 @@ def squeeze_words(squeeze: Callable[[int], bytes], word_size: int) -> Iterator[b
         start, end = end, 2 * end
 
 
-# Section 2: Falcon-512
+# Section 2: Falcon
 
 FALCON_Q = 12289
-FALCON_DEGREE = 512
 FALCON_MAX_COEFFICIENT = 2047
-FALCON_MAX_SQUARED_NORM = 34_034_726
+# By the degree n
+FALCON_SIGNATURE_SIZES = {512: 666, 1024: 1280}
+FALCON_MAX_SQUARED_NORMS = {512: 34_034_726, 1024: 70_265_242}
 
 
 def format_bits(data: bytes) -> str:
@@ -73,19 +74,19 @@ def format_bits(data: bytes) -> str:
 
 def decode_falcon_key(public_key: bytes) -> list[int] | None:
     """Return the coefficients of h, or None if `public_key` is malformed."""
-    if len(public_key) != 897 or public_key[0] != 0x09:
+    if (len(public_key), public_key[:1]) not in ((897, b"\x09"), (1793, b"\x0a")):
         return None
     bits = format_bits(public_key[1:])
     coefficients = [int(bits[offset : offset + 14], 2) for offset in range(0, len(bits), 14)]
     return coefficients if max(coefficients) < FALCON_Q else None
 
 
-def decompress_falcon_signature(compressed: bytes) -> list[int] | None:
+def decompress_falcon_signature(compressed: bytes, degree: int) -> list[int] | None:
     """Return the coefficients of s2, or None if `compressed` is not their canonical encoding."""
     bits = format_bits(compressed)
     coefficients = []
     offset = 0
-    for _ in range(FALCON_DEGREE):
+    for _ in range(degree):
         terminator = bits.find("1", offset + 8)
         if terminator < 0:
             return None
@@ -99,36 +100,37 @@ def decompress_falcon_signature(compressed: bytes) -> list[int] | None:
 
 
 def multiply_falcon_polynomials(first: Sequence[int], second: Sequence[int]) -> list[int]:
-    """Return a polynomial that is congruent to the product modulo q and x^512 + 1.
+    """Return a polynomial that is congruent to the product modulo q and x^n + 1.
 
-    Kronecker substitution: no coefficient of the integer product exceeds 512 q^2 < 2^64.
+    Kronecker substitution: no coefficient of the integer product exceeds n q^2 < 2^64.
     """
+    degree = len(first)
 
     def evaluate_polynomial(coefficients: Sequence[int]) -> int:
-        words = struct.pack("<512Q", *(value % FALCON_Q for value in coefficients))
+        words = struct.pack(f"<{degree}Q", *(value % FALCON_Q for value in coefficients))
         return int.from_bytes(words, "little")
 
     product = evaluate_polynomial(first) * evaluate_polynomial(second)
-    terms = struct.unpack("<1024Q", product.to_bytes(8192, "little"))
-    return [terms[index] - terms[index + FALCON_DEGREE] for index in range(FALCON_DEGREE)]
+    terms = struct.unpack(f"<{2 * degree}Q", product.to_bytes(16 * degree, "little"))
+    return [terms[index] - terms[index + degree] for index in range(degree)]
 
 
 def verify_falcon(public_key: bytes, message: bytes, signature: bytes) -> bool:
-    """Return whether `signature` is a padded round-3 Falcon-512 signature of `message`."""
-    if len(signature) != 666 or signature[0] != 0x39:
-        return False
+    """Return whether `signature` is a padded round-3 Falcon signature of `message`."""
     h = decode_falcon_key(public_key)
-    s2 = decompress_falcon_signature(signature[41:])
-    if h is None or s2 is None:
+    if h is None or len(signature) != FALCON_SIGNATURE_SIZES[len(h)]:
+        return False
+    s2 = decompress_falcon_signature(signature[41:], len(h))
+    if s2 is None or signature[0] != 0x30 + public_key[0]:
         return False
     words = squeeze_words(hashlib.shake_256(signature[1:41] + message).digest, 2)
     samples = (int.from_bytes(word, "big") for word in words)
-    point = islice((sample for sample in samples if sample < 5 * FALCON_Q), FALCON_DEGREE)
+    point = islice((sample for sample in samples if sample < 5 * FALCON_Q), len(h))
     s1 = [
         (sample - term + FALCON_Q // 2) % FALCON_Q - FALCON_Q // 2
         for sample, term in zip(point, multiply_falcon_polynomials(s2, h), strict=True)
     ]
-    return sum(value * value for value in s1 + s2) <= FALCON_MAX_SQUARED_NORM
+    return sum(value * value for value in s1 + s2) <= FALCON_MAX_SQUARED_NORMS[len(h)]
 
 
 # Section 2: ML-DSA-44. Algorithm numbers are those of FIPS 204.
@@ -260,8 +262,12 @@ class Scheme:
     verify_signature: Callable[[bytes, bytes, bytes], bool]
 
 
-FALCON = Scheme(1, "falcon-512", 897, 666, verify_falcon)
-SCHEMES = (FALCON, Scheme(2, "ml-dsa-44", 1312, 2420, verify_ml_dsa))
+ML_DSA = Scheme(2, "ml-dsa-44", 1312, 2420, verify_ml_dsa)
+SCHEMES = (
+    Scheme(1, "falcon-512", 897, 666, verify_falcon),
+    ML_DSA,
+    Scheme(3, "falcon-1024", 1793, 1280, verify_falcon),
+)
 
 
 # Section 1: encoding
@@ -338,7 +344,7 @@ class Reader:
     def read_public_key(self) -> tuple[Scheme, bytes]:
         scheme = self.read_scheme()
         key = self.read_raw(scheme.key_size)
-        is_well_formed = scheme is not FALCON or decode_falcon_key(key) is not None
+        is_well_formed = scheme is ML_DSA or decode_falcon_key(key) is not None
         require(is_well_formed, f"malformed {scheme.name} key before offset {self.offset}")
         return scheme, key
 

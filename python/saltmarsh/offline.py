@@ -36,7 +36,7 @@ def generate_batch_id() -> UUID:
 
 def generate_key(
     key_file: FilePath,
-    scheme: Literal["falcon-512", "ml-dsa-44"] = "falcon-512",
+    scheme: Literal["falcon-512", "falcon-1024", "ml-dsa-44"] = "falcon-512",
     *,
     passphrase: str | None = None,
 ) -> str:

@@ -1,5 +1,5 @@
 // Checks the signatures of a proof's certificate with @noble/post-quantum, which shows that votes
-// are standard Falcon-512 or ML-DSA-44 signatures. It checks neither the header nor the claims.
+// are standard Falcon or ML-DSA-44 signatures. It checks neither the header nor the claims.
 // The offsets follow sections 4 to 6 of docs/proof-format.md.
 
 import assert from "node:assert/strict";
@@ -8,7 +8,7 @@ import console from "node:console";
 import { readFileSync } from "node:fs";
 import process from "node:process";
 
-import { falcon512padded } from "@noble/post-quantum/falcon.js";
+import { falcon512padded, falcon1024padded } from "@noble/post-quantum/falcon.js";
 import { ml_dsa44 } from "@noble/post-quantum/ml-dsa.js";
 
 const PREAMBLE = "SALTPROF\x01";
@@ -18,6 +18,7 @@ const FINALIZE = 2;
 const SCHEMES = new Map([
   [1, { name: "falcon-512", signatureSize: 666, algorithm: falcon512padded }],
   [2, { name: "ml-dsa-44", signatureSize: 2420, algorithm: ml_dsa44 }],
+  [3, { name: "falcon-1024", signatureSize: 1280, algorithm: falcon1024padded }],
 ]);
 
 /** Returns a summary if a quorum of `validatorSet` signed the vote in `proof`; throws otherwise. */

@@ -37,7 +37,8 @@ class AgreementTests(unittest.TestCase):
         return self.run_process([PROGRAM, *arguments.split()])
 
     def verify_with_both(self, arguments):
-        commands = ([PROGRAM, "verify", "--allow-rejected"], [sys.executable, verifier.__file__])
+        options = [] if "--require-settled" in arguments else ["--allow-rejected"]
+        commands = ([PROGRAM, "verify", *options], [sys.executable, verifier.__file__])
         rust_report, python_report = (
             json.loads(self.run_process([*command, *arguments, "--json"])) for command in commands
         )

@@ -28,7 +28,11 @@ def load_vectors(prefix):
     return vectors
 
 
-VECTORS = load_vectors("") + load_vectors("version-2/") + load_vectors("version-3/")
+VECTORS = [
+    vector
+    for prefix in ("", "version-2/", "version-3/", "falcon-1024/")
+    for vector in load_vectors(prefix)
+]
 
 # An invalid vector must fail the check that it was built for, not an unrelated one.
 ERROR_PATTERNS = {
@@ -148,7 +152,7 @@ class VectorTests(unittest.TestCase):
                 self.assertRegex(reason, ERROR_PATTERNS[vector["error"]])
 
     def test_agrees_with_signature_vectors(self):
-        for name, scheme in zip(("falcon", "ml-dsa"), verifier.SCHEMES, strict=True):
+        for name, scheme in zip(("falcon", "ml-dsa", "falcon-1024"), verifier.SCHEMES, strict=True):
             lines = (SIGNATURE_DIRECTORY / f"{name}-vectors.jsonl").read_text().splitlines()
             vectors = [json.loads(line) for line in lines]
             self.assertEqual({vector["valid"] for vector in vectors}, {False, True})

@@ -10,7 +10,11 @@ use tempfile::TempDir;
 #[test]
 fn key_file_is_private_and_is_never_overwritten() {
     let directory = TempDir::new().unwrap();
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         let (path, key) = (
             directory.path().join(scheme.name()),
             SecretKey::generate(scheme),

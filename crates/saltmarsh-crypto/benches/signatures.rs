@@ -8,7 +8,11 @@ use support::Comparison;
 const SIGNATURE_COUNT: usize = 960;
 
 fn main() {
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         let keys: Vec<_> = (0..151).map(|_| SecretKey::generate(scheme)).collect();
         let inputs: Vec<_> = keys
             .iter()

@@ -6,7 +6,7 @@ use std::sync::{LazyLock, PoisonError, RwLock};
 
 use zeroize::Zeroizing;
 
-use crate::{Falcon512, MlDsa44, Signature, VerifyItem};
+use crate::{Falcon512, Falcon1024, MlDsa44, Signature, VerifyItem};
 
 /// A signature scheme with fixed-size public keys and signatures.
 pub trait SignatureScheme: Send + Sync {
@@ -48,8 +48,13 @@ pub trait Verifier: Any + Send + Sync {
 }
 
 /// At most one entry per id.
-static SCHEMES: LazyLock<RwLock<Vec<Scheme>>> =
-    LazyLock::new(|| RwLock::new(vec![Scheme(&Falcon512), Scheme(&MlDsa44)]));
+static SCHEMES: LazyLock<RwLock<Vec<Scheme>>> = LazyLock::new(|| {
+    RwLock::new(vec![
+        Scheme(&Falcon512),
+        Scheme(&MlDsa44),
+        Scheme(&Falcon1024),
+    ])
+});
 
 /// Adds `implementation` to this process, replacing any scheme with the same id.
 ///
@@ -75,6 +80,11 @@ impl Scheme {
     /// The scheme registered with id 2, by default [`MlDsa44`].
     pub fn ml_dsa44() -> Self {
         Self::from_id(MlDsa44.id()).expect("built-in ids are always registered")
+    }
+
+    /// The scheme registered with id 3, by default [`Falcon1024`].
+    pub fn falcon1024() -> Self {
+        Self::from_id(Falcon1024.id()).expect("built-in ids are always registered")
     }
 
     pub fn from_id(id: u8) -> Option<Self> {

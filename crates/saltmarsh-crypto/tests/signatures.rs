@@ -10,24 +10,32 @@ use saltmarsh_crypto::{PublicKey, Scheme, SecretKey, VerifyItem, hash_bytes, ver
 use vectors::parse_vectors;
 
 const FALCON_VECTORS: &str = include_str!("data/falcon-vectors.jsonl");
+const FALCON_1024_VECTORS: &str = include_str!("data/falcon-1024-vectors.jsonl");
 const ML_DSA_VECTORS: &str = include_str!("data/ml-dsa-vectors.jsonl");
 
-fn create_keys() -> [SecretKey; 2] {
-    [Scheme::falcon512(), Scheme::ml_dsa44()].map(|scheme| SecretKey::from_seed(scheme, &[7; 32]))
+fn create_keys() -> [SecretKey; 3] {
+    [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ]
+    .map(|scheme| SecretKey::from_seed(scheme, &[7; 32]))
 }
 
 #[test]
 fn schemes_have_stable_identifiers_and_sizes() {
-    for (id, name, public_key_size, signature_size) in
-        [(1, "falcon-512", 897, 666), (2, "ml-dsa-44", 1312, 2420)]
-    {
+    for (id, name, public_key_size, signature_size) in [
+        (1, "falcon-512", 897, 666),
+        (2, "ml-dsa-44", 1312, 2420),
+        (3, "falcon-1024", 1793, 1280),
+    ] {
         let scheme = Scheme::from_id(id).unwrap();
         assert_eq!(scheme.name(), name);
         assert_eq!(Scheme::from_name(&name.to_uppercase()), Some(scheme));
         assert_eq!(scheme.public_key_size(), public_key_size);
         assert_eq!(scheme.signature_size(), signature_size);
     }
-    assert_eq!((0..=u8::MAX).filter_map(Scheme::from_id).count(), 2);
+    assert_eq!((0..=u8::MAX).filter_map(Scheme::from_id).count(), 3);
     assert_eq!(Scheme::from_name("falcon"), None);
 }
 
@@ -36,6 +44,7 @@ fn agrees_with_vectors_from_other_implementations() {
     for (scheme, json_lines, vector_count) in [
         (Scheme::falcon512(), FALCON_VECTORS, 45),
         (Scheme::ml_dsa44(), ML_DSA_VECTORS, 6),
+        (Scheme::falcon1024(), FALCON_1024_VECTORS, 8),
     ] {
         let vectors = parse_vectors(json_lines);
         assert_eq!(vectors.len(), vector_count);
@@ -49,7 +58,7 @@ fn agrees_with_vectors_from_other_implementations() {
 
 #[test]
 fn seed_derivation_is_stable() {
-    let [falcon, ml_dsa] = create_keys();
+    let [falcon, ml_dsa, ..] = create_keys();
     assert_eq!(
         hash_bytes(falcon.public_key().as_bytes()).to_string(),
         "970bd3210b12aadd51789d7e80f2023b0ccafde7d76c3ed34caba6ec3a8aac00"
@@ -71,7 +80,11 @@ fn decoded_secret_key_signs_for_the_same_public_key() {
 
 #[test]
 fn generated_keys_reject_each_others_signatures() {
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         let signature = SecretKey::generate(scheme).sign(b"vote");
         assert!(
             !SecretKey::generate(scheme)
@@ -200,7 +213,11 @@ fn key_errors_name_the_cause() {
         format_error(&[0; 897]),
         "falcon-512 public key has an invalid header or coefficient"
     );
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         for length in [0, 31, 1281] {
             let error = SecretKey::decode(scheme, &vec![0; length]).unwrap_err();
             assert_eq!(

@@ -54,7 +54,11 @@ fn measure_batches(network: &TestNetwork, batch_size: u32) {
 }
 
 fn main() {
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         println!("{scheme}");
         let network = TestNetwork::new(&TestConfig {
             validator_count: 151,

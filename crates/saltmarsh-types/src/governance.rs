@@ -18,6 +18,11 @@ use crate::{
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum GovernanceError {
+    #[error("the scheme {scheme} requires that the current epoch has protocol_version {minimum}")]
+    SchemeTooNew {
+        scheme: &'static str,
+        minimum: ProtocolVersion,
+    },
     #[error("the validator change is malformed: {0}")]
     Malformed(#[from] DecodeError),
     #[error("the proposal is for network {actual}; expected {expected}")]
@@ -327,6 +332,7 @@ fn apply_update(
 ) -> Result<ValidatorSet, GovernanceError> {
     let member = find_updated_member(current, descriptor)?;
     let (validator, index) = (member.id, find_member_index(current, member.id)?);
+    check_schemes(current, descriptor)?;
     let message = build_tagged_message(UPDATE_TAG, &descriptor.compute_digest());
     if !member.administration_key.verify(&message, authorization) {
         return Err(GovernanceError::InvalidAuthorization(validator));
@@ -338,6 +344,26 @@ fn apply_update(
     fields.epoch = next_epoch;
     fields.members[index] = descriptor.fields.clone().into_validator(validator, height);
     Ok(ValidatorSet::new(fields)?)
+}
+
+/// Fails if a release that supports the protocol of `current` may not know a scheme of `descriptor`.
+fn check_schemes(
+    current: &ValidatorSet,
+    descriptor: &ValidatorDescriptor,
+) -> Result<(), GovernanceError> {
+    for key in [
+        &descriptor.fields.administration_key,
+        &descriptor.fields.voting_key,
+    ] {
+        let minimum = ProtocolVersion::get_minimum_for_key(key);
+        if current.protocol_version() < minimum {
+            return Err(GovernanceError::SchemeTooNew {
+                scheme: key.scheme().name(),
+                minimum,
+            });
+        }
+    }
+    Ok(())
 }
 
 fn verify_approvals(
@@ -439,6 +465,7 @@ impl MembershipProposal {
         }
         let context = DescriptorContext::for_membership(current);
         self.list_descriptors().try_for_each(|descriptor| {
+            check_schemes(current, descriptor)?;
             descriptor
                 .check_fields(&context)
                 .map_err(map_descriptor_error(descriptor))

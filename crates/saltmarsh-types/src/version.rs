@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use saltmarsh_crypto::{PublicKey, Scheme};
 use serde::{Deserialize, Serialize};
 
 use crate::{HeaderVersion, impl_struct_codec};
@@ -20,7 +21,7 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The protocol of release 0.2.0.
     pub const V2: Self = Self(2);
-    /// Adds guarded batches.
+    /// Adds guarded batches and Falcon-1024.
     pub const V3: Self = Self(3);
     /// The version of new networks.
     pub const LATEST: Self = Self::V3;
@@ -32,6 +33,14 @@ impl ProtocolVersion {
             .contains(&self)
             .then_some(())
             .ok_or(UnsupportedProtocol(self))
+    }
+
+    /// Returns the first version whose blocks can introduce `public_key`.
+    pub fn get_minimum_for_key(public_key: &PublicKey) -> Self {
+        match public_key.scheme() == Scheme::falcon1024() {
+            true => Self::V3,
+            false => Self::V1,
+        }
     }
 
     /// The format of the headers under this protocol.

@@ -1,38 +1,37 @@
-//! Round-3 Falcon-512 with padded signatures.
+//! Round-3 Falcon with padded signatures.
 //!
 //! Key generation, signing and single verification use the `fn-dsa` library. Batch verification
-//! uses the vectorized verifier in [`batch`].
+//! of Falcon-512 uses the vectorized verifier in [`batch`].
 
 mod batch;
 mod decompress;
+mod degree_1024;
 mod hash_to_point;
 mod keccak;
 mod ntt;
 mod secret_key;
+mod signer;
 mod simd;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 use fn_dsa::{
-    DOMAIN_NONE, FN_DSA_LOGN_512, HASH_ID_ORIGINAL_FALCON, KeyPairGenerator, KeyPairGenerator512,
-    SigningKey, SigningKey512, VerifyingKey, VerifyingKey512,
+    DOMAIN_NONE, FN_DSA_LOGN_512, HASH_ID_ORIGINAL_FALCON, SigningKey512, VerifyingKey,
+    VerifyingKey512,
 };
-use rand_chacha::ChaCha20Rng;
-use rand_core::SeedableRng;
 use zeroize::Zeroizing;
 
 pub use self::batch::FalconBackend;
+pub use self::degree_1024::Falcon1024;
 use self::ntt::TransformedKey;
-use crate::{Signature, SignatureScheme, Signer, Verifier, VerifyItem, generate_seed, hash_parts};
+use crate::{SignatureScheme, Signer, Verifier, VerifyItem};
 
-const SIGNING_SEED_TAG: &[u8] = b"SM1:SEED";
 const DEGREE: usize = 1 << FN_DSA_LOGN_512;
 const MODULUS: u16 = 12_289;
 const SIGNATURE_SIZE: usize = fn_dsa::signature_size(FN_DSA_LOGN_512);
 const NONCE_SIZE: usize = 40;
 const COMPRESSED_SIZE: usize = SIGNATURE_SIZE - 1 - NONCE_SIZE;
 const PUBLIC_KEY_SIZE: usize = fn_dsa::vrfy_key_size(FN_DSA_LOGN_512);
-const SECRET_KEY_SIZE: usize = fn_dsa::sign_key_size(FN_DSA_LOGN_512);
 
 /// Round-3 Falcon-512: 897-byte public keys, 1,281-byte secret keys and 666-byte signatures.
 ///
@@ -58,20 +57,11 @@ impl SignatureScheme for Falcon512 {
     }
 
     fn derive_secret_key(&self, seed: &[u8; 32]) -> Zeroizing<Vec<u8>> {
-        let mut secret_key = Zeroizing::new(vec![0; SECRET_KEY_SIZE]);
-        KeyPairGenerator512::default().keygen(
-            FN_DSA_LOGN_512,
-            &mut ChaCha20Rng::from_seed(*seed),
-            &mut secret_key,
-            &mut [0; PUBLIC_KEY_SIZE],
-        );
-        secret_key
+        signer::derive_secret_key(FN_DSA_LOGN_512, seed)
     }
 
     fn decode_secret_key(&self, bytes: &[u8]) -> Option<Box<dyn Signer>> {
-        SigningKey512::decode(bytes)?;
-        secret_key::check_ntru_equation(bytes)?;
-        Some(Box::new(FalconSigner(Zeroizing::new(bytes.to_vec()))))
+        signer::decode_secret_key::<SigningKey512>(bytes)
     }
 
     fn decode_public_key(&self, bytes: &[u8]) -> Option<Box<dyn Verifier>> {
@@ -92,45 +82,6 @@ impl SignatureScheme for Falcon512 {
     }
 }
 
-/// A validated, encoded secret key.
-///
-/// The library's expanded key takes 59 KB and signs through `&mut self`. Expanding it for each
-/// signature adds about 10% to the signing time and needs no lock.
-struct FalconSigner(Zeroizing<Vec<u8>>);
-
-impl FalconSigner {
-    fn expand_key(&self) -> SigningKey512 {
-        SigningKey512::decode(&self.0).expect("decode_secret_key validated the encoding")
-    }
-
-    /// Sampling twice from one seed for different messages leaks the secret key. The seed therefore
-    /// depends on the key and on `message`, so that a repeated or known `entropy` is harmless.
-    fn sign_with_entropy(&self, message: &[u8], entropy: &[u8; 32]) -> Signature {
-        let seed = Zeroizing::new(hash_parts(&[SIGNING_SEED_TAG, &self.0, entropy, message]).0);
-        let mut signature = vec![0; SIGNATURE_SIZE];
-        self.expand_key().sign(
-            &mut ChaCha20Rng::from_seed(*seed),
-            &DOMAIN_NONE,
-            &HASH_ID_ORIGINAL_FALCON,
-            message,
-            &mut signature,
-        );
-        signature.into()
-    }
-}
-
-impl Signer for FalconSigner {
-    fn encode_public_key(&self) -> Vec<u8> {
-        let mut public_key = vec![0; PUBLIC_KEY_SIZE];
-        self.expand_key().to_verifying_key(&mut public_key);
-        public_key
-    }
-
-    fn sign(&self, message: &[u8]) -> Signature {
-        self.sign_with_entropy(message, &Zeroizing::new(generate_seed()))
-    }
-}
-
 struct FalconVerifier {
     library_key: VerifyingKey512,
     transformed_key: TransformedKey,
@@ -140,24 +91,5 @@ impl Verifier for FalconVerifier {
     fn verify(&self, message: &[u8], signature: &[u8]) -> bool {
         self.library_key
             .verify(signature, &DOMAIN_NONE, &HASH_ID_ORIGINAL_FALCON, message)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nonce_depends_on_the_key_the_message_and_the_entropy() {
-        let get_nonce = |key_byte, message: &[u8], entropy_byte| {
-            let signer = FalconSigner(Falcon512.derive_secret_key(&[key_byte; 32]));
-            let signature = signer.sign_with_entropy(message, &[entropy_byte; 32]);
-            signature.slice(1..=NONCE_SIZE)
-        };
-        let nonce = get_nonce(0, b"first", 0);
-        assert_eq!(nonce, get_nonce(0, b"first", 0));
-        assert_ne!(nonce, get_nonce(1, b"first", 0));
-        assert_ne!(nonce, get_nonce(0, b"second", 0));
-        assert_ne!(nonce, get_nonce(0, b"first", 1));
     }
 }

@@ -423,3 +423,24 @@ fn protocol_change_keeps_the_constants_and_never_lowers_the_version() {
         parameters.checkpoint_delay_blocks += 1
     });
 }
+
+#[test]
+fn falcon_1024_keys_start_with_protocol_version_3() {
+    let key = derive_key(Scheme::falcon1024(), "participant");
+    for protocol_version in [ProtocolVersion::V2, ProtocolVersion::V3] {
+        let network = TestNetwork::new(&TestConfig {
+            protocol_version,
+            ..TestConfig::default()
+        });
+        let current = network.genesis.validator_set();
+        let change = build_membership_change(current, &[], 0, Some(key.scheme()));
+        let result = apply_change(current, &change, 1);
+        match protocol_version {
+            ProtocolVersion::V2 => assert_error_contains(result, "has protocol_version 3"),
+            _ => assert_eq!(result.unwrap().scheme(), key.scheme()),
+        }
+        let rotation = Operation::build_key_rotation(current.network_id(), ParticipantId(0), &key);
+        let content = BatchContent::Operation(Box::new(rotation));
+        assert_eq!(content.get_min_protocol_version(), ProtocolVersion::V3);
+    }
+}

@@ -207,6 +207,7 @@ fn largest_transfer_proof_meets_the_stated_bound_exactly() {
         (4, Scheme::ml_dsa44(), 9_478),
         (151, Scheme::falcon512(), 69_845),
         (151, Scheme::ml_dsa44(), 246_999),
+        (151, Scheme::falcon1024(), 131_859),
     ] {
         let network = TestNetwork::new(&TestConfig {
             validator_count,

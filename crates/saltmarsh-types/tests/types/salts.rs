@@ -11,7 +11,11 @@ use crate::SAMPLE;
 fn equal_receipts_have_different_leaves_under_each_signature() {
     let batch = &SAMPLE.chain.blocks[5].batches[0];
     let network_id = SAMPLE.network.genesis.network_id();
-    for scheme in [Scheme::falcon512(), Scheme::ml_dsa44()] {
+    for scheme in [
+        Scheme::falcon512(),
+        Scheme::ml_dsa44(),
+        Scheme::falcon1024(),
+    ] {
         let secret_key = SecretKey::generate(scheme);
         let batches = [(); 2]
             .map(|()| Batch::sign(network_id, batch.key(), batch.content(), &secret_key).unwrap());

@@ -39,6 +39,7 @@ fn every_vector_has_its_recorded_verdict() {
     check_verdicts("", (155, 115));
     check_verdicts("version-2", (15, 7));
     check_verdicts("version-3", (8, 1));
+    check_verdicts("falcon-1024", (6, 4));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use super::{Digest, hash_parts};
 
 const FALCON_SCHEME: u8 = 1;
 const ML_DSA_SCHEME: u8 = 2;
+const FALCON_1024_SCHEME: u8 = 3;
 const FINALIZE_KIND: u8 = 2;
 pub const FALCON_SIGNATURE_BYTES: usize = 666;
 
@@ -43,6 +44,7 @@ impl TryFrom<String> for PublicKey {
         let (scheme, key) = match text.split_once(':') {
             Some(("falcon-512", key)) => (FALCON_SCHEME, key),
             Some(("ml-dsa-44", key)) => (ML_DSA_SCHEME, key),
+            Some(("falcon-1024", key)) => (FALCON_1024_SCHEME, key),
             _ => bail!("public key {text:.20} has an unknown scheme"),
         };
         Ok(Self([vec![scheme], hex::decode(key)?].concat()))
@@ -55,6 +57,7 @@ impl PublicKey {
         match reader.read_u8()? {
             FALCON_SCHEME => reader.read_slice(897)?,
             ML_DSA_SCHEME => reader.read_slice(1312)?,
+            FALCON_1024_SCHEME => reader.read_slice(1793)?,
             scheme => bail!("scheme {scheme} is unknown"),
         };
         Ok(Self(reader.get_consumed_bytes(start).to_vec()))

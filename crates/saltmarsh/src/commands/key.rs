@@ -26,7 +26,7 @@ enum Action {
         /// The file to create; it must not exist. A PKCS#11 URI generates the key in that token, and prints the public key
         #[arg(long, short, value_name = "FILE_OR_URI")]
         output: PathBuf,
-        /// falcon-512 or ml-dsa-44 [default: falcon-512, and ml-dsa-44 in a token]
+        /// falcon-512, falcon-1024 or ml-dsa-44 [default: falcon-512, and ml-dsa-44 in a token]
         #[arg(long, value_parser = parse_scheme)]
         scheme: Option<Scheme>,
         /// Encrypt the file with a passphrase from the terminal or SALTMARSH_PASSPHRASE_FILE

@@ -83,14 +83,20 @@ fn catches_up_from_a_chain_file_after_every_peer_rotated() {
 }
 
 #[test]
-fn migrates_from_falcon_to_ml_dsa_under_load() {
+fn migrates_through_every_scheme_under_load() {
     let mut network = start_network(16);
     let load = Load::start(&network, 1000);
     let falcon_proof = network.prove_new_transfer("falcon-512.bin");
     network.migrate_scheme("ml-dsa-44");
     assert_eq!(network.prove_new_transfer("ml-dsa-44.bin")["epoch"], 1);
+    network.migrate_scheme("falcon-1024");
+    assert_eq!(network.prove_new_transfer("falcon-1024.bin")["epoch"], 2);
     assert_eq!(network.verify_proof("falcon-512.bin"), falcon_proof);
-    for (scheme, signature_bytes) in [(Scheme::falcon512(), 666), (Scheme::ml_dsa44(), 2420)] {
+    for (scheme, signature_bytes) in [
+        (Scheme::falcon512(), 666),
+        (Scheme::ml_dsa44(), 2420),
+        (Scheme::falcon1024(), 1280),
+    ] {
         let size_bytes = network.workspace.read_file(&format!("{scheme}.bin")).len();
         assert!(
             (3 * signature_bytes..=get_max_proof_bytes(4, scheme)).contains(&size_bytes),
@@ -98,9 +104,9 @@ fn migrates_from_falcon_to_ml_dsa_under_load() {
         );
     }
     network.cluster.restart_validator(0).unwrap();
-    network.wait_until_voting(0, 1);
+    network.wait_until_voting(0, 2);
     load.finish();
-    wait_until_auditable(&network, 0, 1);
+    wait_until_auditable(&network, 0, 2);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub struct Arguments {
 enum Action {
     /// Generate the first voting and transport keys, the WAL and, if it is absent, the configuration
     Init {
-        /// The scheme of the network's votes: falcon-512 or ml-dsa-44
+        /// The scheme of the network's votes: falcon-512, falcon-1024 or ml-dsa-44
         #[arg(long, default_value = "falcon-512", value_parser = parse_scheme)]
         scheme: Scheme,
         /// peer.listen_address of a new configuration [default: 0.0.0.0:7400]
