@@ -99,6 +99,10 @@ impl RelayLimits {
         RateLimit::new(limit.per_second, limit.burst.min(MESSAGE_BYTES as u64))
     }
 
+    pub fn is_large(self, size_bytes: usize) -> bool {
+        size_bytes as u64 > self.equal_share().burst
+    }
+
     /// What a validator with `fraction` of the chain's bytes forwards unasked. The sum is C.
     pub fn get_forwarding_limit(self, fraction: f64) -> RateLimit {
         let proportional_rate = (self.capacity as f64 * fraction) as u64;
