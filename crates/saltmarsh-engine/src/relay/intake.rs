@@ -7,14 +7,13 @@ use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, Submi
 use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
 
 use super::Step;
-use super::message::{BatchRequest, Offer, Pace, RelayMessage, count_bytes};
+use super::message::{BatchRequest, MAX_OFFER_COUNT, Offer, Pace, RelayMessage, count_bytes};
 
 /// The batches that are verified together, between two checks of their sender's limits.
 const VERIFICATION_CHUNK_LENGTH: usize = 16;
 /// Verification time is about proportional to size. Deriving a validator set takes as long as this many bytes.
 const VALIDATOR_SET_COST_BYTES: usize = 70_000;
-/// A batch with less than this fraction of `batch_ttl_ms` left may never execute.
-const EXPIRY_MARGIN_DIVISOR: u64 = 16;
+
 /// A validator that does not lead answers only the offers that race with the start of its term.
 const NON_LEADER_OFFER_COST: usize = 16;
 
@@ -86,7 +85,7 @@ impl Intake {
         } else {
             Source::Peer
         };
-        let (mut inserted, mut invalid_count) = (Vec::new(), 0);
+        let (mut inserted, mut refusals, mut invalid_count) = (Vec::new(), Vec::new(), 0);
         for chunk in batches.chunks(VERIFICATION_CHUNK_LENGTH) {
             for (batch, admission) in
                 chunk
@@ -101,6 +100,18 @@ impl Intake {
                         BatchError::InvalidSignature(_) | BatchError::InvalidPossessionProof(_)
                     ))
                 ));
+                if step.is_leader
+                    && matches!(
+                        admission.result,
+                        Err(SubmitError::Overloaded { .. }
+                            | SubmitError::Invalid(BatchError::NotYetValid { .. }))
+                    )
+                {
+                    refusals.push(BatchRequest {
+                        key: batch.key(),
+                        pace: Pace::Deferred,
+                    });
+                }
                 if !was_verified(&admission) {
                     continue;
                 }
@@ -108,7 +119,7 @@ impl Intake {
                 let extra_bytes = VALIDATOR_SET_COST_BYTES
                     * usize::from(batch.key().participant == ParticipantId::GOVERNANCE);
                 usage.bytes.consume_tokens(extra_bytes, step.now);
-                if !is_inserted || is_expiring(step, batch) {
+                if !is_inserted || step.is_expiring(batch) {
                     usage
                         .wasted_bytes
                         .consume_tokens(batch.encoding().len() + extra_bytes, step.now);
@@ -117,6 +128,10 @@ impl Intake {
             if !usage.wasted_bytes.has_token(step.now) && !usage.bytes.has_token(step.now) {
                 break;
             }
+        }
+        // Otherwise the peer would expect them in the next block.
+        for requests in refusals.chunks(MAX_OFFER_COUNT) {
+            step.send_message(peer, RelayMessage::Requests(requests.to_vec()));
         }
         if invalid_count > 0 {
             step.output
@@ -179,10 +194,4 @@ fn was_verified(admission: &PeerAdmission) -> bool {
                 BatchError::Expired { .. } | BatchError::NotYetValid { .. }
             ))
         )
-}
-
-fn is_expiring(step: &Step, batch: &Batch) -> bool {
-    let parameters = step.validators.parameters();
-    *parameters.get_validity_range(&batch.key().id).end()
-        < step.now_ms + parameters.batch_ttl_ms / EXPIRY_MARGIN_DIVISOR
 }

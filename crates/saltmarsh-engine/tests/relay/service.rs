@@ -3,6 +3,8 @@
 use std::slice::from_ref;
 
 use saltmarsh_crypto::Scheme;
+use saltmarsh_engine::{BatchRequest, Pace, RelayMessage};
+use saltmarsh_ledger::Source;
 use saltmarsh_types::testing::{build_transfer, derive_key};
 use saltmarsh_types::{Batch, BatchContent, BatchKey, Operation, ParticipantId};
 
@@ -60,6 +62,42 @@ fn full_blocks_gain_a_censor_only_the_fair_shares_of_their_participants() {
     assert!(measure_padded_censorship(50, 2, 1) <= 450);
     // Each of three participants may have 64 KB, which takes 154 ms at 1.25 MB/s.
     assert!(measure_padded_censorship(50, 2, 1000) <= 700);
+}
+
+#[test]
+fn lag_is_tolerated_once_per_backlog_and_not_once_per_batch() {
+    let mut network = Network::new(151);
+    let backlog = [(); 8].map(|()| network.submit_batch(5, 0, 1));
+    network.run_for(400);
+    let verdict_counts = backlog.map(|batch| {
+        let padding = network.sign_batch(1, 3999);
+        network.propose_batches(250, &[batch, padding])
+    });
+    assert!(
+        verdict_counts[2] > 0 && verdict_counts.iter().any(|&count| count >= 76),
+        "{verdict_counts:?}"
+    );
+}
+
+#[test]
+fn leader_whose_queue_is_full_defers_a_forwarded_batch() {
+    let mut network = Network::new(16);
+    let flood = [(); 40].map(|()| network.sign_batch(0, 4000));
+    network.nodes[0]
+        .mempool
+        .receive_batches(&flood, Source::PeerOfLeader, network.now_ms);
+    let key = network.submit_batch(5, 0, 1).key();
+    network.run_for(60);
+    let expected = RelayMessage::Requests(vec![BatchRequest {
+        key,
+        pace: Pace::Deferred,
+    }]);
+    assert!(
+        network
+            .sent
+            .iter()
+            .any(|sent| sent.recipient == 5 && sent.message == expected)
+    );
 }
 
 #[test]

@@ -17,7 +17,7 @@ use pool::Pool;
 pub use pool::{Need, PendingBatch, Source};
 use selection::Selector;
 
-use crate::admission::{check_admission, is_governance, verify_signatures};
+use crate::admission::is_governance;
 use crate::state::BlockState;
 use crate::{BatchError, Ledger, LedgerReader, VerifiedBatch};
 
@@ -141,8 +141,7 @@ impl Mempool {
         }
     }
 
-    /// Checks, verifies and inserts each of a peer's `batches`. The peer's clock may differ by
-    /// `max_clock_skew_ms`, so a batch is kept if it is valid at any time that close to `now_ms`.
+    /// Checks, verifies and inserts each of a peer's `batches`.
     pub fn receive_batches(
         &self,
         batches: &[Batch],
@@ -159,13 +158,7 @@ impl Mempool {
             .zip(&checks)
             .filter(|(_, check)| check.is_none());
         let unverified: Vec<_> = unverified.map(|(batch, _)| batch.clone()).collect();
-        let skew_ms = state.parameters().max_clock_skew_ms;
-        let mut results = verify_signatures(&state, &unverified, |batch| {
-            let id_time_ms = batch.key().id.timestamp_ms();
-            let time_ms = id_time_ms.clamp(now_ms.saturating_sub(skew_ms), now_ms + skew_ms);
-            check_admission(&state, batch, time_ms.max(state.header.timestamp_ms))
-        })
-        .into_iter();
+        let mut results = self.reader.verify_batches(&unverified, now_ms).into_iter();
         let complete_check = |check: Option<_>| PeerAdmission {
             needed_verification: check.is_none(),
             result: check.unwrap_or_else(|| {

@@ -256,19 +256,49 @@ fn keeps_the_cheapest_variant_that_a_peer_sends() {
 }
 
 #[test]
-fn keeps_the_batch_of_a_peer_whose_clock_is_ahead_without_counting_it_as_a_backlog() {
+fn batch_that_no_block_can_contain_is_no_backlog() {
     let mut fixture = Fixture::default();
-    let (mempool, parent) = (fixture.create_mempool(), fixture.get_head());
-    fixture.now_ms += 8000;
-    let batch = fixture.sign_sized_batch(0, 4000);
-    fixture.now_ms -= 8000;
-    assert_eq!(
-        receive_batch(&fixture, &mempool, &batch, Source::Peer),
-        Ok(Admission::Inserted)
+    let (mempool, parent, now_ms) = (
+        fixture.create_mempool(),
+        fixture.get_head(),
+        fixture.now_ms + 60_000,
     );
-    assert!(!mempool.has_full_block(&fixture.ledger, &parent, usize::MAX));
-    fixture.now_ms += 3000;
-    assert_eq!(fixture.propose_block(&parent, &mempool).batches, [batch]);
+    for (id_time_ms, is_kept) in [
+        (now_ms + 5001, false),
+        (now_ms - 60_001, false),
+        (now_ms - 59_990, true),
+    ] {
+        fixture.now_ms = id_time_ms;
+        let batch = fixture.sign_sized_batch(0, 4000);
+        fixture.now_ms = now_ms;
+        assert_eq!(
+            receive_batch(&fixture, &mempool, &batch, Source::PeerOfLeader).is_ok(),
+            is_kept
+        );
+        assert!(!mempool.has_full_block(&fixture.ledger, &parent, usize::MAX));
+    }
+}
+
+#[test]
+fn full_queue_of_peers_batches_evicts_those_of_the_heaviest_participant() {
+    let fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let is_received = |signer, transfer_count| {
+        receive_batch(
+            &fixture,
+            &mempool,
+            &fixture.sign_sized_batch(signer, transfer_count),
+            Source::PeerOfLeader,
+        )
+        .is_ok()
+    };
+    assert_eq!((0..50).filter(|_| is_received(0, 4000)).count(), 40);
+    assert!(is_received(1, 1));
+    let statistics = mempool.get_statistics();
+    assert_eq!(
+        (statistics.batch_count, statistics.eligible.transfer_count),
+        (21, 80_001)
+    );
 }
 
 #[test]
