@@ -81,3 +81,13 @@ Both outliers spent most of their CPU time in the kernel, and were not traced.
 
 Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
 blocks by signer would remove the scan.
+
+## Two repeated payments found in review
+
+Signing again after a batch's status is pruned is safe only if the history then has that batch. A new file
+without references accepts pruned history, so after a lost acknowledgement and a long outage it skipped its
+own batch, and paid twice. Never signing again would also fail batches that merely expired, so the record
+now stores the end of the gap, which is compared with the height of the first attempt.
+
+In version 2 no count checks the record, and another participant's record under this one's name paid a
+reference twice. The root now names its network and signer.

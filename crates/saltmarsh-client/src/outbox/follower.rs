@@ -198,6 +198,7 @@ impl Follower {
             self.edit_progress(move |progress| {
                 if progress.position.height == end.height {
                     progress.gap_start.get_or_insert(progress.confirmed);
+                    progress.gap_end = end.height;
                     progress.position = end;
                 }
             })
@@ -223,7 +224,7 @@ impl Follower {
         let progress = Progress {
             position: gap_start,
             confirmed: gap_start,
-            gap_start: None,
+            ..Progress::default()
         };
         self.edit_progress(move |current| {
             if current.gap_start == Some(gap_start) {
@@ -297,6 +298,7 @@ impl Follower {
         self.edit_progress(move |progress| {
             if progress.position.height == start_height {
                 progress.gap_start.get_or_insert(progress.position);
+                progress.gap_end = end_height;
                 progress.position.height = end_height;
                 progress.confirmed = progress.position;
             }

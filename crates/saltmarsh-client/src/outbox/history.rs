@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use saltmarsh_types::{Guard, Height, Reference};
 
-use super::record::{Progress, Record};
+use super::record::{Owner, Progress, Record};
 use super::{OutboxError, PaymentReceipt};
 
 pub(super) struct Lookup {
@@ -19,6 +19,8 @@ pub(super) struct Lookup {
     pub guard: Guard,
     /// See [`Progress::gap_start`].
     pub gap_start: Option<Guard>,
+    /// See [`Progress::gap_end`].
+    pub gap_end: Height,
 }
 
 /// Its methods block. `log_start` is the first height with protocol version 3, or the maximum.
@@ -78,9 +80,9 @@ impl View {
 }
 
 impl History {
-    pub fn open(path: &Path) -> Result<Self, OutboxError> {
+    pub fn open(path: &Path, owner: Owner) -> Result<Self, OutboxError> {
         let mut view = View {
-            reader: Record::new(path.into()),
+            reader: Record::new(path.into(), owner),
             blocks: BTreeMap::new(),
             results: HashMap::default(),
             base_height: Height(0),
@@ -89,7 +91,7 @@ impl History {
         };
         view.read_record(&[])?;
         Ok(Self {
-            writer: Mutex::new(Record::new(path.into())),
+            writer: Mutex::new(Record::new(path.into(), owner)),
             view: Mutex::new(view),
         })
     }
@@ -110,6 +112,7 @@ impl History {
             results,
             guard: advance_position(progress.position, view.complete_height, log_start, &sizes),
             gap_start: progress.gap_start,
+            gap_end: progress.gap_end,
         })
     }
 

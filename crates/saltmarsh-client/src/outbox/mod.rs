@@ -112,7 +112,8 @@ impl Outbox {
         ));
         let [record_path, queue_path, legacy_path] = ["record.sqlite", "queue.sqlite", "sqlite"]
             .map(|extension| prefix.with_extension(extension));
-        let history = run_blocking(move || History::open(&record_path)).await?;
+        let owner = (*client.genesis().network_id(), signer);
+        let history = run_blocking(move || History::open(&record_path, owner)).await?;
         let follower = Follower::new(&client, signer, history, options.accept_pruned_history);
         migration::migrate_record(&legacy_path, &participant, &follower).await?;
         let open_queue = move || {

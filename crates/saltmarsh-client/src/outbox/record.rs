@@ -10,7 +10,10 @@ use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
 use saltmarsh_api::Cursor;
 use saltmarsh_crypto::{generate_seed, hash_parts};
 use saltmarsh_types::codec::write_list;
-use saltmarsh_types::{Decode, DecodeError, Encode, Guard, Reader, Reference, impl_struct_codec};
+use saltmarsh_types::{
+    Decode, DecodeError, Encode, Guard, Height, NetworkId, ParticipantId, Reader, Reference,
+    impl_struct_codec,
+};
 
 use super::database::{Database, DatabaseError};
 use super::{OutboxError, PaymentReceipt};
@@ -39,12 +42,15 @@ pub(super) struct Progress {
     pub confirmed: Guard,
     /// The position after which pruned payments are missing.
     pub gap_start: Option<Guard>,
+    /// The last height at which pruned payments can be missing, or 0.
+    pub gap_end: Height,
 }
 
 impl_struct_codec!(Progress {
     position,
     confirmed,
-    gap_start
+    gap_start,
+    gap_end
 });
 
 impl Encode for PaymentReceipt {
@@ -78,17 +84,22 @@ impl Decode for PaymentReceipt {
     }
 }
 
+/// The network and the signer whose payments a record has.
+pub(super) type Owner = (NetworkId, ParticipantId);
+
 /// One connection to the record. Its methods block.
 pub(super) struct Record {
     database: Database,
+    owner: Owner,
     /// The last root that was read, with its checksum.
     cached_root: Option<(u32, Root)>,
 }
 
 impl Record {
-    pub fn new(path: PathBuf) -> Self {
+    pub fn new(path: PathBuf, owner: Owner) -> Self {
         Self {
             database: Database::new(path, SCHEMA),
+            owner,
             cached_root: None,
         }
     }
@@ -125,7 +136,7 @@ impl Record {
         result
     }
 
-    /// Starts again with an empty record if the file is corrupt.
+    /// Starts again with an empty record if the file is corrupt or has another owner.
     fn run_transaction<T>(
         &mut self,
         behavior: TransactionBehavior,
@@ -136,7 +147,7 @@ impl Record {
                 let mut statement = connection.prepare_cached("SELECT checksum FROM root")?;
                 let checksum = statement.query_row([], |row| row.get(0)).optional()?;
                 let mut root = match (checksum, self.cached_root.take()) {
-                    (None, _) => Root::generate(),
+                    (None, _) => Root::generate(self.owner),
                     (Some(checksum), Some((cached, root))) if checksum == cached => root,
                     _ => read_row(
                         connection,
@@ -144,6 +155,11 @@ impl Record {
                         0,
                     )?,
                 };
+                if root.owner != self.owner {
+                    return Err(
+                        DecodeError::invalid("owner", "it is another network or signer").into(),
+                    );
+                }
                 let value = run_queries(connection, &mut root)?;
                 self.cached_root = checksum.zip(Some(root));
                 Ok(value)
@@ -161,6 +177,7 @@ impl Record {
 }
 
 struct Root {
+    owner: Owner,
     /// Keeps the parties that choose references from filling one bucket.
     salt: [u8; 32],
     payment_count: u64,
@@ -171,6 +188,8 @@ struct Root {
 
 impl Encode for Root {
     fn encode(&self, output: &mut Vec<u8>) {
+        self.owner.0.encode(output);
+        self.owner.1.encode(output);
         self.salt.encode(output);
         self.payment_count.encode(output);
         self.progress.encode(output);
@@ -181,6 +200,7 @@ impl Encode for Root {
 impl Decode for Root {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
+            owner: (reader.read()?, reader.read()?),
             salt: reader.read()?,
             payment_count: reader.read()?,
             progress: reader.read()?,
@@ -190,8 +210,9 @@ impl Decode for Root {
 }
 
 impl Root {
-    fn generate() -> Self {
+    fn generate(owner: Owner) -> Self {
         Self {
+            owner,
             salt: generate_seed(),
             payment_count: 0,
             progress: Progress::default(),

@@ -85,6 +85,7 @@ impl Sender {
                 sender: self.clone(),
                 instructions,
                 unresolved_keys: Vec::new(),
+                unresolved_error: None,
                 repair_count: 0,
             };
             if has_guards {
@@ -141,6 +142,8 @@ struct BatchJob {
     instructions: Vec<Instruction>,
     /// The batches of this job that may have executed without an acknowledgement.
     unresolved_keys: Vec<BatchKey>,
+    /// The error of the last of those batches that had one.
+    unresolved_error: Option<SubmitError>,
     repair_count: usize,
 }
 
@@ -164,7 +167,8 @@ impl BatchJob {
                         cause: cause.into(),
                     }
                 }
-                (Err(error), _) => error,
+                // No other error may suggest that nothing was paid.
+                (Err(error), _) => self.unresolved_error.clone().map_or(error, Into::into),
             };
             let pending = &self.sender.pending;
             self.instructions.retain(|instruction| {
@@ -240,6 +244,11 @@ impl BatchJob {
                 .synchronize_history(SyncTarget::Height(min_height))
                 .await?;
             return Ok(None);
+        }
+        // `accept_pruned_history` does not cover blocks that can have this job's own batches.
+        let is_before_gap = |item: &Instruction| item.start_height < Some(lookup.gap_end);
+        if !self.unresolved_keys.is_empty() && self.instructions.iter().any(is_before_gap) {
+            return Err(OutboxError::HistoryPruned);
         }
         Ok(Some(lookup.guard))
     }
@@ -328,6 +337,7 @@ impl BatchJob {
             Err(SubmitError::Expired(_)) => return Ok(None),
             Err(SubmitError::Unresolved { ref cause, .. }) => {
                 self.unresolved_keys.push(key);
+                self.unresolved_error = result.clone().err();
                 // The batch's status is pruned, but an attempt under a later ID does not need it.
                 if cause.code() == Some(ErrorCode::HistoryPruned)
                     && wait_for_expiry(&sender.client, key).await?

@@ -1,6 +1,8 @@
-//! A validator that hides a participant's payments from it, emulated by a proxy.
+//! A validator or an outage that hides a participant's payments from it, emulated by a proxy.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -15,11 +17,16 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use super::*;
+use crate::payment_files::assert_paid_amount;
+use crate::support::{run_command, wait_until};
+
+type ProxyResult = anyhow::Result<Response<Full<Bytes>>>;
 
 async fn forward_request(
     validator_url: String,
     request: Request<Incoming>,
-) -> anyhow::Result<Response<Full<Bytes>>> {
+    should_hide_payments: bool,
+) -> ProxyResult {
     let (mut head, body) = request.into_parts();
     head.headers.remove(http::header::ACCEPT);
     let path = head.uri.path().to_owned();
@@ -30,7 +37,10 @@ async fn forward_request(
         .build_http();
     let (mut head, body) = client.request(request).await?.into_parts();
     let mut body = body.collect().await?.to_bytes();
-    if head.status.is_success() && (path.ends_with("/feed") || path.ends_with("/references")) {
+    if should_hide_payments
+        && head.status.is_success()
+        && (path.ends_with("/feed") || path.ends_with("/references"))
+    {
         let mut value: Value = serde_json::from_slice(&body)?;
         for (name, replacement) in [
             ("entries", json!([])),
@@ -45,26 +55,33 @@ async fn forward_request(
     Ok(Response::from_parts(head, Full::new(body)))
 }
 
+/// Returns the proxy's URL.
+async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
+    handle_request: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let service = service_fn(handle_request.clone());
+            let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));
+        }
+    });
+    url
+}
+
 /// Returns participant 0 with the first `endpoint_count` validators, of which validator 0 lies.
 async fn connect_through_proxy(network: &Network, endpoint_count: usize) -> Participant {
     let genesis = load_participant(network, 0).client().genesis().clone();
     let validator_url = genesis.validator_set().members()[0].api_url.clone();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config_path = network.get_path("client.toml");
     let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
     options.endpoints.truncate(endpoint_count);
     options.confirmation_count = NonZeroUsize::new(endpoint_count.min(2));
     assert_eq!(options.endpoints[0].validator, ValidatorId(0));
-    options.endpoints[0].url = Some(format!("http://{}", listener.local_addr().unwrap()));
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let validator_url = validator_url.clone();
-            let service =
-                service_fn(move |request| forward_request(validator_url.clone(), request));
-            let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-            tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));
-        }
-    });
+    let handle_request = move |request| forward_request(validator_url.clone(), request, true);
+    options.endpoints[0].url = Some(start_proxy(handle_request).await);
     Participant::from_client(Client::new(genesis, options).unwrap(), &config_path).unwrap()
 }
 
@@ -112,4 +129,77 @@ async fn merges_the_feeds_of_several_validators_without_guards() {
         first[0].receipt
     );
     assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_repeat_a_payment_that_is_pruned_before_its_acknowledgement_arrives() {
+    const FILE_COMMAND: &str = "transfer --file payments.csv";
+    for (version, command) in [
+        (ProtocolVersion::V3, FILE_COMMAND),
+        (ProtocolVersion::V2, FILE_COMMAND),
+        (
+            ProtocolVersion::V3,
+            "transfer --from 0 --to 700 --amount 1 --reference A",
+        ),
+    ] {
+        let mut network = Network::generate(1, |spec| {
+            spec.protocol_version = version;
+            spec.parameters.batch_ttl_ms = 6000;
+            spec.node_config.storage.max_payload_bytes = Some(0);
+        });
+        network.start_validators();
+        let genesis = load_participant(&network, 0).client().genesis().clone();
+        let validator_url = genesis.validator_set().members()[0].api_url.clone();
+        // The outage starts with the response that would acknowledge the payment.
+        let [has_outage_started, has_outage_ended] =
+            [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let outage = (has_outage_started, has_outage_ended.clone());
+        let proxy_url = start_proxy(move |request| {
+            let ((has_started, has_ended), validator_url) = (outage.clone(), validator_url.clone());
+            async move {
+                let response = forward_request(validator_url, request, false).await?;
+                let body = response.body().clone().collect().await?.to_bytes();
+                let is_acknowledgement = String::from_utf8_lossy(&body).contains("settled");
+                has_started.fetch_or(is_acknowledgement, Ordering::SeqCst);
+                anyhow::ensure!(
+                    !has_started.load(Ordering::SeqCst) || has_ended.load(Ordering::SeqCst)
+                );
+                Ok(response)
+            }
+        })
+        .await;
+        let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+        fs::write(
+            network.get_path("proxy.toml"),
+            format!("{config}url = {proxy_url:?}\n"),
+        )
+        .unwrap();
+        fs::write(
+            network.get_path("payments.csv"),
+            "payer,payee,amount\n0,700,0.01\n",
+        )
+        .unwrap();
+        let (directory, arguments) = (
+            network.get_path(""),
+            format!("{command} --config proxy.toml"),
+        );
+        let run = std::thread::spawn(move || run_command(&directory, &arguments));
+        wait_until(|| {
+            network
+                .run_command("feed --cursor 1")
+                .stderr
+                .contains("history_pruned")
+        });
+        // The ledger stores a batch's result until it expires, and this later batch expires last.
+        let later = network.get_json("transfer --from 0 --to 0 --amount 0");
+        let arguments = format!("batch {} --json", later["batch_id"].as_str().unwrap());
+        wait_until(|| {
+            let output = network.run_command(&arguments);
+            (output.stdout + &output.stderr).contains("history_pruned")
+        });
+        has_outage_ended.store(true, Ordering::SeqCst);
+        let output = run.join().unwrap();
+        assert_paid_amount(&network, 1);
+        output.assert_result(4, "history_pruned");
+    }
 }

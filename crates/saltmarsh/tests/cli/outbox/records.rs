@@ -102,6 +102,23 @@ async fn pays_once_if_the_record_is_replaced_while_the_outbox_runs() {
 }
 
 #[tokio::test]
+async fn pays_once_without_guards_if_another_participants_record_is_restored() {
+    let network = start_network(1, ProtocolVersion::V2);
+    pay_numbers(&open_outbox(&network, "host").await, 0..1).await;
+    network.get_json(
+        "transfer --from 250 --to 0 --amount 1 --reference A --config participants/1.toml",
+    );
+    for path in list_files(&network.get_path(STATE_DIRECTORY)) {
+        let restored_path = path
+            .to_str()
+            .unwrap()
+            .replace("participant-1", "participant-0");
+        fs::rename(&path, restored_path).unwrap();
+    }
+    assert_eq!(network.get_json(&format_transfer(0))["already_paid"], true);
+}
+
+#[tokio::test]
 async fn refuses_to_pay_if_the_record_lacks_pruned_payments() {
     let networks = [ProtocolVersion::V3, ProtocolVersion::V2].map(|version| {
         let mut network = Network::generate(1, |spec| {
