@@ -126,3 +126,19 @@ million rows, at a load average of 60 to 80:
 
 The profile is flat: 58% of the CPU time is on the record's threads, and no function has 6%. We accepted
 this, because 80,000 rows/s is eight times the capacity of a network of 151 validators.
+
+## References that recur or change
+
+A review with about 50 new files found both directions. Next month's payroll in another directory, with the
+same `EndToEndId`s, was `settled` with exit code 0 and unpaid; so was a recurring UUID with a new date. And a
+file was paid twice after a spreadsheet rounded its references, or after `references_per_payee` was added.
+
+Refusing every paid text reference would stop extended copies. Treating a receipt after the execution date as
+confirmation fails for late payrolls. A text reference is now confirmed only by an equal row in a results
+file, and otherwise has its own status and exit code. Normalizing what spreadsheets write (`2027-01` as
+`Jan-27`) would be another word list, so a changed file is compared with its previous results instead. A copy
+under another name whose references changed is still a new file.
+
+**Imports stay local.** Zero transfers could publish the imported references to other hosts, but would add a
+statement entry per old row. One marker on the chain would block every new host until it has the old journals.
+Neither was built. Links to the imported directories cover the silent case, a record that the outbox discards.

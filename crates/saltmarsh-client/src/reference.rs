@@ -6,7 +6,9 @@ use uuid::{Builder, Uuid};
 
 /// Returns the reference that `text` spells if it is a UUID. Any other text becomes the UUID of
 /// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(normalize_number(text)))`.
+/// Surrounding white space, as in a fixed-width database column, is removed first.
 pub fn parse_reference(text: &str) -> Reference {
+    let text = text.trim();
     Reference(Uuid::try_parse(text).unwrap_or_else(|_| {
         let text: String = normalize_number(text).nfkc().collect();
         let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
@@ -40,6 +42,10 @@ mod tests {
             ("E2E-0001", "bf79ccc0-1b19-8137-96db-96b7d40542a0"),
         ] {
             assert_eq!(parse_reference(text).to_string(), expected, "{text}");
+            assert_eq!(
+                parse_reference(&format!(" {text} \r\n")),
+                parse_reference(text)
+            );
         }
         assert_eq!(parse_reference("007"), parse_reference("7.0"));
         assert_eq!(

@@ -17,6 +17,8 @@ pub const OUTPUT_INCOMPLETE: u8 = 5;
 pub const EXPIRED: u8 = 6;
 /// No final transfer has the reference.
 pub const NOT_FOUND: u8 = 7;
+/// Rows of a file were not paid, because earlier payments, possibly other ones, have their references.
+pub const UNCONFIRMED: u8 = 8;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
@@ -29,7 +31,8 @@ Exit codes:
   4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
   5  the transfer settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
-  7  `saltmarsh find`: no final transfer has the reference";
+  7  `saltmarsh find`: no final transfer has the reference
+  8  `saltmarsh transfer --file`: earlier payments have the text references of some rows";
 
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<OutputClosed>() {

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_api::{ClaimRequest, TransferJson};
+use saltmarsh_api::{BatchQuery, BatchStatus, ClaimRequest, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
-use saltmarsh_types::{AccountId, BatchId, Reference, Transfer};
+use saltmarsh_types::{AccountId, BatchId, BatchKey, Reference, Transfer};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
@@ -88,6 +88,39 @@ pub fn parse_reference_argument(text: &str) -> Result<Reference> {
     Ok(parse_reference(text))
 }
 
+/// Fails if `batch_id` executed without `reference`, because the outbox would not recognize that payment.
+async fn check_earlier_attempt(
+    participant: &Participant,
+    outbox: &Outbox,
+    batch_id: BatchId,
+    reference: Reference,
+) -> Result<()> {
+    let client = participant.client();
+    let key = BatchKey {
+        id: batch_id,
+        participant: participant.id(),
+    };
+    if outbox.find_payments(&[reference]).await?[0].is_some() {
+        return Ok(());
+    }
+    let status = client
+        .get_batch_status(key, BatchQuery::default())
+        .await?
+        .status;
+    if matches!(status, BatchStatus::Unknown) {
+        return Ok(());
+    }
+    match client.wait_for_batch(key).await {
+        Err(SubmitError::Expired(_)) => return Ok(()),
+        result => result?,
+    };
+    ensure!(
+        outbox.find_payments(&[reference]).await?[0].is_some(),
+        "batch {batch_id} executed without reference {reference}; omit --reference to repeat that attempt, or --batch-id to make another payment"
+    );
+    Ok(())
+}
+
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct OutboxArguments {
     /// Pay although references in pruned blocks cannot be checked, and could be paid again
@@ -160,6 +193,9 @@ impl PaymentArguments {
         };
         check_reference(payment.reference)?;
         let outbox = self.outbox.open_outbox(&participant).await?;
+        if let Some(batch_id) = self.batch_id {
+            check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
+        }
         print_diagnostic!("Submitting; to retry safely, repeat this command");
         let result = match outbox.send_payment(payment).await {
             Ok(paid) => {

@@ -47,7 +47,7 @@ pub fn lock_journal(
         );
         return arguments.check_truncation(file).map(|()| Some(journal));
     }
-    if arguments.accept_changed_details || (is_referenced && file.text_reference_rows.is_empty()) {
+    if arguments.accept_changed_details {
         return Ok(Some(journal));
     }
     let is_unchanged = match contents.instruction {
@@ -84,6 +84,15 @@ impl Rows<'_> {
                 }
                 let results_path = get_results_path(input_path);
                 if results_path.try_exists()? {
+                    if !self.arguments.allow_duplicate {
+                        let previous = journal.contents().instruction;
+                        history::check_replaced_references(
+                            &results_path,
+                            file,
+                            &self.states,
+                            previous,
+                        )?;
+                    }
                     std::fs::rename(
                         results_path,
                         input_path.with_extension("previous-results.csv"),

@@ -43,12 +43,15 @@ pub struct FileArguments {
     /// Execute the rows in order, by sending one batch of 1,000 at a time
     #[arg(long)]
     pub(super) sequential: bool,
-    /// Pay the rows without a reference even if another file had the same payments
+    /// Pay rows that have no reference, or a changed one, even if the same payments were made before
     #[arg(long)]
     pub(super) allow_duplicate: bool,
     /// State that rows are the earlier payments although their dates, notes or titles changed
     #[arg(long)]
     pub(super) accept_changed_details: bool,
+    /// State that rows whose text references were paid from elsewhere are those earlier payments
+    #[arg(long)]
+    pub(super) accept_already_paid: bool,
     /// State that this column does not affect the payments. Repeat it for several columns
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,

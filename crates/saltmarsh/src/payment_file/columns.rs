@@ -86,9 +86,20 @@ impl<'a> RoleResolver<'a> {
             !(is_results_header(&names) && names.iter().any(|name| name == "BATCHID")),
             "the column batch_id marks a results file, whose rows may be paid already; to pay them again, delete that column"
         );
+        // A results file has the reference that was sent, and a copy of the text that it came from.
+        let has_sent_references = is_results_header(&names)
+            && names
+                .iter()
+                .position(|name| name == "REFERENCE")
+                .is_some_and(|index| table.find_first_value(index).is_some());
         let standard_roles: Vec<_> = names
             .iter()
-            .map(|name| self.find_standard_role(name))
+            .map(|name| match self.find_standard_role(name) {
+                Some(Role::Reference) if has_sent_references && name != "REFERENCE" => {
+                    Some(Role::Ignore)
+                }
+                role => role,
+            })
             .collect();
         let count_columns = |role: &Role| {
             let roles = names

@@ -71,11 +71,12 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
     }
     let digits = Some(text.strip_suffix(".0").unwrap_or(text)).filter(|text| is_digits(text));
     let (dates, time) = match digits {
-        // A spreadsheet's serial number.
+        // Six digits whose leading zero a spreadsheet removed, or else its serial number of a date.
+        // No serial number from 2019 to 2036 has the first interpretation.
         Some(digits) if digits.len() == 5 => {
-            return convert_range(
-                (Date::constant(1899, 12, 30) + digits.parse::<i32>().ok()?.days()).into(),
-            );
+            let date = Date::constant(1899, 12, 30) + digits.parse::<i32>().ok()?.days();
+            return parse_time_range(&format!("0{digits}"), order)
+                .or(convert_range(date.into()).filter(|_| date.year() >= 2019));
         }
         Some(digits) if matches!(digits.len(), 6 | 8) => (
             DateOrder::ALL.map(|order| order.parse_digits(digits)),
@@ -107,6 +108,10 @@ fn parse_separated_date(text: &str, order: Option<DateOrder>) -> Option<([Option
         (None, _) => Time::midnight(),
         (Some(time), suffix) => parse_time(time, suffix)?,
     };
+    // The rest can be a time zone.
+    if parts.any(|part| !matches!(part, "UTC" | "GMT")) {
+        return None;
+    }
     // Common locales put the day first in `08.01.27` and `08-Jan-27`.
     let is_day_first = order.is_none()
         && is_digits(first)

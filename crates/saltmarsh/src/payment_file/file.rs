@@ -9,9 +9,10 @@ pub struct PaymentFile {
     pub delimiter: u8,
     pub transfers: Vec<Transfer>,
     pub line_numbers: Vec<usize>,
-    /// The index of each row whose reference is derived from text, which is more likely to recur
-    /// than a UUID, with the earliest Unix time in milliseconds that its execution date can mean.
-    pub text_reference_rows: Vec<(usize, u64)>,
+    /// By row index: the earliest Unix time that the execution date can mean, or 0.
+    pub execution_times_ms: Vec<u64>,
+    /// By row index: whether the reference is derived from text, which can recur or be reformatted.
+    pub has_text_reference: Vec<bool>,
     pub ignored_names: Vec<String>,
     /// The names of the columns that are copied to the results.
     pub extra_names: Vec<String>,

@@ -1,18 +1,18 @@
 //! Compares a file with the journals and results that earlier runs left in its directory.
 
-use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use anyhow::{Result, anyhow, ensure};
-use saltmarsh_client::Participant;
-use saltmarsh_types::{BatchId, Reference};
+use saltmarsh_client::{Participant, parse_reference};
+use saltmarsh_types::{BatchId, Reference, Transfer};
 
 use super::build_error_reporter;
 use super::file::{PaymentFile, compute_unordered_digest, sort_details};
 use super::journal::{Instruction, JournalReader, get_journal_path, list_own_journals};
 use super::results::{ResultsRow, get_results_path, read_results};
 use super::state::RowState;
-use crate::output::format_timestamp;
 
 /// A journal of an earlier release that is larger than these two bounds has more rows.
 const MAX_JOURNAL_BYTES_PER_ROW: usize = 400;
@@ -60,59 +60,112 @@ pub fn check_for_duplicate(
     Ok(())
 }
 
-/// Fails if a paid text reference appears to recur in a new payment, as an employee number does.
-pub fn check_text_references(
-    input_path: &Path,
+/// How the results files show a payment, compared with a row that has its reference.
+#[derive(Clone, PartialEq, Eq)]
+pub enum EarlierRow {
+    Absent,
+    /// The results file at this path has other details, and none has equal ones.
+    Different(Rc<Path>),
+    Equal,
+}
+
+/// Returns an entry for each row, which is `Absent` unless another file paid the row.
+pub fn find_earlier_rows(
+    directories: &BTreeSet<PathBuf>,
     file: &PaymentFile,
     states: &[RowState],
     participant: &Participant,
-) -> Result<()> {
-    let (mut report_error, mut changed_count) = (build_error_reporter(), 0);
-    let mut report_change = |row_index: usize, evidence: String| {
-        changed_count += 1;
-        report_error(
-            file.line_numbers[row_index],
-            anyhow!("its reference was already paid {evidence}"),
-        );
-    };
-    let mut paid_rows = HashMap::new();
-    for &(row_index, execution_time_ms) in &file.text_reference_rows {
-        match states[row_index].get_settled_receipt() {
-            Some(receipt) if receipt.timestamp_ms < execution_time_ms => {
-                report_change(
-                    row_index,
-                    format!(
-                        "at {}, before its execution date",
-                        format_timestamp(receipt.timestamp_ms)
-                    ),
-                );
-            }
-            Some(receipt) => drop(paid_rows.insert((receipt.batch_id, receipt.index), row_index)),
-            None => {}
+) -> Result<Vec<EarlierRow>> {
+    let (mut indexes_by_position, mut indexes_by_reference) = (HashMap::new(), HashMap::new());
+    for (index, state) in states.iter().enumerate() {
+        if state
+            .get_receipt()
+            .is_some_and(|receipt| receipt.is_repeated)
+        {
+            indexes_by_position.insert(state.get_position(), index);
+            indexes_by_reference.insert(file.transfers[index].reference, index);
         }
     }
-    for (path, _) in list_own_journals(&input_path.with_file_name("."), participant)? {
-        let results_path = get_results_path(&path);
-        if paid_rows.is_empty() || !results_path.is_file() {
-            continue;
-        }
-        read_results(&results_path, |row| {
-            if let Some(row_index) = row
-                .get_position()
-                .and_then(|position| paid_rows.remove(&position))
-                && !has_equal_details(row, file, row_index)
-            {
-                report_change(
-                    row_index,
-                    format!("for a row with other details in {}", results_path.display()),
-                );
+    let mut earlier_rows = vec![EarlierRow::Absent; states.len()];
+    if indexes_by_position.is_empty() {
+        return Ok(earlier_rows);
+    }
+    let mut results_paths = Vec::<Rc<Path>>::new();
+    for directory in directories {
+        let journals = list_own_journals(directory, participant)?;
+        results_paths.extend(journals.map(|(path, _)| get_results_path(&path).into()));
+    }
+    for results_path in results_paths {
+        // Missing or edited results confirm no row.
+        let _ = read_results(&results_path, |row| {
+            let index = match row.get_field("status") {
+                "settled" => indexes_by_position.get(&row.get_position()),
+                // An earlier release has text references only in the copied columns.
+                "unknown" => row
+                    .get_reference()
+                    .into_iter()
+                    .chain(row.list_extra_fields().map(parse_reference))
+                    .find_map(|reference| indexes_by_reference.get(&Some(reference))),
+                _ => None,
+            };
+            if let Some(&index) = index.filter(|&&index| earlier_rows[index] != EarlierRow::Equal) {
+                earlier_rows[index] = match has_equal_details(row, file, index) {
+                    true => EarlierRow::Equal,
+                    false => EarlierRow::Different(Rc::clone(&results_path)),
+                };
             }
             Ok(())
-        })?;
+        });
+    }
+    Ok(earlier_rows)
+}
+
+/// Fails if an unpaid row can be a payment of the file's `previous` version under another reference,
+/// as after a spreadsheet rounds a number or the mapping changes. A later execution date or a new UUID
+/// shows that the payment is new.
+pub fn check_replaced_references(
+    results_path: &Path,
+    file: &PaymentFile,
+    states: &[RowState],
+    previous: Option<Instruction>,
+) -> Result<()> {
+    let get_content = |transfer: &Transfer| (transfer.payer, transfer.payee, transfer.amount);
+    let references: HashSet<_> = file
+        .transfers
+        .iter()
+        .map(|transfer| transfer.reference)
+        .collect();
+    let (mut removed_payments, mut ignored_uuids) = (HashSet::new(), HashSet::new());
+    read_results(results_path, |row| {
+        if matches!(row.get_field("status"), "settled" | "unknown")
+            && !references.contains(&row.get_reference())
+        {
+            removed_payments.extend(row.get_transfer().as_ref().map(get_content));
+            ignored_uuids.extend(row.list_extra_fields().map(|value| value.parse().ok()));
+        }
+        Ok(())
+    })?;
+    let previous_time_ms = previous
+        .map(|instruction| instruction.max_execution_time_ms)
+        .filter(|&time_ms| time_ms > 0);
+    let (mut report_error, mut replaced_count) = (build_error_reporter(), 0);
+    for (index, transfer) in file.transfers.iter().enumerate() {
+        if states[index].can_be_sent()
+            && removed_payments.contains(&get_content(transfer))
+            && (file.has_text_reference[index] || ignored_uuids.contains(&transfer.reference))
+            && previous_time_ms.is_none_or(|time_ms| file.execution_times_ms[index] <= time_ms)
+        {
+            replaced_count += 1;
+            report_error(
+                file.line_numbers[index],
+                anyhow!("the file had this payer, payee and amount under another reference"),
+            );
+        }
     }
     ensure!(
-        changed_count == 0,
-        "{changed_count} rows differ from the payments that their references identify. {CHANGED_DETAILS_HELP}"
+        replaced_count == 0,
+        "{replaced_count} rows may be paid already; see {}. If a spreadsheet or the mapping changed their references, restore those. If they are new payments, pass --allow-duplicate",
+        results_path.display()
     );
     Ok(())
 }
@@ -141,10 +194,7 @@ pub fn matches_old_run(input_path: &Path, file: &PaymentFile) -> Result<bool> {
 fn has_equal_details(old_row: &ResultsRow<'_>, file: &PaymentFile, row_index: usize) -> bool {
     let new_values = sort_details(file.list_extra_fields(row_index));
     let mut old_values = sort_details(old_row.list_extra_fields());
-    let is_text = file
-        .text_reference_rows
-        .binary_search_by_key(&row_index, |row| row.0)
-        .is_ok();
+    let is_text = file.has_text_reference[row_index];
     if let Some(reference) = file.transfers[row_index]
         .reference
         .filter(|&reference| !is_text && old_row.get_reference() != Some(reference))

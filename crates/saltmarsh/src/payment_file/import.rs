@@ -4,12 +4,16 @@
 //! files have the values. A UUID or an `EndToEndId` is imported as the payment's reference. Any other
 //! unique value can become a reference through a later mapping, so it is imported as an *alias*, which
 //! matches only a row with the same payer, payee and amount.
+//!
+//! The outbox replaces a damaged record silently, and the chain cannot restore imports. So a symbolic
+//! link beside the record names each imported directory, from which every run imports what is missing.
 
-use std::collections::{HashMap, HashSet};
-use std::path::Path;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
+use saltmarsh_api::files::sync_parent_directory;
+use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt, find_state_directory};
 use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
 use saltmarsh_types::{Digest, Reference, Transfer};
 
@@ -32,9 +36,9 @@ pub struct Import {
     pub failures: Vec<anyhow::Error>,
 }
 
-/// Returns a key for the record that no reference from a file has, because of the line break.
+/// Returns a key for the record that no reference from a file has, because of the NUL character.
 fn derive_key(text: &str) -> Reference {
-    parse_reference(&format!("\n{text}"))
+    parse_reference(&format!("\0{text}"))
 }
 
 pub fn derive_alias(transfer: &Transfer, reference: Reference) -> Reference {
@@ -64,13 +68,36 @@ pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
     }
 }
 
+fn find_link_directory(participant: &Participant) -> Result<PathBuf> {
+    let network_id = participant.client().genesis().network_id();
+    let name = format!("{network_id}/participant-{}.imports", participant.id());
+    Ok(find_state_directory()?.join(name))
+}
+
+fn link_directory(participant: &Participant, directory: &Path) -> Result<()> {
+    let (link_directory, target) = (find_link_directory(participant)?, directory.canonicalize()?);
+    let name = saltmarsh_crypto::hash_bytes(target.as_os_str().as_encoded_bytes());
+    let link_path = link_directory.join(name.to_string());
+    if !link_path.exists() {
+        std::fs::create_dir_all(&link_directory)?;
+        std::os::unix::fs::symlink(target, &link_path)?;
+    }
+    Ok(link_path
+        .ancestors()
+        .take(2)
+        .try_for_each(sync_parent_directory)?)
+}
+
 /// Imports the journals of `participant` in `directory` completely or fails, and returns their number.
 pub async fn import_directory(
     outbox: &Outbox,
     participant: &Participant,
     directory: &Path,
 ) -> Result<usize> {
-    let import = import_journals(outbox, participant, directory).await?;
+    let journals = list_own_journals(directory, participant)?;
+    link_directory(participant, directory)
+        .with_context(|| format!("cannot link {} in the state directory", directory.display()))?;
+    let import = import_missing_journals(outbox, participant, journals).await?;
     for (path, reader) in list_journals(directory)? {
         reader.with_context(|| {
             format!("cannot import {}, whose references may be paid already; make it readable, restore it, or move it to another directory", path.display())
@@ -83,14 +110,39 @@ pub async fn import_directory(
         .map_or(Ok(import.journal_count), Err)
 }
 
+/// Returns the directory of `input_path`, and the linked directories that still exist.
+pub fn list_directories(input_path: &Path, participant: &Participant) -> Result<BTreeSet<PathBuf>> {
+    let mut directories = BTreeSet::from([input_path.with_file_name(".").canonicalize()?]);
+    for link in find_link_directory(participant)?
+        .read_dir()
+        .into_iter()
+        .flatten()
+    {
+        directories.extend(link?.path().canonicalize());
+    }
+    Ok(directories)
+}
+
 pub async fn import_journals(
     outbox: &Outbox,
     participant: &Participant,
-    directory: &Path,
+    directories: &BTreeSet<PathBuf>,
+) -> Result<Import> {
+    let journals = directories
+        .iter()
+        .map(|directory| list_own_journals(directory, participant))
+        .collect::<Result<Vec<_>>>()?;
+    import_missing_journals(outbox, participant, journals.into_iter().flatten()).await
+}
+
+async fn import_missing_journals(
+    outbox: &Outbox,
+    participant: &Participant,
+    journals: impl Iterator<Item = (PathBuf, JournalReader)>,
 ) -> Result<Import> {
     // The record has this key if it has all payments of the journal.
     let derive_marker = |reader: JournalReader| derive_key(&reader.compute_digest().to_string());
-    let (paths, markers): (Vec<_>, Vec<_>) = list_own_journals(directory, participant)?
+    let (paths, markers): (Vec<_>, Vec<_>) = journals
         .map(|(path, reader)| (path, derive_marker(reader)))
         .unzip();
     let mut import = Import {

@@ -12,7 +12,7 @@ use super::mapping::{Mapping, Role, normalize_name};
 use super::row::RowParser;
 use super::structure::{StructureChecker, check_text, resembles_payment};
 use super::table::{MAX_HEADER_RECORDS, Table};
-use super::titles::{TitleChecker, TitleMatcher, describe_unknown_title, join_words};
+use super::titles::{TitleChecker, TitleMatch, TitleMatcher, describe_unknown_title, join_words};
 use super::values::ValueChecker;
 
 const MAX_ROWS: usize = 5_000_000;
@@ -136,7 +136,39 @@ struct FileParser<'a> {
     file: PaymentFile,
 }
 
-impl FileParser<'_> {
+impl<'a> FileParser<'a> {
+    /// Returns the title that the current record is. `account_count` of its payer and payee fields
+    /// are numbers.
+    fn find_title(
+        &self,
+        table: &Table<'_>,
+        account_count: usize,
+    ) -> Result<Option<TitleMatch<'a>>> {
+        let match_row = || self.title_matcher.match_row(&table.record);
+        let amount = table.get_field(self.columns.amount_index);
+        let has_amount = amount.contains(|character: char| character.is_ascii_digit());
+        if table.line_number < self.header_line_number
+            || account_count + usize::from(has_amount) < 2
+        {
+            return Ok(match_row());
+        }
+        // The row can be a payment, so only a correct sum shows that it is none.
+        if account_count == 1 {
+            return Ok(match_row().filter(|title| *title.role == Role::Total));
+        }
+        if !self.title_checker.is_sum(amount) {
+            return Ok(None);
+        }
+        let title = match_row().filter(|title| self.title_checker.can_label_total(title));
+        ensure!(
+            title
+                .as_ref()
+                .is_none_or(|title| title.pattern.is_some() && *title.role == Role::Total),
+            "the row can be a payment or the total of those above; give its title the role \"total\" in a mapping, or move the payment"
+        );
+        Ok(title)
+    }
+
     /// Adds the current record of `table` to the file. Errors of single fields go to `report_error`.
     fn parse_record(
         &mut self,
@@ -147,16 +179,17 @@ impl FileParser<'_> {
         let is_above_header = table.line_number < self.header_line_number;
         let account_count = self.rows.count_accounts(table);
         let amount = table.get_field(self.columns.amount_index);
+        if let Some(title) = self.find_title(table, account_count)? {
+            check_text(table, &self.format)?;
+            self.file
+                .titles
+                .extend(title.pattern.map(|_| join_words(record)));
+            return self
+                .title_checker
+                .check_row(&title, record, table.line_number);
+        }
         if is_above_header || account_count < 2 {
             check_text(table, &self.format)?;
-            if let Some(title) = self.title_matcher.match_row(record) {
-                self.file
-                    .titles
-                    .extend(title.pattern.map(|_| join_words(record)));
-                return self
-                    .title_checker
-                    .check_row(&title, record, table.line_number);
-            }
             ensure!(
                 !(is_above_header && resembles_payment(record, &self.format)),
                 "the row can be a payment, but is above the header on line {}",
@@ -181,10 +214,8 @@ impl FileParser<'_> {
         } else if let Some(row) = self.rows.parse_row(table, report_error) {
             self.title_checker.add_amounts(row.transfer.amount, 0);
             file.transfers.push(row.transfer);
-            if row.has_text_reference {
-                file.text_reference_rows
-                    .push((file.line_numbers.len(), row.execution_time_ms));
-            }
+            file.execution_times_ms.push(row.execution_time_ms);
+            file.has_text_reference.push(row.has_text_reference);
             file.line_numbers.push(table.line_number);
             file.extra_fields.extend(extra_fields);
         }

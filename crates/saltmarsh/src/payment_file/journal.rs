@@ -91,6 +91,8 @@ pub struct Instruction {
     pub payments_digest: Digest,
     pub unordered_digest: Digest,
     pub details_digest: Digest,
+    /// The latest execution date of a row, as Unix time, or 0.
+    pub max_execution_time_ms: u64,
     /// Receipts up to this height come from other files and commands.
     pub previous_height: Height,
 }
@@ -106,6 +108,7 @@ impl Instruction {
             payments_digest: file.compute_digest(),
             unordered_digest: compute_unordered_digest(&file.transfers),
             details_digest: file.compute_details_digest(),
+            max_execution_time_ms: file.execution_times_ms.iter().copied().max().unwrap_or(0),
             previous_height,
         }
     }

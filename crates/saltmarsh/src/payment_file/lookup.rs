@@ -1,5 +1,6 @@
 //! Finds the payments that the references of a file's rows already have.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
@@ -8,11 +9,13 @@ use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentReceipt};
 use saltmarsh_types::{Height, Reference};
 
 use super::arguments::FileArguments;
+use super::build_error_reporter;
 use super::file::PaymentFile;
-use super::import::{build_payment, derive_alias, has_aliases, import_journals};
+use super::history::{self, CHANGED_DETAILS_HELP, EarlierRow};
+use super::import::{build_payment, derive_alias, has_aliases, import_journals, list_directories};
 use super::journal::Instruction;
 use super::state::{RowReceipt, RowState};
-use super::{build_error_reporter, history};
+use crate::output::format_timestamp;
 
 /// Bounds the memory of one lookup.
 const LOOKUP_ROW_COUNT: usize = 100_000;
@@ -27,6 +30,8 @@ pub struct Rows<'a> {
     pub states: Vec<RowState>,
     /// The settled payments whose references rows have with other content, by row index.
     conflicts: Vec<(usize, PaymentReceipt)>,
+    /// By row index: how a row differs from the payment that its reference identifies.
+    changes: BTreeMap<usize, String>,
     /// The highest height of any receipt that was found.
     pub max_height: Height,
     /// Why rows are [`RowState::Blocked`].
@@ -49,6 +54,7 @@ impl<'a> Rows<'a> {
             outbox: Outbox::open(participant.clone(), options).await?,
             states: vec![RowState::Unsent; file.transfers.len()],
             conflicts: Vec::new(),
+            changes: BTreeMap::new(),
             max_height: Height(0),
             failures: Vec::new(),
         })
@@ -66,8 +72,8 @@ impl<'a> Rows<'a> {
         if file.count_references() == 0 {
             return self.look_up_keys(get_reference, previous_height).await;
         }
-        let directory = self.input_path.with_file_name(".");
-        let import = import_journals(&self.outbox, self.participant, &directory).await?;
+        let directories = list_directories(self.input_path, self.participant)?;
+        let import = import_journals(&self.outbox, self.participant, &directories).await?;
         self.look_up_keys(get_reference, previous_height).await?;
         let get_alias = |index: usize| {
             Some(derive_alias(
@@ -77,6 +83,11 @@ impl<'a> Rows<'a> {
         };
         if has_aliases(&self.outbox).await? {
             self.look_up_keys(get_alias, Height(u64::MAX)).await?;
+        }
+        if !self.arguments.accept_changed_details {
+            let earlier_rows =
+                history::find_earlier_rows(&directories, file, &self.states, self.participant)?;
+            self.compare_repeated_rows(&earlier_rows);
         }
         for failure in &import.failures {
             print_diagnostic!("warning: {failure:#}");
@@ -172,10 +183,49 @@ impl<'a> Rows<'a> {
             "{} rows have the references of other payments",
             self.conflicts.len()
         );
-        if self.arguments.accept_changed_details {
-            return Ok(());
+        for (&index, evidence) in &self.changes {
+            report_error(
+                self.file.line_numbers[index],
+                anyhow!("its reference was already paid {evidence}"),
+            );
         }
-        history::check_text_references(self.input_path, self.file, &self.states, self.participant)
+        ensure!(
+            self.changes.is_empty(),
+            "{} rows differ from the payments that their references identify. {CHANGED_DETAILS_HELP}",
+            self.changes.len()
+        );
+        Ok(())
+    }
+
+    /// A reference can recur in a new payment, as an employee's ID does. So a row that another file
+    /// paid must not differ from that file's row, and with a text reference it must equal that row.
+    fn compare_repeated_rows(&mut self, earlier_rows: &[EarlierRow]) {
+        let file = self.file;
+        for (index, state) in self.states.iter_mut().enumerate() {
+            let RowState::Final(
+                receipt @ RowReceipt {
+                    is_repeated: true, ..
+                },
+            ) = *state
+            else {
+                continue;
+            };
+            let change = match &earlier_rows[index] {
+                EarlierRow::Equal => continue,
+                EarlierRow::Different(path) => Some(format!(
+                    "for a row with other details in {}",
+                    path.display()
+                )),
+                _ if receipt.timestamp_ms < file.execution_times_ms[index] => {
+                    let time = format_timestamp(receipt.timestamp_ms);
+                    Some(format!("at {time}, before its execution date"))
+                }
+                _ if file.has_text_reference[index] && !self.arguments.accept_already_paid => None,
+                _ => continue,
+            };
+            self.changes.extend(change.map(|change| (index, change)));
+            *state = RowState::Unconfirmed(receipt);
+        }
     }
 
     pub fn count_sent_rows(&self) -> usize {

@@ -116,8 +116,16 @@ impl FileArguments {
                 "error: {error:#}\nRun the same command again to resume; no row is paid twice."
             );
         }
+        if counts.unconfirmed_count > 0 {
+            print_diagnostic!(
+                "error: {} rows were not paid, because earlier payments have their references, accounts and amounts; the results show when. \
+                 If they are the same payments, pass --accept-already-paid. New payments need new references",
+                counts.unconfirmed_count
+            );
+        }
         Ok(ExitCode::from(match (result, output_result) {
             (Err(_), _) => exit::UNRESOLVED,
+            _ if counts.unconfirmed_count > 0 => exit::UNCONFIRMED,
             _ if counts.rejected_count > 0 => exit::REJECTED,
             (_, Err(_)) => exit::OUTPUT_INCOMPLETE,
             _ => 0,
@@ -176,6 +184,7 @@ impl Reporter<'_> {
             print_field("previously final", previous_count)?;
             print_field("settled", counts.settled_count)?;
             print_field("  already paid", counts.already_paid_count)?;
+            print_field("unconfirmed", counts.unconfirmed_count)?;
             print_field("rejected", counts.rejected_count)?;
             print_field("unknown", counts.unknown_count)?;
             print_field("unsent", counts.unsent_count)?;

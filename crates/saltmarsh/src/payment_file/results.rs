@@ -139,6 +139,7 @@ fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static,
     match state {
         RowState::Unsent if phase == Phase::AfterSending => ("unsent", "".into()),
         RowState::Unsent | RowState::Unknown | RowState::Blocked(..) => ("unknown", "".into()),
+        RowState::Unconfirmed(_) => ("unconfirmed", "reference_already_used".into()),
         RowState::Conflict => ("rejected", "reference_conflict".into()),
         RowState::Final(receipt) if !receipt.outcome.is_settled() => {
             ("rejected", receipt.outcome.to_string().into())

@@ -13,6 +13,8 @@ pub enum RowState {
     Blocked(BatchId, u16),
     /// Another payment has used the row's reference, so the row is not paid.
     Conflict,
+    /// Another file or command paid the row's text reference, which can have recurred since.
+    Unconfirmed(RowReceipt),
     Final(RowReceipt),
 }
 
@@ -43,24 +45,18 @@ impl RowReceipt {
 impl RowState {
     pub fn get_receipt(&self) -> Option<&RowReceipt> {
         match self {
-            Self::Final(receipt) => Some(receipt),
+            Self::Unconfirmed(receipt) | Self::Final(receipt) => Some(receipt),
             _ => None,
         }
-    }
-
-    pub fn get_settled_receipt(&self) -> Option<&RowReceipt> {
-        self.get_receipt()
-            .filter(|receipt| receipt.outcome.is_settled())
     }
 
     /// Returns the ID of the row's batch, and the row's index in it.
     pub fn get_position(&self) -> Option<(BatchId, u16)> {
         match *self {
-            Self::Blocked(batch_id, index)
-            | Self::Final(RowReceipt {
-                batch_id, index, ..
-            }) => Some((batch_id, index)),
-            _ => None,
+            Self::Blocked(batch_id, index) => Some((batch_id, index)),
+            _ => self
+                .get_receipt()
+                .map(|receipt| (receipt.batch_id, receipt.index)),
         }
     }
 
@@ -74,6 +70,7 @@ pub struct Counts {
     pub settled_count: usize,
     /// The settled rows whose references another file or command paid.
     pub already_paid_count: usize,
+    pub unconfirmed_count: usize,
     pub rejected_count: usize,
     pub unknown_count: usize,
     pub unsent_count: usize,
@@ -86,6 +83,7 @@ impl Counts {
             *match state {
                 RowState::Unsent => &mut counts.unsent_count,
                 RowState::Unknown | RowState::Blocked(..) => &mut counts.unknown_count,
+                RowState::Unconfirmed(_) => &mut counts.unconfirmed_count,
                 RowState::Final(receipt) if receipt.outcome.is_settled() => {
                     counts.already_paid_count += usize::from(receipt.is_repeated);
                     &mut counts.settled_count
@@ -97,6 +95,6 @@ impl Counts {
     }
 
     pub fn count_final_rows(&self) -> usize {
-        self.settled_count + self.rejected_count
+        self.settled_count + self.unconfirmed_count + self.rejected_count
     }
 }

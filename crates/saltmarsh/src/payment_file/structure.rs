@@ -7,7 +7,8 @@ use saltmarsh_types::Reference;
 
 use super::amount::{AmountFormat, is_digits};
 use super::columns::{Columns, is_free_text};
-use super::mapping::{Role, normalize_name};
+use super::date::parse_time_range;
+use super::mapping::{Role, contains_value, normalize_name};
 use super::table::{Quoting, Table};
 
 /// The largest amount has six group separators.
@@ -71,6 +72,9 @@ impl<'a> StructureChecker<'a> {
             "the row has {field_count} fields, but the header has {column_count}; quote each value that contains {:?}",
             char::from(table.delimiter)
         );
+        if field_count != column_count {
+            self.check_empty_conditions(table)?;
+        }
         let amount = table.get_field(amount_index);
         if let Some(joined) = split_amount {
             bail!("the amount is ambiguous: it can be {amount} or {joined}; put it in quotes");
@@ -99,6 +103,34 @@ impl<'a> StructureChecker<'a> {
                 .columns
                 .reference_index
                 .is_some_and(|index| table.get_field(index).is_empty());
+        }
+        Ok(())
+    }
+
+    /// Fails if a column permits payment by being empty, while a missing or surplus delimiter can
+    /// have moved its value into an ignored column.
+    fn check_empty_conditions(&self, table: &Table<'_>) -> Result<()> {
+        let Columns { roles, keys, .. } = self.columns;
+        let (field_count, column_count) = (table.record.len(), roles.len());
+        for index in (0..column_count).filter(|&index| table.get_field(index).is_empty()) {
+            let shifted_index = (index + field_count).saturating_sub(column_count);
+            let mut values = (index.min(shifted_index)..=index.max(shifted_index))
+                .filter(|&other| roles.get(other) == Some(&Role::Ignore))
+                .map(|other| table.get_field(other))
+                .filter(|value| !value.is_empty());
+            if let Some(value) = values.find(|value| match &roles[index] {
+                // Some exports end every row, but not the header, with a delimiter.
+                Role::Condition(condition) => {
+                    field_count < column_count || contains_value(&condition.skip, value)
+                }
+                Role::ExecutionDate => parse_time_range(value, None).is_some(),
+                _ => false,
+            }) {
+                bail!(
+                    "the row has {field_count} fields, but the header has {column_count}, so {value:?} can belong to the column {:?}",
+                    keys[index]
+                );
+            }
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Rows that are not payments: titles above the header, and totals and footers below it. Each needs
 //! a pattern in the mapping, apart from a row that only says `Total`. Totals are checked.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
@@ -105,8 +105,8 @@ impl Sums {
 pub struct TitleChecker<'a> {
     checker: ValueChecker<'a>,
     amount_index: usize,
-    /// The patterns with a checked value that no row has matched.
-    missing_patterns: BTreeSet<&'a str>,
+    /// The patterns that no row has matched.
+    missing_patterns: BTreeMap<String, Role>,
     file_sums: Sums,
     /// The sums since the last total, or `None` if no row has followed it.
     section_sums: Option<Sums>,
@@ -118,16 +118,10 @@ pub struct TitleChecker<'a> {
 
 impl<'a> TitleChecker<'a> {
     pub fn new(mapping: &'a Mapping, checker: ValueChecker<'a>, amount_index: usize) -> Self {
-        let checked_titles = mapping
-            .titles
-            .iter()
-            .filter(|(_, role)| **role != Role::Ignore);
         Self {
             checker,
             amount_index,
-            missing_patterns: checked_titles
-                .map(|(pattern, _)| pattern.as_str())
-                .collect(),
+            missing_patterns: mapping.titles.clone(),
             file_sums: Sums::default(),
             section_sums: None,
             has_payments: false,
@@ -145,6 +139,21 @@ impl<'a> TitleChecker<'a> {
             sums.paid += i128::from(paid);
             sums.skipped += skipped;
         }
+    }
+
+    /// Whether `amount` would be a correct total at the current row.
+    pub fn is_sum(&self, amount: &str) -> bool {
+        let mut sums = self.section_sums.iter().chain([&self.file_sums]);
+        let total = self.checker.format.parse_amount(amount);
+        self.has_payments && total.is_ok_and(|total| sums.any(|sums| sums.matches_total(total)))
+    }
+
+    /// Whether `title` has a word, and is a total's or has matched no earlier row.
+    pub fn can_label_total(&self, title: &TitleMatch<'_>) -> bool {
+        title.pattern.is_none_or(|pattern| {
+            pattern.contains(char::is_alphabetic)
+                && (*title.role == Role::Total || self.missing_patterns.contains_key(pattern))
+        })
     }
 
     pub fn check_row(
@@ -216,7 +225,8 @@ impl<'a> TitleChecker<'a> {
             self.compare_total(total)
                 .with_context(|| format!("line {line_number}"))?;
         }
-        if let Some(pattern) = self.missing_patterns.first() {
+        let mut missing_patterns = self.missing_patterns.iter();
+        if let Some((pattern, _)) = missing_patterns.find(|(_, role)| **role != Role::Ignore) {
             bail!("no row matches the mapping's title {pattern:?}; the file may be cut off");
         }
         ensure!(

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
-use crate::support::{Network, wait_until};
+use crate::support::{Network, STATE_DIRECTORY, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 const COMMAND: &str = "transfer --file old/payments.csv";
@@ -122,6 +122,35 @@ async fn pays_a_sorted_copy_once_although_the_old_run_ignored_its_references() {
         }
         assert_paid_amount(&network, 6);
     }
+}
+
+#[tokio::test]
+async fn imports_a_directory_again_after_the_record_is_damaged() {
+    let (network, name) = (Network::start(1), "EndToEndId");
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), name, ["A", "B"]),
+    )
+    .await;
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "Imported 1 journals");
+    let network_id = *load_participant(&network, 0)
+        .client()
+        .genesis()
+        .network_id();
+    let record_path = format!("{STATE_DIRECTORY}/{network_id}/participant-0.record.sqlite");
+    let record = fs::File::options()
+        .write(true)
+        .open(network.get_path(&record_path));
+    record.unwrap().set_len(0).unwrap();
+    fs::write(
+        network.get_path("copy.csv"),
+        format_file(name, &[(1, "B"), (0, "A")]),
+    )
+    .unwrap();
+    network.get_json("transfer --file copy.csv");
+    assert_paid_amount(&network, 3);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::payment_files::assert_paid_amount;
-use crate::support::{Network, STATE_DIRECTORY, build_command, wait_until};
+use crate::support::{Network, Output, STATE_DIRECTORY, build_command, wait_until};
 
 const HEADER: &str = "payer,payee,amount,UETR\n";
 
@@ -101,6 +101,22 @@ fn pays_a_reference_once_from_sorted_extended_and_copied_files_and_single_transf
 }
 
 #[test]
+fn does_not_pay_again_if_a_retry_with_a_batch_id_adds_a_reference() {
+    let network = Network::start(1);
+    let command = "transfer --from 0 --to 700 --amount 1";
+    let [used_id, new_id] = [(); 2].map(|()| saltmarsh_client::generate_batch_id());
+    network.get_json(&format!("{command} --batch-id {used_id}"));
+    network
+        .run_command(&format!("{command} --batch-id {used_id} --reference A"))
+        .assert_result(1, "executed without reference");
+    for expected in [false, true] {
+        let report = network.get_json(&format!("{command} --batch-id {new_id} --reference A"));
+        assert_eq!(report["already_paid"], expected);
+    }
+    assert_paid_amount(&network, 2);
+}
+
+#[test]
 fn a_rejected_reference_can_be_paid_later() {
     let network = Network::start(1);
     let rows = [format!("0,700,1500.00,{}\n", format_reference(0))];
@@ -128,13 +144,108 @@ fn pays_a_text_reference_once_from_a_sorted_copy_without_the_record() {
         )
         .unwrap();
         assert_eq!(
-            network.get_json(&format!("transfer --file {path}"))["rows"]["already_paid_count"],
+            network.get_json(&format!("transfer --file {path} --accept-already-paid"))["rows"]["already_paid_count"],
             expected
         );
         fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
         rows.reverse();
     }
     assert_paid_amount(&network, 3);
+}
+
+/// Writes and pays a file with one payment of one minor unit, which also has `columns`.
+fn pay_row(network: &Network, path: &str, columns: &[(&str, &str)], arguments: &str) -> Output {
+    let (names, values): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
+    let (names, values) = (names.join(";"), values.join(";"));
+    fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
+    let text = format!("payer;payee;amount;{names}\n0;700;0.01;{values}\n");
+    fs::write(network.get_path(path), text).unwrap();
+    network.run_command(&format!("transfer --file {path} {arguments}"))
+}
+
+#[test]
+fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled() {
+    let network = Network::start(1);
+    let pay_month = |path, month, arguments| {
+        pay_row(
+            &network,
+            path,
+            &[("EndToEndId", "EMP-1"), ("note", month)],
+            arguments,
+        )
+    };
+    pay_month("1/payroll.csv", "January", "").assert_result(0, "");
+    pay_month("1/copy.csv", "January", "").assert_result(0, "sent nothing");
+    // Neither its own results nor those of a copy confirm the row.
+    for path in ["2/payroll.csv", "2/payroll.csv", "2/copy.csv"] {
+        let counts = &pay_month(path, "February", "--json").parse_json(8)["rows"];
+        assert_eq!(
+            [&counts["settled_count"], &counts["unconfirmed_count"]],
+            [0, 1]
+        );
+    }
+    let results = fs::read_to_string(network.get_path("2/payroll.results.csv")).unwrap();
+    assert!(results.contains("\n2;unconfirmed;"), "{results}");
+    for (arguments, expected) in [("", 8), ("--accept-already-paid", 0), ("", 0)] {
+        pay_month("host/payroll.csv", "January", arguments).assert_result(expected, "sent nothing");
+    }
+    assert_paid_amount(&network, 1);
+
+    fs::write(
+        network.get_path("mapping.toml"),
+        "columns.note = 'reference_part'",
+    )
+    .unwrap();
+    pay_month("2/payroll.csv", "February", "--mapping mapping.toml").assert_result(0, "");
+    assert_paid_amount(&network, 2);
+}
+
+#[test]
+fn refuses_a_uuid_that_recurs_with_other_details() {
+    let (network, uuid) = (Network::start(1), format_reference(1));
+    let pay_on_date = |path, date: &str| {
+        pay_row(
+            &network,
+            path,
+            &[("Reference", &uuid), ("Value Date", date)],
+            "",
+        )
+    };
+    pay_on_date("rent.csv", "2020-01-01").assert_result(0, "");
+    pay_on_date("rent.csv", "2020-02-01").assert_result(1, "dates, notes or titles changed");
+    pay_on_date("next.csv", "2020-02-01").assert_result(1, "with other details");
+    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let time = jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap());
+    pay_on_date("other/rent.csv", &time.unwrap().to_string())
+        .assert_result(1, "before its execution date");
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn does_not_pay_a_file_again_after_a_spreadsheet_or_a_mapping_changes_its_references() {
+    let (network, uuid) = (Network::start(1), format_reference(1));
+    let pay_reference = |reference, arguments| {
+        let columns = [
+            ("EndToEndId", reference),
+            ("note", uuid.as_str()),
+            ("Value Date", "2020-01-01"),
+        ];
+        pay_row(&network, "payments.csv", &columns, arguments)
+    };
+    let (original, rounded) = ("123456789012345678", "123456789012345000");
+    pay_reference(original, "").assert_result(0, "");
+    pay_reference(rounded, "").assert_result(1, "under another reference");
+    for mapping in [
+        "references_per_payee = true",
+        "columns = { EndToEndId = 'ignore', note = 'reference' }",
+    ] {
+        fs::write(network.get_path("mapping.toml"), mapping).unwrap();
+        pay_reference(original, "--mapping mapping.toml")
+            .assert_result(1, "under another reference");
+    }
+    assert_paid_amount(&network, 1);
+    pay_reference(rounded, "--allow-duplicate").assert_result(0, "");
+    assert_paid_amount(&network, 2);
 }
 
 #[test]

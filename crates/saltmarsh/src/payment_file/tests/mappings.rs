@@ -158,6 +158,14 @@ fn an_execution_date_must_have_begun_under_every_permitted_order() {
         ("", "1. März 2027", Some("executes at once")),
         ("", "2027-01-08T13:00:00Z", Some("executes at once")),
         ("", "08.01.2027 11:00 EST", Some("is not a date")),
+        ("", "1/8/2027 11:00 AM EST", Some("is not a date")),
+        ("", "08.01.2027 11:00 UTC-5", Some("is not a date")),
+        ("", "08.01.2027 11:00 AM UTC", None),
+        ("", "27032", Some("is not a date")),
+        ("", "46395", None),
+        ("", "40227", Some("is ambiguous")),
+        ("day_first", "10227", Some("executes at once")),
+        ("day_first", "80127", None),
         ("", "next Friday", Some("is not a date")),
         ("day_first", "08/01/2027", None),
         ("day_first", "08012027", None),
@@ -348,5 +356,64 @@ fn retries_only_unpaid_rows_of_a_results_file() {
     );
     for status in ["settled", "unknown", "skipped"] {
         assert_refused(&build_results(status), "", "values that permit payment");
+    }
+}
+
+#[test]
+fn retries_a_row_with_a_text_reference_under_the_reference_that_was_sent() {
+    let text = format!(
+        "line,status,reason,payer,payee,amount_minor_units,reference,EndToEndId\n2,rejected,,0,700,5,{UUID},E2E-1\n"
+    );
+    let file = parse_text(&text).unwrap();
+    assert_eq!(file.transfers[0].reference, Some(parse_reference(UUID)));
+}
+
+#[test]
+fn a_title_pattern_hides_no_damaged_payment() {
+    let mapping = "titles.'Payroll *' = 'ignore'";
+    let text = "Payroll May\nnote,payer,payee,amount\nPayroll A,0,700,1.00\nPayroll B,0,701,1.00\nPayroll May\n";
+    assert_eq!(
+        parse_with_mapping(text, mapping).unwrap().transfers.len(),
+        2
+    );
+    for fields in ["0,,2.00", "0,DE89370400,2.00", ",702,2.00 USD"] {
+        assert_refused(
+            &format!("{text}Payroll C,{fields}\n"),
+            mapping,
+            "is not an account number",
+        );
+    }
+}
+
+#[test]
+fn does_not_pay_a_total_that_has_numbers_in_both_account_columns() {
+    let build_text = |row| format!("name,payer,payee,amount\nA,0,7,1.00\nB,1,8,2.00\n{row}\n");
+    let trailer = build_text("End,1,2,3.00");
+    assert_refused(&build_text("Total,1,15,3.00"), "", "a payment or the total");
+    assert_refused(
+        &trailer,
+        "titles.'End *' = 'ignore'",
+        "a payment or the total",
+    );
+    let file = parse_with_mapping(trailer, "titles.'End *' = 'total'").unwrap();
+    assert_eq!(file.compute_total(), 300);
+    assert_eq!(
+        parse_text(&build_text("Total,1,15,4.00"))
+            .unwrap()
+            .compute_total(),
+        700
+    );
+}
+
+#[test]
+fn refuses_a_row_whose_condition_or_date_can_be_in_another_column() {
+    let mapping = "columns.Hold = { pay = [''], skip = ['X'] }";
+    let build_text =
+        |fields| format!("payer;payee;amount;note;Hold;memo;Value Date\n0;700;1.00;{fields}\n");
+    for fields in ["X", "a;;X;;", "a;;2027-03-01"] {
+        assert_refused(&build_text(fields), mapping, "can belong to the column");
+    }
+    for fields in ["", ";;b", "a;;b;;", "X;;2027-03-01;"] {
+        parse_with_mapping(build_text(fields), mapping).unwrap();
     }
 }
