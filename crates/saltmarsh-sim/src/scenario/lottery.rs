@@ -48,6 +48,27 @@ impl FaultyLottery {
         Body::LotteryEntry(LotteryEntry { term, ticket })
     }
 
+    /// Gives all faulty entries to the sender of `sent`, if that is the honest entry number f + 1 of its
+    /// term. Call it after [`Self::handle_honest_message`].
+    pub fn complete_quorum(&self, cluster: &mut Cluster, sent: &SentMessage) -> Option<()> {
+        let Message {
+            status,
+            body: Body::LotteryEntry(entry),
+        } = sent.payload.message.as_ref()?
+        else {
+            return None;
+        };
+        if self.honest_entries[&entry.term].len()
+            == compute_fault_budget(cluster.list_nodes().len()) + 1
+        {
+            for &node in self.generators.keys() {
+                let (status, body) = (falsify_status(*status), self.build_entry(node, entry.term));
+                cluster.inject_message(node, sent.sender, Message { status, body });
+            }
+        }
+        Some(())
+    }
+
     /// Reveals the winning faulty ticket, if `tactic` says so and `sent` completes a quorum of entries.
     pub fn handle_honest_message(
         &mut self,
