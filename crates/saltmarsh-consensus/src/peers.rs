@@ -123,6 +123,14 @@ impl PeerTable {
         })
     }
 
+    /// Whether a quorum has advertised its round trip, which takes some seconds after a start.
+    pub fn knows_distances(&self) -> bool {
+        let claims = self
+            .list_statuses()
+            .filter(|(_, status)| status.quorum_round_trip_ms > 0);
+        claims.count() + 1 >= self.quorum && self.compute_quorum_round_trip_ms() > 0
+    }
+
     /// Whether the validator `own_index` is in the most distant quarter, and clearly more distant than
     /// a majority (L1). Whatever faulty peers advertise, that holds for at most a quarter of all.
     /// A disconnected peer counts as closer, like a faulty one that lies.

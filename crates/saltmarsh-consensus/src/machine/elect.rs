@@ -158,7 +158,11 @@ impl Consensus {
         {
             let ticket = (is_candidate && self.can_lead() && !self.proposer.has_resigned)
                 .then(|| self.tickets.derive_ticket(term));
-            if ticket.is_some() && self.has_lottery(term) {
+            if ticket.is_some()
+                && self.has_lottery(term)
+                && self.finalized().height.0 > 0
+                && self.peers.knows_distances()
+            {
                 self.proposer.distance_at_entry = Some((term, self.advertiser.is_distant()));
             }
             let entry = LotteryEntry { term, ticket };
