@@ -35,6 +35,8 @@ pub(super) struct Instruction {
     pub payment: Payment,
     /// A rejection above this height is its result. `None` until a new payment's first attempt.
     pub start_height: Option<Height>,
+    /// Whether an ended process may have sent it.
+    pub is_resumed: bool,
 }
 
 struct PendingEntry {
@@ -162,6 +164,7 @@ impl PendingSet {
             let group = payments.iter().map(|&payment| Instruction {
                 payment,
                 start_height,
+                is_resumed: start_height.is_some(),
             });
             // The receiver ends only with `close`, which reports that to the waiters.
             let _ = self.groups.send(group.collect());

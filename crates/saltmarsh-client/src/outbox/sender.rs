@@ -208,6 +208,7 @@ impl BatchJob {
             |&Instruction {
                  payment,
                  start_height,
+                 ..
              }| {
                 let Some(&Some(found)) = results.next() else {
                     return true;
@@ -245,12 +246,17 @@ impl BatchJob {
                 .await?;
             return Ok(None);
         }
-        // `accept_pruned_history` does not cover blocks that can have this job's own batches.
-        let is_before_gap = |item: &Instruction| item.start_height < Some(lookup.gap_end);
-        if !self.unresolved_keys.is_empty() && self.instructions.iter().any(is_before_gap) {
-            return Err(OutboxError::HistoryPruned);
+        // `accept_pruned_history` does not cover blocks that can have a payment's own batch.
+        let is_unresolved = !self.unresolved_keys.is_empty();
+        let is_before_gap = |item: &mut Instruction| {
+            (item.is_resumed || is_unresolved) && item.start_height < Some(lookup.gap_end)
+        };
+        for instruction in self.instructions.extract_if(.., is_before_gap) {
+            let error = self.unresolved_error.clone();
+            let error = error.map_or(OutboxError::HistoryPruned, Into::into);
+            pending.finish_payment(instruction.payment.reference, Err(error));
         }
-        Ok(Some(lookup.guard))
+        Ok(Some(lookup.guard).filter(|_| !self.instructions.is_empty()))
     }
 
     async fn run_attempt(&mut self, sequence: &mut Sequence) -> Result<(), OutboxError> {

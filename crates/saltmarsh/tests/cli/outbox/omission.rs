@@ -146,6 +146,7 @@ async fn does_not_repeat_a_payment_that_is_pruned_before_its_acknowledgement_arr
             spec.protocol_version = version;
             spec.parameters.batch_ttl_ms = 6000;
             spec.node_config.storage.max_payload_bytes = Some(0);
+            spec.node_config.storage.prune_without_archive = true;
         });
         network.start_validators();
         let genesis = load_participant(&network, 0).client().genesis().clone();

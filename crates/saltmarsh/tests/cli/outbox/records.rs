@@ -170,3 +170,38 @@ async fn refuses_to_pay_if_the_record_lacks_pruned_payments() {
             .assert_result((version < ProtocolVersion::V3).into(), "");
     }
 }
+
+#[tokio::test]
+async fn does_not_resume_a_payment_that_can_be_in_accepted_pruned_blocks() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
+    });
+    let directory = network.get_path("host");
+    let outbox = open_outbox(&network, "host").await;
+    outbox.enqueue_payments(&[build_payment(0)]).await.unwrap();
+    outbox.close().await.unwrap();
+    network.start_validators();
+    let arguments = format!(
+        "feed --cursor {}",
+        network.get_json(&format_transfer(0))["height"]
+    );
+    wait_until(|| {
+        network
+            .run_command(&arguments)
+            .stderr
+            .contains("history_pruned")
+    });
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        ..build_options(directory)
+    };
+    let outbox = Outbox::open(load_participant(&network, 0), options)
+        .await
+        .unwrap();
+    let (_, result) = outbox.take_resumed_payments().remove(0);
+    assert_eq!(result.await, Err(OutboxError::HistoryPruned));
+    pay_numbers(&outbox, 1..2).await;
+    crate::payment_files::assert_paid_amount(&network, 3);
+}
