@@ -30,11 +30,19 @@ impl ObservedBlock {
     /// been with the timestamp `now_ms`. A governance batch may wait for its epoch.
     pub fn omits_batch(&self, verified: &VerifiedBatch, now_ms: u64) -> bool {
         let (state, batch) = (&self.state, verified.batch());
+        let id_time_ms = batch.key().id.timestamp_ms();
+        let valid_from_ms = *state
+            .parameters()
+            .get_validity_range(&batch.key().id)
+            .start();
         !is_governance(batch)
             && verified.has_current_key(state)
             && match check_admission(state, batch, state.header.timestamp_ms) {
-                Ok(()) => true,
-                Err(BatchError::NotYetValid { .. }) => batch.key().id.timestamp_ms() <= now_ms,
+                // A leader whose clock is behind can have refused a batch that has just become valid.
+                Ok(()) => {
+                    id_time_ms.min(valid_from_ms + state.parameters().view_timeout_ms) <= now_ms
+                }
+                Err(BatchError::NotYetValid { .. }) => id_time_ms <= now_ms,
                 Err(_) => false,
             }
     }
