@@ -161,10 +161,8 @@ impl RelayLimits {
 
     /// The own batches that a validator shares while the leader serves it: 0.8 KB/s.
     pub fn sampling_limit(self) -> RateLimit {
-        RateLimit::new(
-            self.sharing_budget().per_second / 8 / self.validator_count,
-            1,
-        )
+        let bytes_per_s = self.sharing_budget().per_second / 8 / self.validator_count;
+        RateLimit::with_burst_duration(bytes_per_s, self.retention())
     }
 
     /// The batches that one of `group_count` relays passes on: 80 KB/s.

@@ -8,7 +8,7 @@ use crate::network::{DELAY_MS, Network};
 #[test]
 fn leader_gets_each_batch_at_once_and_the_others_only_a_sample() {
     let mut network = Network::new(151);
-    let [sampled, other] = [(); 2].map(|()| network.submit_batch(5, 0, 40));
+    let [sampled, other] = [(); 2].map(|()| network.submit_batch(5, 0, 400));
     network.run_for(10 + DELAY_MS);
     assert_eq!(network.nodes[0].mempool.get_statistics().batch_count, 2);
     network.run_for(100);
