@@ -7,6 +7,7 @@ from .models import FeedEntry, FilePath, Outcome, Signer, Transfer
 
 __all__ = [
     "Client",
+    "Feed",
     "Key",
     "Outbox",
     "Participant",
@@ -27,6 +28,10 @@ def verify_proof(
     pin: str | None,
     links: Sequence[bytes],
 ) -> str: ...
+
+@final
+class Feed:
+    def read_page(self, cursor: str, should_wait: bool) -> tuple[list[FeedEntry], str]: ...
 
 @final
 class Key:
@@ -58,13 +63,9 @@ class Client:
     def submit_batch(self, encoding: bytes) -> str: ...
     def get_proof(self, claims: str) -> tuple[bytes, str]: ...
     def export_chain(self) -> bytes: ...
-    def read_feed_page(
-        self,
-        cursor: str,
-        filter: tuple[int | None, int | None, bool, bool],
-        reference: UUID | str | None,
-        should_wait: bool,
-    ) -> tuple[list[FeedEntry], str]: ...
+    def open_feed(
+        self, filter: tuple[int | None, int | None, bool, bool], reference: UUID | str | None
+    ) -> Feed: ...
     def get_owner(self, account: int) -> str: ...
     def confirm_payee(self, account: int, institution: str) -> None: ...
     def find_transfers(

@@ -220,9 +220,4 @@ class Client:
         `confirm_completeness` merges the feeds of f + 1 validators, so that none can omit an entry.
         """
         options = (participant, account, include_rejected, confirm_completeness)
-        return Feed(
-            cursor,
-            lambda cursor, should_wait: self._native.read_feed_page(
-                cursor, options, reference, should_wait
-            ),
-        )
+        return Feed(cursor, self._native.open_feed(options, reference).read_page)

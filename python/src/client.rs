@@ -19,7 +19,7 @@ use crate::convert::{
 };
 use crate::error::build_config_error;
 use crate::executor::Executor;
-use crate::feed::convert_entries;
+use crate::feed::{Feed, convert_entries};
 
 const MAX_TIMEOUT_S: f64 = 1e9;
 
@@ -216,18 +216,14 @@ impl Client {
         ))
     }
 
-    /// `filter` has the other fields of `FeedOptions`. Returns the entries and the next cursor.
-    fn read_feed_page<'py>(
+    /// `filter` has the remaining fields of `FeedOptions`.
+    fn open_feed(
         &self,
-        py: Python<'py>,
-        cursor: &str,
         filter: (Option<u32>, Option<u32>, bool, bool),
-        reference: Option<&Bound<'py, PyAny>>,
-        should_wait: bool,
-    ) -> PyResult<(Vec<Bound<'py, PyAny>>, String)> {
+        reference: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Feed> {
         let (participant, account, include_rejected, confirm_completeness) = filter;
-        let mut feed = self.inner.open_feed(FeedOptions {
-            cursor: parse_argument("cursor", cursor)?,
+        let options = FeedOptions {
             participant: participant.map(ParticipantId),
             account: account.map(AccountId),
             reference: reference
@@ -235,9 +231,9 @@ impl Client {
                 .transpose()?,
             include_rejected,
             confirm_completeness,
-        });
-        let entries = self.executor.block_on(py, feed.next_page(should_wait))?;
-        Ok((convert_entries(py, &entries)?, feed.cursor().to_string()))
+            ..FeedOptions::default()
+        };
+        Ok(Feed::new(self, options))
     }
 }
 

@@ -1,9 +1,84 @@
-//! Converts feed entries to Python values without JSON, which would dominate their cost.
+//! The feed. Its entries become Python values without JSON, which would dominate their cost.
+
+use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use pyo3::types::PyString;
-use saltmarsh_client::Outcome;
-use saltmarsh_client::api::FeedEntry;
+use saltmarsh_client::api::{FeedEntry, MAX_PAGE_ENTRIES};
+use saltmarsh_client::{ClientError, Cursor, FeedOptions, Outcome};
+use tokio::task::JoinHandle;
+
+use crate::client::Client;
+use crate::convert::parse_argument;
+use crate::executor::Executor;
+
+/// The entries and the next cursor.
+type PageResult = Result<(Vec<FeedEntry>, Cursor), ClientError>;
+
+#[pyclass(frozen, module = "saltmarsh._native")]
+pub struct Feed {
+    client: saltmarsh_client::Client,
+    options: FeedOptions,
+    /// After a full page, the next one is downloaded while Python processes the entries.
+    prefetch: Mutex<Option<(Cursor, JoinHandle<PageResult>)>>,
+    executor: Arc<Executor>,
+}
+
+impl Feed {
+    pub fn new(client: &Client, options: FeedOptions) -> Self {
+        Self {
+            client: client.inner.clone(),
+            options,
+            prefetch: Mutex::default(),
+            executor: client.executor.clone(),
+        }
+    }
+
+    fn download_page(
+        &self,
+        cursor: Cursor,
+        should_wait: bool,
+    ) -> impl Future<Output = PageResult> + use<> {
+        let mut feed = self.client.open_feed(FeedOptions {
+            cursor,
+            ..self.options
+        });
+        async move { Ok((feed.next_page(should_wait).await?, feed.cursor())) }
+    }
+}
+
+#[pymethods]
+impl Feed {
+    /// Returns the entries at `cursor`, and the next cursor.
+    fn read_page<'py>(
+        &self,
+        py: Python<'py>,
+        cursor: &str,
+        should_wait: bool,
+    ) -> PyResult<(Vec<Bound<'py, PyAny>>, String)> {
+        let cursor = parse_argument("cursor", cursor)?;
+        let prefetch = self.prefetch.lock().expect("no holder panics").take();
+        let request = async {
+            // An empty or failed prefetch may be outdated.
+            if let Some((_, task)) = prefetch.filter(|prefetch| prefetch.0 == cursor)
+                && let Ok(Ok(page)) = task.await
+                && !page.0.is_empty()
+            {
+                return Ok(page);
+            }
+            self.download_page(cursor, should_wait).await
+        };
+        let (entries, next_cursor) = self.executor.block_on(py, request)?;
+        if entries.len() == MAX_PAGE_ENTRIES as usize {
+            let task = self
+                .executor
+                .get_runtime()?
+                .spawn(self.download_page(next_cursor, false));
+            *self.prefetch.lock().expect("no holder panics") = Some((next_cursor, task));
+        }
+        Ok((convert_entries(py, &entries)?, next_cursor.to_string()))
+    }
+}
 
 /// Returns a `saltmarsh.FeedEntry` for each of `entries`. Those of one batch share their values.
 pub fn convert_entries<'py>(

@@ -16,6 +16,8 @@ mod _native {
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]
+    use crate::feed::Feed;
+    #[pymodule_export]
     use crate::keys::Key;
     #[pymodule_export]
     use crate::offline::{

@@ -1,6 +1,7 @@
-"""Finding payments by reference, and confirming payees."""
+"""Reading long feeds, finding payments by reference, and confirming payees."""
 
 import asyncio
+from itertools import islice
 from uuid import uuid4
 
 import pytest
@@ -56,3 +57,14 @@ def test_payment_to_another_institution_is_not_sent(bank, devnet, tmp_path):
         result = send(Transfer(61, account, 1, uuid4()), payee_institution=expected)
         assert result.outcome == "settled"
     assert bank.client.get_statement(61).total_debits == 2
+
+
+def test_feed_yields_each_entry_of_prefetched_pages_once(bank):
+    references = [uuid4() for _ in range(20_001)]
+    transfers = [Transfer(62, 662, 1, reference) for reference in references]
+    bank.send_transfers(transfers[:-1])
+    feed = bank.client.open_feed(account=662)
+    assert {entry.reference for entry in islice(feed, 20_000)} == set(references[:-1])
+    # The third page was prefetched before this transfer.
+    bank.send_transfer(transfers[-1])
+    assert [entry.reference for entry in feed.read_page()] == references[-1:]

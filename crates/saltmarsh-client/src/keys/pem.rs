@@ -29,8 +29,10 @@ pub(super) fn find_label(text: &str) -> Option<&str> {
 }
 
 fn decode_pem(text: &str, expected_label: &str) -> Result<Zeroizing<Vec<u8>>> {
-    let (label, der) = pem::decode_vec(text.trim().as_bytes())?;
-    let der = Zeroizing::new(der);
+    let text = text.trim_start_matches('\u{feff}').trim();
+    let mut decoder = pem::Decoder::new_detect_wrap(text.as_bytes())?;
+    let (label, mut der) = (decoder.type_label(), Zeroizing::new(Vec::new()));
+    decoder.decode_to_end(&mut der)?;
     if label != expected_label {
         return Err(format!("the PEM label is {label:?}, expected {expected_label:?}").into());
     }
@@ -143,4 +145,45 @@ pub(super) fn encrypt_secret_key(key: &SecretKey, passphrase: &str) -> Result<Ze
         pbes2::Parameters::generate_scrypt_aes256cbc(kdf, salt, initialization_vector.try_into()?)?;
     let document = info.encrypt_with_params(parameters, passphrase)?;
     Ok(document.to_pem(ENCRYPTED_LABEL, LineEnding::LF)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use pkcs8::der::Encode;
+
+    use super::*;
+
+    #[test]
+    fn parses_public_keys_with_any_line_width_and_ending() {
+        let key = SecretKey::generate(Scheme::ml_dsa44());
+        let text = format_public_key_pem(key.public_key()).unwrap();
+        let digits = String::from_iter(text.lines().filter(|line| !line.starts_with('-')));
+        for (prefix, width, ending) in
+            [("", 64, "\n"), ("\u{feff}", 76, "\r\n"), ("\n", 2000, "\n")]
+        {
+            let lines = digits.as_bytes().chunks(width).map(String::from_utf8_lossy);
+            let body = Vec::from_iter(lines).join(ending);
+            let text = format!(
+                "{prefix}-----BEGIN PUBLIC KEY-----{ending}{body}{ending}-----END PUBLIC KEY-----"
+            );
+            assert_eq!(
+                parse_public_key(&text).as_ref(),
+                Ok(key.public_key()),
+                "width {width}"
+            );
+        }
+    }
+
+    #[test]
+    fn rejects_a_key_derivation_that_would_exhaust_memory() {
+        let kdf = scrypt::Params::new(30, 8, 1).unwrap();
+        let parameters = pbes2::Parameters::generate_scrypt_aes256cbc(kdf, &[0; 16], [0; 16]);
+        let info = EncryptedPrivateKeyInfoRef {
+            encryption_algorithm: parameters.unwrap().into(),
+            encrypted_data: OctetStringRef::new(&[0; 16]).unwrap(),
+        };
+        let text = pem::encode_string(ENCRYPTED_LABEL, LineEnding::LF, &info.to_der().unwrap());
+        let error = decrypt_secret_key(&text.unwrap(), "passphrase").unwrap_err();
+        assert!(error.to_string().contains("cost 8589934592"), "{error}");
+    }
 }

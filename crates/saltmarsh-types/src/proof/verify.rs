@@ -174,11 +174,26 @@ fn derive_receipts_root(
         return Ok(None);
     }
     let height = summary.height;
-    let mut leaves = Vec::new();
+    // Hashing the single receipts together uses the multi-buffer backend.
+    let singles = claim
+        .receipts
+        .iter()
+        .filter_map(|claim| match claim.content {
+            ClaimedReceipts::Single { receipt, salt } => Some((receipt, salt)),
+            ClaimedReceipts::Batch { .. } => None,
+        });
+    let salts = Vec::from_iter(singles.clone().map(|(_, salt)| salt));
+    let mut single_hashes =
+        hash_receipt_leaves(singles.map(|(receipt, _)| receipt), &salts).into_iter();
+    let mut leaves = Vec::with_capacity(claim.receipts.len());
     for receipts in &claim.receipts {
-        let leaf_hashes = match &receipts.content {
-            ClaimedReceipts::Single { receipt, salt } => {
-                hash_receipt_leaves(std::iter::once(*receipt), &[*salt])
+        let positions = receipts.list_positions();
+        match &receipts.content {
+            ClaimedReceipts::Single { .. } => {
+                let leaf_hash = single_hashes
+                    .next()
+                    .expect("each single receipt has a hash");
+                leaves.push((positions.start, leaf_hash));
             }
             ClaimedReceipts::Batch {
                 batch,
@@ -190,10 +205,10 @@ fn derive_receipts_root(
                     return Err(ProofError::MalformedClaim { height, reason });
                 }
                 let salts: Vec<_> = generate_salts(*salt_key, 0).take(outcomes.len()).collect();
-                hash_receipt_leaves(list_receipts(std::slice::from_ref(batch), outcomes), &salts)
+                let receipts = list_receipts(std::slice::from_ref(batch), outcomes);
+                leaves.extend(positions.zip(hash_receipt_leaves(receipts, &salts)));
             }
-        };
-        leaves.extend(receipts.list_positions().zip(leaf_hashes));
+        }
     }
     compute_root(
         leaves,
