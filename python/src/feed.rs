@@ -87,25 +87,48 @@ pub fn convert_entries<'py>(
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let class = py.import("saltmarsh.models")?.getattr("FeedEntry")?;
     let outcome_names = Outcome::ALL.map(|outcome| PyString::intern(py, &outcome.to_string()));
+    let create_uuid = build_uuid_factory(py)?;
     let mut objects = Vec::with_capacity(entries.len());
     let get_key = |entry: &FeedEntry| (entry.timestamp_ms, entry.batch_id);
     for group in entries.chunk_by(|left, right| get_key(left) == get_key(right)) {
         let timestamp_ms = group[0].timestamp_ms.into_pyobject(py)?;
-        let batch_id = uuid::Uuid::from_bytes(*group[0].batch_id.as_bytes()).into_pyobject(py)?;
+        let batch_id = create_uuid(group[0].batch_id.as_bytes())?;
         for entry in group {
-            objects.push(class.call1((
-                entry.cursor.to_string(),
-                &timestamp_ms,
-                entry.participant.0,
-                &batch_id,
-                entry.transfer_index,
-                entry.payer.0,
-                entry.payee.0,
-                entry.amount,
-                entry.reference.map(|reference| reference.0),
-                &outcome_names[entry.outcome as usize],
-            ))?);
+            objects.push(
+                class.call1((
+                    entry.cursor.to_string(),
+                    &timestamp_ms,
+                    entry.participant.0,
+                    &batch_id,
+                    entry.transfer_index,
+                    entry.payer.0,
+                    entry.payee.0,
+                    entry.amount,
+                    entry
+                        .reference
+                        .map(|reference| create_uuid(reference.0.as_bytes()))
+                        .transpose()?,
+                    &outcome_names[entry.outcome as usize],
+                ))?,
+            );
         }
     }
     Ok(objects)
+}
+
+/// Creates `uuid.UUID` objects as unpickling does, because their constructor takes a microsecond.
+fn build_uuid_factory<'py>(
+    py: Python<'py>,
+) -> PyResult<impl Fn(&[u8; 16]) -> PyResult<Bound<'py, PyAny>>> {
+    let (module, object) = (py.import("uuid")?, py.get_type::<PyAny>());
+    let class = module.getattr("UUID")?;
+    let safety = module.getattr("SafeUUID")?.getattr("unknown")?;
+    let (create_object, set_attribute) =
+        (object.getattr("__new__")?, object.getattr("__setattr__")?);
+    Ok(move |bytes: &[u8; 16]| {
+        let uuid = create_object.call1((&class,))?;
+        set_attribute.call1((&uuid, pyo3::intern!(py, "int"), u128::from_be_bytes(*bytes)))?;
+        set_attribute.call1((&uuid, pyo3::intern!(py, "is_safe"), &safety))?;
+        Ok(uuid)
+    })
 }

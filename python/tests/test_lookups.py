@@ -1,6 +1,7 @@
 """Reading long feeds, finding payments by reference, and confirming payees."""
 
 import asyncio
+import pickle
 from itertools import islice
 from uuid import uuid4
 
@@ -29,6 +30,7 @@ def test_payee_finds_and_proves_a_payment_by_its_reference(bank, devnet):
         ("settled", 5, reference),
     ]
     assert found.entries[1].batch_id == receipts[1].batch_id
+    assert pickle.dumps(found.entries[1].reference) == pickle.dumps(reference)
     contents = verify_proof(found.proof.encoding, genesis_file=devnet / "genesis.json")
     assert contents.receipts[1].transfer == Transfer(60, 660, 5, reference)
     assert next(payee.open_feed(reference=reference)) == found.entries[1]

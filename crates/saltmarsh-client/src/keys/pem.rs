@@ -14,8 +14,9 @@ type Result<T, E = super::SignerError> = std::result::Result<T, E>;
 
 pub(super) const ENCRYPTED_LABEL: &str = "ENCRYPTED PRIVATE KEY";
 const ML_DSA_44_OID: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.16.840.1.101.3.4.3.17");
-/// Falcon has no standard identifier. This is Open Quantum Safe's for padded Falcon-512.
+/// Falcon has no standard identifier. These are Open Quantum Safe's for padded signatures.
 const FALCON_512_OID: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.9999.3.16");
+const FALCON_1024_OID: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.9999.3.19");
 /// The DER header of ML-DSA's `seed [0] IMPLICIT OCTET STRING (SIZE (32))`.
 const SEED_HEADER: &[u8] = &[0x80, 32];
 /// `log2(N)`, `r` and `p`. OpenSSL refuses to use more memory, so `p` supplies the work.
@@ -83,10 +84,11 @@ pub(super) fn parse_secret_key(text: &str) -> Result<SecretKey> {
 fn decode_secret_key(der: &[u8]) -> Result<SecretKey> {
     let info = PrivateKeyInfoRef::from_der(der)?;
     let bytes = info.private_key.as_bytes();
-    if info.algorithm.oid == FALCON_512_OID {
-        return Ok(SecretKey::decode(Scheme::falcon512(), bytes)?);
+    match info.algorithm.oid {
+        FALCON_512_OID => return Ok(SecretKey::decode(Scheme::falcon512(), bytes)?),
+        FALCON_1024_OID => return Ok(SecretKey::decode(Scheme::falcon1024(), bytes)?),
+        oid => check_algorithm(oid)?,
     }
-    check_algorithm(info.algorithm.oid)?;
     let seed = match AnyRef::from_der(bytes)? {
         choice if bytes.starts_with(SEED_HEADER) => choice.value(),
         choice if choice.tag() == Tag::Sequence => {
@@ -129,6 +131,7 @@ pub(super) fn encrypt_secret_key(key: &SecretKey, passphrase: &str) -> Result<Ze
     let (oid, header) = match key.scheme() {
         scheme if scheme == Scheme::ml_dsa44() => (ML_DSA_44_OID, SEED_HEADER),
         scheme if scheme == Scheme::falcon512() => (FALCON_512_OID, &[][..]),
+        scheme if scheme == Scheme::falcon1024() => (FALCON_1024_OID, &[][..]),
         scheme => return Err(format!("{scheme} has no PKCS#8 form").into()),
     };
     let bytes = Zeroizing::new([header, &key.to_bytes()].concat());
@@ -152,6 +155,20 @@ mod tests {
     use pkcs8::der::Encode;
 
     use super::*;
+
+    #[test]
+    fn decrypts_the_encrypted_key_of_every_scheme() {
+        for scheme in (0..=u8::MAX).filter_map(Scheme::from_id) {
+            let key = SecretKey::generate(scheme);
+            let text = encrypt_secret_key(&key, "passphrase").unwrap();
+            assert_eq!(
+                decrypt_secret_key(&text, "passphrase")
+                    .unwrap()
+                    .public_key(),
+                key.public_key()
+            );
+        }
+    }
 
     #[test]
     fn parses_public_keys_with_any_line_width_and_ending() {

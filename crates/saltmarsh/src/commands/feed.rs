@@ -4,6 +4,7 @@ use anyhow::Result;
 use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_client::{ClientError, FeedOptions};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId, Reference};
+use tokio::task::spawn_blocking;
 
 use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
@@ -55,33 +56,41 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         include_rejected: arguments.include_rejected,
         confirm_completeness: arguments.confirm_completeness,
     });
-    while arguments.follow || feed.cursor().height <= end_height {
-        let entries = match feed.next_page(arguments.follow).await {
+    let mut entries = Vec::new();
+    loop {
+        // One page is printed while the next is downloaded.
+        let (client, output) = (client.clone(), arguments.output);
+        let printer = spawn_blocking(move || print_entries(client.genesis(), &entries, output));
+        if !arguments.follow && feed.cursor().height > end_height {
+            printer.await??;
+            break;
+        }
+        let download = async { anyhow::Ok(feed.next_page(arguments.follow).await) };
+        entries = match tokio::try_join!(async { printer.await? }, download)?.1 {
             Err(error @ ClientError::Timeout { .. }) if arguments.follow => {
                 print_diagnostic!("warning: retrying at cursor {}: {error}", feed.cursor());
-                continue;
+                Vec::new()
             }
             result => result?,
         };
-        let mut lines = Vec::new();
-        for entry in entries {
-            lines.push(if arguments.output.json {
-                serde_json::to_string(&entry)?
-            } else {
-                format!(
-                    "{}: {}",
-                    format_entry(client.genesis(), &entry),
-                    format_outcome(entry.outcome)
-                )
-            });
-        }
-        // Standard output makes a system call for each write that ends a line.
-        if !lines.is_empty() {
-            print_line!("{}", lines.join("\n"))?;
-        }
     }
     print_diagnostic!("To continue, pass --cursor {}", feed.cursor());
     Ok(())
+}
+
+fn print_entries(genesis: &Genesis, entries: &[FeedEntry], output: OutputArguments) -> Result<()> {
+    let mut lines = Vec::new();
+    for entry in entries {
+        lines.push(match output.json {
+            true => serde_json::to_string(entry)?,
+            false => format_entry(genesis, entry) + ": " + &format_outcome(entry.outcome),
+        });
+    }
+    // Standard output makes a system call for each write that ends a line.
+    match lines.is_empty() {
+        true => Ok(()),
+        false => print_line!("{}", lines.join("\n")),
+    }
 }
 
 pub fn format_entry(genesis: &Genesis, entry: &FeedEntry) -> String {

@@ -49,7 +49,7 @@ fn rotate_to_key(network: &Network, config_name: &str, signer: &str, location: &
 }
 
 #[test]
-fn pays_with_encrypted_keys_of_both_schemes() {
+fn pays_with_encrypted_keys_and_registers_a_pem_key() {
     let network = Network::start(1);
     let run_command = |arguments: &str| run_with_passphrase(&network, PASSPHRASE, arguments);
     run_command("key generate -o plain.key").assert_result(0, "");
