@@ -25,7 +25,7 @@ build_token() {
     local manifest
     manifest=$(cargo metadata --quiet --format-version 1 --manifest-path token-source/Cargo.toml |
         jq -r '.packages[] | select(.name == "kryoptic") | .manifest_path')
-    cp -r "${manifest%/*}" kryoptic
+    cp -R "${manifest%/*}" kryoptic
     PKG_CONFIG_PATH=$environment/lib/pkgconfig LIBCLANG_PATH=$environment/lib \
         BINDGEN_EXTRA_CLANG_ARGS="-I$environment/include -I$(cc -print-file-name=include)" \
         RUSTFLAGS="-C link-arg=-Wl,-rpath,$environment/lib" \
