@@ -1,11 +1,13 @@
 # Censorship detection and forwarding to a stable leader
 
+[One service rule](service-rule.md) has replaced these rules.
+
 ## Problem
 
 With rotation, a censor cost a batch one block. A stable leader can omit it for up to a minute, and
 receives the whole network's load. One honest validator's false report, with f faulty nullify votes,
 replaces a leader, so the evidence must be exact even against faulty peers and colluding participants.
-`docs/ledger.md` has the rules and the current measurements. The runs here are `saltmarsh-sim scenario`
+The runs here are `saltmarsh-sim scenario`
 with 31 validators on 100 Mbit/s links, one run per value.
 
 ## Designs rejected without building them

@@ -1,5 +1,7 @@
 # Mempool under overload
 
+[One service rule](service-rule.md) has replaced these rules.
+
 ## Problem
 
 There is no gossip, so no validator sees the whole backlog, and each ingress validator forwards its
@@ -61,7 +63,7 @@ transfers, from the first submission. `load_extreme` offers six times the capaci
 
 F's cost is a longer wait for the admitted batches of large participants.
 
-Real runs of 12 s. The others are in [the manual](../docs/ledger.md#measurements); its run at 45,000/s used the
+Real runs of 12 s. A run at 45,000/s used the
 last variant.
 
 | Variant | Offered/s | Acknowledged/s | Small p50, p99 (s) | Generator delay p99 (s) | Other jobs |

@@ -1,5 +1,7 @@
 # Usage ranking under overload
 
+[One service rule](service-rule.md) has replaced these rules.
+
 ## Problem
 
 At 95,000 offered transfers/s, the small participants' p99 was 3.1 to 3.5 s, although their p50 was
