@@ -8,8 +8,8 @@ validators. `wait` is the time that threads were runnable without a core.
 """
 
 import collections
+import contextlib
 import json
-import os
 import re
 import subprocess
 import sys
@@ -19,16 +19,18 @@ from pathlib import Path
 MIN_PRINTED_CORES = 0.5
 
 
-def list_children(pid):
+def list_children(pid: int) -> list[str]:
     paths = Path(f"/proc/{pid}/task").glob("*/children")
     return [child for path in paths for child in path.read_text().split()]
 
 
 class Sampler:
-    def __init__(self):
-        self.groups, self.commands, self.threads = {}, set(), {}
+    def __init__(self) -> None:
+        self.groups: dict[str, str] = {}
+        self.commands: set[str] = set()
+        self.threads: dict[Path, tuple[str, int, int]] = {}
 
-    def get_group(self, pid):
+    def get_group(self, pid: str) -> str:
         if pid not in self.groups:
             command = Path(f"/proc/{pid}/cmdline").read_text()
             if "\0run\0" in command:
@@ -38,11 +40,11 @@ class Sampler:
             self.commands.add(command)
         return self.groups[pid]
 
-    def add_process(self, pid, sample):
+    def add_process(self, pid: str, sample: collections.defaultdict[str, float]) -> None:
         """Adds the seconds that the threads of `pid` have used since the previous call."""
         group = self.get_group(pid)
         if group == "g":
-            sample["g.open_files"] += len(os.listdir(f"/proc/{pid}/fd"))
+            sample["g.open_files"] += len(list(Path(f"/proc/{pid}/fd").iterdir()))
         for thread in Path(f"/proc/{pid}/task").iterdir():
             if thread not in self.threads:
                 name = re.sub(r"[-\d]+$", "", (thread / "comm").read_text().strip())
@@ -53,32 +55,31 @@ class Sampler:
             sample[f"{group}.wait"] += (wait_ns - previous_wait_ns) / 1e9
             self.threads[thread] = (name, run_ns, wait_ns)
 
-    def take_sample(self, root_pid):
-        sample = collections.Counter()
+    def take_sample(self, root_pid: int) -> dict[str, float]:
+        sample = collections.defaultdict[str, float](float)
         try:
             pids = list_children(root_pid)
         except OSError:
             pids = []
         for pid in pids:
-            try:
+            # The process or one of its threads may have exited.
+            with contextlib.suppress(OSError, ValueError):
                 self.add_process(pid, sample)
-            except (OSError, ValueError):
-                pass  # The process or one of its threads has exited.
         return sample
 
 
-def read_start_time(output_directory):
+def read_start_time(output_directory: Path) -> float:
     path = next(output_directory.glob("history-load-*"))
     history = subprocess.run(["zstdcat", path], capture_output=True, check=True).stdout
-    return json.loads(history.split(b"\n", 1)[0])["start"]["start_unix_ms"] / 1000
+    return float(json.loads(history.split(b"\n", 1)[0])["start"]["start_unix_ms"]) / 1000
 
 
-def format_sample(sample, minimum, digits):
+def format_sample(sample: dict[str, float], minimum: float, digits: int) -> str:
     items = sorted(sample.items())
     return " ".join(f"{name}={round(value, digits):g}" for name, value in items if value >= minimum)
 
 
-def main():
+def main() -> int:
     program, output_directory, *arguments = sys.argv[1:]
     command = [program, "run", *arguments, "--output-directory", output_directory]
     process, sampler, samples = subprocess.Popen(command, stdout=sys.stderr), Sampler(), []
@@ -89,11 +90,12 @@ def main():
 
     report = json.loads(Path(output_directory, "report.json").read_text())
     started_at, timeline = read_start_time(Path(output_directory)), report["timeline"]
-    total, sample_count = collections.Counter(), 0
+    total, sample_count = collections.defaultdict[str, float](float), 0
     for sampled_at, sample in samples:
         second = round(sampled_at - started_at) - 1
         if 1 <= second < len(timeline) - 2:
-            total.update(sample)
+            for name, value in sample.items():
+                total[name] += value
             sample_count += 1
             p99_ms = timeline[second]["ack_p99_ms"] or 0
             print(f"{second} p99={p99_ms:.0f}", format_sample(sample, MIN_PRINTED_CORES, 1))
