@@ -9,7 +9,7 @@ two hops: 135 ms on average and up to 220 ms. The interval was never reached.
 ## Decision
 
 A leader sends its whole block to the next leader, which sends the child one view early and unsigned
-([O1 to O5](../docs/protocol.md#pipelined-proposals)). The gap between proposals becomes the larger of
+(rules O1 to O5 of release 0.1.0). The gap between proposals becomes the larger of
 the interval and one hop between two leaders.
 
 Per block, this costs one more copy of the payload, a second copy of each recipient's shard from the
