@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Upgrades seven running validators from release 0.1.0 by the steps of CHANGELOG.md, and checks that
-# no acknowledged transfer is lost, that old proofs verify and that every history passes the audit.
+# Upgrades seven running validators from release 0.1.0 or 0.2.0 by the steps of CHANGELOG.md, and checks
+# that no acknowledged transfer is lost, that old proofs verify and that every history passes the audit.
 #
 # Usage: tools/check_upgrade.sh OLD_PROGRAM NEW_PROGRAM [SCENARIO...]    (default: every scenario)
 #
-#   running    All validators are killed at once.
+#   stopped    All validators get SIGTERM at once.
+#   running    All validators are killed at once, in the middle of a term.
 #   pipelined  The same with a block interval of 1 ms, so that several views are in progress.
 #   one-down   Like pipelined, with one validator down before the others are killed.
 #   nullified  The others are killed as soon as a view is nullified without one, which stays down
@@ -22,7 +23,7 @@ shopt -s inherit_errexit
 old_program=$(realpath -e "$1")
 new_program=$(realpath -e "$2")
 scenarios=("${@:3}")
-((${#scenarios[@]} > 0)) || scenarios=(running pipelined one-down nullified stalled mixed payments)
+((${#scenarios[@]} > 0)) || scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
 control_script=$(realpath "$(dirname "$0")/../benchmarks/validators.sh")
 witness=${new_program%/*}/saltmarsh-witness
 host=127.$((RANDOM % 250 + 1)).$((RANDOM % 250)).1
@@ -99,7 +100,7 @@ wait_until_all_vote() {
     wait_until is_metric_above 0 voting_peers $((last_validator - 1))
 }
 
-# Release 0.1.0 ignores the token on loopback, so its clients can send it before the upgrade.
+# The old releases ignore the token on loopback, so their clients can send it before the upgrade.
 add_operator_token() {
     (umask 077 && tr -d '\n' < /proc/sys/kernel/random/uuid > network/operator.token)
     printf '[[endpoint]]\nvalidator = %s\ntoken_file = "operator.token"\n' {0..6} >> network/client.toml
@@ -156,6 +157,7 @@ END
 stop_old_validators() {
     case $scenario in
         running | pipelined | payments) ;;
+        stopped) control_validators "$old_program" stop all ;;
         one-down)
             control_validators "$old_program" kill 6
             wait_for_increase 0 finalized_height 20
@@ -181,7 +183,7 @@ stop_old_validators() {
                 start_new_validators "$validator"
                 sleep_randomly
             done
-            wait_until grep 'wire protocol version 1, but this build supports' data/validator-{0..5}.log
+            wait_until grep 'wire protocol version [12], but this build supports' data/validator-{0..5}.log
             grep -h -m 1 'wire protocol version' data/validator-{0..5}.log | sed -n 1p
             ;;
         *) echo "unknown scenario $scenario" >&2 && return 1 ;;
@@ -233,7 +235,7 @@ change_protocol_version() {
     start_new_validators 6
     wait_until_all_vote
     wait_until is_version_3
-    # After failures, a term lasts up to 64 s.
+    fetch_path 0 v1/network | grep -q '"term_duration_ms":60000'
     wait_for_increase 0 term
 }
 
@@ -251,7 +253,7 @@ run_payments() {
             run_logged "$old_program" transfer --file files/payments.csv
             run_logged "$old_program" transfer --from 0 --to 4000 --amount 10 --proof transfer.proof
             ;;
-        version-1)
+        old-version)
             run_logged "$new_program" status
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
             run_logged "$new_program" import-journals files
@@ -307,7 +309,7 @@ for scenario in "${scenarios[@]}"; do
     echo "A new block was final $(($(date +%s%3N) - start_ms)) ms after the restart."
     wait_until_all_vote
     ((last_validator < 6)) || wait_until "$new_program" status --all
-    run_payments version-1
+    run_payments old-version
     change_protocol_version
     run_payments version-3
     check_history

@@ -41,6 +41,8 @@ pub enum BatchKind {
     Future,
     /// First sent after a validator has reported it as expired.
     Withheld,
+    /// Has a guard from the feed, or occasionally a wrong or obsolete one.
+    Guarded,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -81,6 +83,8 @@ pub enum FeedFilter {
     All,
     Participant(u32),
     Account(u32),
+    /// Every transfer with this reference, including rejected ones.
+    Reference([u8; 16]),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -104,6 +104,7 @@ impl Accounts {
         let accounts = [entry.transfer.payer, entry.transfer.payee];
         match filter {
             FeedFilter::All => true,
+            FeedFilter::Reference(reference) => entry.transfer.reference == Some(reference),
             _ if entry.outcome != SETTLED => false,
             FeedFilter::Account(account) => accounts.contains(&account),
             FeedFilter::Participant(participant) => {

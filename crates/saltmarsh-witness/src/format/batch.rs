@@ -122,10 +122,11 @@ impl Transfer {
     }
 }
 
-pub fn encode_batch_body(key: BatchKey, transfers: &[Transfer]) -> Vec<u8> {
+pub fn encode_batch_body(key: BatchKey, guard: Option<Guard>, transfers: &[Transfer]) -> Vec<u8> {
     let mut body = Vec::new();
     key.encode(&mut body);
-    body.push(0);
+    body.push(if guard.is_some() { 2 } else { 0 });
+    body.extend(guard.iter().flat_map(Guard::encode));
     write_list(&mut body, transfers, Transfer::encode);
     body
 }
@@ -134,14 +135,25 @@ pub fn hash_batch_body(body: &[u8]) -> Digest {
     hash_parts(&[b"SM1:BODY", body])
 }
 
-pub fn build_batch_message(network_id: &Digest, batch_digest: &Digest) -> Vec<u8> {
-    [b"SM1:BTCH".as_slice(), network_id, batch_digest].concat()
+pub fn build_batch_message(network_id: &Digest, digest: &Digest, guard: Option<Guard>) -> Vec<u8> {
+    match guard {
+        Some(guard) => [b"SM3:GARD".as_slice(), network_id, digest, &guard.encode()].concat(),
+        None => [b"SM1:BTCH".as_slice(), network_id, digest].concat(),
+    }
 }
 
 #[derive(Clone, Copy)]
 pub struct Guard {
     pub height: u64,
     pub reference_count: u64,
+}
+
+impl Guard {
+    fn encode(&self) -> Vec<u8> {
+        [self.height, self.reference_count]
+            .map(u64::to_be_bytes)
+            .concat()
+    }
 }
 
 pub struct Batch {
@@ -177,7 +189,7 @@ impl Batch {
             kind => bail!("content kind {kind} is unknown"),
         }
         let digest = match guard {
-            Some(_) => hash_batch_body(&encode_batch_body(key, &transfers)),
+            Some(_) => hash_batch_body(&encode_batch_body(key, None, &transfers)),
             None => hash_batch_body(reader.get_consumed_bytes(start)),
         };
         Ok(Self {
@@ -190,17 +202,7 @@ impl Batch {
     }
 
     pub fn build_signed_message(&self, network_id: &Digest) -> Vec<u8> {
-        let Some(guard) = self.guard else {
-            return build_batch_message(network_id, &self.digest);
-        };
-        let fields = [guard.height, guard.reference_count].map(u64::to_be_bytes);
-        [
-            b"SM3:GARD".as_slice(),
-            network_id,
-            &self.digest,
-            fields.as_flattened(),
-        ]
-        .concat()
+        build_batch_message(network_id, &self.digest, self.guard)
     }
 
     pub fn count_receipts(&self) -> usize {

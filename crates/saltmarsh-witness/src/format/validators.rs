@@ -144,7 +144,7 @@ pub struct Genesis {
     currency: String,
     currency_scale: u8,
     /// `None` in version 1.
-    protocol_version: Option<u16>,
+    pub protocol_version: Option<u16>,
     pub parameters: Parameters,
     authority_key: PublicKey,
     pub validators: Vec<Validator>,

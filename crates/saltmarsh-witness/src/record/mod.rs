@@ -3,6 +3,7 @@
 //! A run has a load period and then a drain period, which ends when every batch is resolved and
 //! every expected validator votes at a height that became final after the last batch.
 
+mod guards;
 mod reads;
 mod responses;
 mod session;

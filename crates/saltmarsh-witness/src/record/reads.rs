@@ -10,6 +10,7 @@ use tokio::time::{Duration, Instant, sleep, sleep_until};
 
 use super::session::Health;
 use super::submit::Submitter;
+use super::traffic::sample_recurring_reference;
 use crate::event::{BatchInfo, FeedFilter, ProofTarget, Request, Response};
 
 /// Requests sent to a validator at the moment it serves again, when stale state is most likely.
@@ -69,6 +70,7 @@ async fn send_random_request(submitter: Arc<Submitter>, validator: u32, mut rng:
         key,
         digest,
         transfer_count,
+        scheduled_us,
         ..
     } = batch.info;
     let max_height = session.get_max_height();
@@ -103,6 +105,10 @@ async fn send_random_request(submitter: Arc<Submitter>, validator: u32, mut rng:
             cursor: (height, rng.random_range(0..50)),
         },
         440..445 => Request::Evidence,
+        445..455 if session.traffic.has_version_3 => Request::Feed {
+            filter: FeedFilter::Reference(sample_recurring_reference(&mut rng, scheduled_us)),
+            cursor: (0, 0),
+        },
         _ => Request::Account(account),
     };
     let min_height = if rng.random_ratio(1, 3) {

@@ -10,8 +10,8 @@ use uuid::Uuid;
 
 use super::session::Session;
 use crate::event::{
-    BatchStatus, Cursor, EntryHasher, Execution, FeedEntry, ProofSummary, ProofTarget, Request,
-    Response, ValidatorBitmap,
+    BatchStatus, Cursor, EntryHasher, Execution, FeedEntry, FeedFilter, ProofSummary, ProofTarget,
+    Request, Response, ValidatorBitmap,
 };
 use crate::format::batch::{BatchKey, Transfer, parse_outcome};
 use crate::format::block::Block;
@@ -186,14 +186,23 @@ pub async fn parse_response(
                     .collect(),
             )
         }
-        Request::Feed { cursor, .. } => {
+        Request::Feed { filter, cursor } => {
             let json: FeedJson = from_slice(body)?;
             let next_cursor = parse_cursor(&json.next_cursor)?;
             ensure!(
                 next_cursor >= cursor,
                 "next_cursor {next_cursor:?} precedes the requested cursor"
             );
-            summarize_entries(&json.entries, next_cursor, None)?
+            let entries = parse_entries(&json.entries)?;
+            // One consumer reads this feed, and advances only on an honest validator's page.
+            if matches!(filter, FeedFilter::All) && session.is_honest(validator) {
+                session
+                    .traffic
+                    .guards
+                    .lock()
+                    .add_page(&entries, next_cursor);
+            }
+            summarize_entries(&entries, next_cursor, None)
         }
         Request::Evidence => {
             let json: EvidenceJson = from_slice(body)?;
@@ -329,11 +338,11 @@ fn parse_statement(account: u32, json: &StatementJson) -> Result<Response> {
             && compute_balance(credits, debits) == Some(closing_balance.into()),
         "the totals or closing_balance {closing_balance} do not follow from the entries"
     );
-    summarize_entries(
-        &json.entries,
+    Ok(summarize_entries(
+        &parse_entries(&json.entries)?,
         (json.to_height.saturating_add(1), 0),
         Some((opening_balance, closing_balance)),
-    )
+    ))
 }
 
 fn parse_cursor(text: &str) -> Result<Cursor> {
@@ -343,14 +352,9 @@ fn parse_cursor(text: &str) -> Result<Cursor> {
     Ok((height.parse()?, index.parse()?))
 }
 
-fn summarize_entries(
-    entries: &[EntryJson],
-    next_cursor: Cursor,
-    balances: Option<(u64, u64)>,
-) -> Result<Response> {
-    let mut hasher = EntryHasher::default();
-    for entry in entries {
-        hasher.add_entry(&FeedEntry {
+fn parse_entries(entries: &[EntryJson]) -> Result<Vec<FeedEntry>> {
+    let parse_entry = |entry: &EntryJson| {
+        Ok(FeedEntry {
             cursor: parse_cursor(&entry.cursor)?,
             timestamp_ms: entry.timestamp_ms,
             key: BatchKey {
@@ -365,12 +369,24 @@ fn summarize_entries(
                 reference: entry.reference.map(Uuid::into_bytes),
             },
             outcome: parse_outcome(&entry.outcome)?,
-        });
+        })
+    };
+    entries.iter().map(parse_entry).collect()
+}
+
+fn summarize_entries(
+    entries: &[FeedEntry],
+    next_cursor: Cursor,
+    balances: Option<(u64, u64)>,
+) -> Response {
+    let mut hasher = EntryHasher::default();
+    for entry in entries {
+        hasher.add_entry(entry);
     }
-    Ok(Response::Entries {
+    Response::Entries {
         next_cursor,
         entry_count: hasher.entry_count,
         balances,
         digest: hasher.compute_digest(),
-    })
+    }
 }

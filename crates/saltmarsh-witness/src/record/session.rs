@@ -247,6 +247,10 @@ fn build_path(request: Request) -> (Lane, String) {
                     format!("participant={participant}&limit=2000")
                 }
                 FeedFilter::Account(account) => format!("account={account}&limit=200"),
+                FeedFilter::Reference(reference) => {
+                    let reference = uuid::Uuid::from_bytes(reference);
+                    format!("reference={reference}&include_rejected=true")
+                }
             };
             (
                 Download,

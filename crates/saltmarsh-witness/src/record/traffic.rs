@@ -1,18 +1,20 @@
 //! Seeded, uneven traffic. The seed determines everything but the time and run tag in batch IDs,
-//! and the signature bytes.
+//! the guards and the signature bytes.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use fn_dsa::{DOMAIN_NONE, HASH_ID_ORIGINAL_FALCON, SigningKey, SigningKey512};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand_distr::{LogNormal, Zipf};
 
+use super::guards::GuardTracker;
 use crate::event::{BatchInfo, BatchKind, RunInfo};
 use crate::format::Digest;
 use crate::format::batch::{
-    BatchKey, ISSUANCE_ACCOUNT, MAX_TRANSFER_COUNT, Transfer, build_batch_message,
+    BatchKey, Guard, ISSUANCE_ACCOUNT, MAX_TRANSFER_COUNT, Transfer, build_batch_message,
     encode_batch_body, hash_batch_body,
 };
 use crate::format::codec::write_bytes;
@@ -50,6 +52,12 @@ pub fn sample_rate_factor(rng: &mut impl Rng) -> f64 {
     }
 }
 
+/// Returns one of the 8 references that all signers share in the second of `scheduled_us`.
+pub fn sample_recurring_reference(rng: &mut impl Rng, scheduled_us: u64) -> [u8; 16] {
+    let number = scheduled_us / 1_000_000 * 8 + rng.random_range(1..=8);
+    u128::from(number).to_be_bytes()
+}
+
 #[derive(Clone)]
 pub struct SignedBatch {
     pub info: BatchInfo,
@@ -63,6 +71,9 @@ struct Signer {
 }
 
 pub struct Traffic {
+    /// Whether genesis has that protocol version, so that validators support guards and searches.
+    pub has_version_3: bool,
+    pub guards: Mutex<GuardTracker>,
     info: RunInfo,
     signers: Vec<Signer>,
     account_count: usize,
@@ -95,6 +106,8 @@ impl Traffic {
             });
         }
         Ok(Self {
+            has_version_3: genesis.protocol_version >= Some(3),
+            guards: Mutex::default(),
             info: info.clone(),
             signers,
             account_count: genesis.list_accounts().count(),
@@ -147,6 +160,16 @@ impl Traffic {
         transfer
     }
 
+    fn sample_guard(&self, rng: &mut impl Rng, signer: u32) -> Guard {
+        let mut guard = self.guards.lock().get_guard(signer);
+        match rng.random_range(0..20) {
+            0 => guard.reference_count ^= 1,
+            1 => (guard.height, guard.reference_count) = (0, 0),
+            _ => {}
+        }
+        guard
+    }
+
     /// Returns the one or two batches that share the ID scheduled at `scheduled_us`.
     pub fn build_batches(&self, rng: &mut impl Rng, scheduled_us: u64) -> Vec<SignedBatch> {
         let now_ms = self.info.start_unix_ms + scheduled_us / 1000;
@@ -164,6 +187,7 @@ impl Traffic {
                 now_ms + self.max_clock_skew_ms + rng.random_range(0..1500),
             ),
             38..41 => (BatchKind::Withheld, expiring_ms + rng.random_range(0..3000)),
+            41..200 if self.has_version_3 => (BatchKind::Guarded, now_ms),
             _ => (BatchKind::Ordinary, now_ms),
         };
         let signer = self.sample_signer(rng);
@@ -178,6 +202,12 @@ impl Traffic {
         let mut transfers: Vec<_> = (0..sample_batch_size(rng))
             .map(|_| self.sample_transfer(rng, signer))
             .collect();
+        let guard = (kind == BatchKind::Guarded).then(|| self.sample_guard(rng, key.participant));
+        for transfer in &mut transfers {
+            if transfer.reference.is_none() && (guard.is_some() || rng.random_ratio(1, 20)) {
+                transfer.reference = Some(sample_recurring_reference(rng, scheduled_us));
+            }
+        }
         // A signature for another network is well-formed but invalid.
         let network_id: Digest = if kind == BatchKind::InvalidSignature {
             rng.random()
@@ -185,8 +215,8 @@ impl Traffic {
             self.info.network_id
         };
         let sign_transfers = |transfers: &[Transfer]| {
-            let mut bytes = encode_batch_body(key, transfers);
-            let digest = hash_batch_body(&bytes);
+            let mut bytes = encode_batch_body(key, guard, transfers);
+            let digest = hash_batch_body(&encode_batch_body(key, None, transfers));
             let mut signature = [0; FALCON_SIGNATURE_BYTES];
             let mut signing_key =
                 SigningKey512::decode(&signer.secret_key).expect("Traffic::new decoded the key");
@@ -194,7 +224,7 @@ impl Traffic {
                 &mut rand_core::OsRng,
                 &DOMAIN_NONE,
                 &HASH_ID_ORIGINAL_FALCON,
-                &build_batch_message(&network_id, &digest),
+                &build_batch_message(&network_id, &digest, guard),
                 &mut signature,
             );
             write_bytes(&mut bytes, &signature);
