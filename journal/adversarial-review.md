@@ -68,3 +68,44 @@ Each further faulty leader adds about 0.95 s, so five in a row would give a gap 
 The third stays below the limit of L7 up to 350 ms, so nothing raises the alert level. The variants of
 named attacks were temporary edits of their constants. False clocks, and attacks on shard subscriptions or
 the payload window beyond the existing ones, were not tried.
+
+## Second review: the lottery, suspicions and the service rule
+
+The sections above describe the rules of release 0.2.0. This review covers their replacement, with colluding
+participants. Runs have 151 validators, 50 of them faulty, 10,000 transfers/s and seed 0 unless stated. They
+last 5 to 20 virtual seconds, so a p99 describes the time under attack, not a long run. For comparison, `crash`
+gives a p99 of 799 ms, and 887 KB and 22.5 ms of CPU time per validator and second.
+
+Reading the leader, pacemaker, relay and mempool code found no safety error, panic or unbounded memory.
+
+| Attack | Cause | First result | At 71ca6ef |
+|---|---|---|---|
+| `future-batches` | 640 KB of batches that become valid 5 s later fill the leader's queue, and refused batches count as delivered | The honest term ends. With 31 validators (seed 1, 10 s terms), 7 end in 40 s and faulty ones lead for 85% | No term fails |
+| `expired-batches` | Expiry was tested against the tip, so an expired batch was relayed and made a block due | 2,425 KB/s, 5 blocks/s | 1,132 KB/s |
+| `cheapest-batches` | Each included batch renewed the tolerated lag, so the rule enforced one batch per participant and block | Term kept; p99 2,493 ms, and 22.8 s with 31 validators | Replaced; p99 1,764 ms |
+| `padded-censor` | Not traced; the same renewal applies | Term kept; p99 2,492 ms; 3,157 KB/s | Replaced; p99 1,835 ms |
+| `early-lottery`, 1 s terms, 10 transfers/s, 55 s | One validator closes the lottery before distant tickets arrive, and its vote with f faulty ones overrides the winner | 17 of 47 terms faulty, against 12 with the same tickets | No winner overridden |
+| `overdrawn-shares` | False offers exhaust the grants, and a voter blames the leader for batches that its own rate limit delays | The honest term ends; not with 13 or 31 validators | Unchanged |
+| `slow-censor` | The tolerances for inclusion and for finality add up | | Term kept; p50 1,304 ms, p99 2,135 ms |
+| `unpaced-blocks` | 2,000 short transfers exempt a block from pacing | 11,073 KB/s; 355 ms of CPU time | 10,950 KB/s |
+| `demand-flood` | An honest leader carries the flood at 25 blocks/s | 7,799 KB/s; 3 batches unacknowledged after 14 s, not traced | Not rerun |
+
+At 6673c3a, `overdrawn-shares` ends no term. `slow-censor` still keeps its own, with a p99 of 1,840 ms.
+
+Attempts that failed at first:
+
+- `cheapest-batches` lost its term within 2 s with a 280 ms interval and a 30 ms error bound on due times.
+  It needs 260 and 45 ms, and at 151 validators ten spare served validators.
+- `early-lottery` had no visible effect with the target 55 ms behind its peers. It needs 100 ms.
+- `slow-censor` with padded blocks gave a p99 of 2,654 ms, but lost its term.
+
+Found by reading, and not run:
+
+- A finalization that covers a nullify vote lets a validator finalize later views before it nullifies again.
+  A leader that staggers three groups of voters might outrun a majority's suspicion.
+- Invalid tickets of low rank are hashed again for each forecast of the winner.
+- 256 colluding participants can occupy every backlog that the service rule tracks.
+
+Limits of the tests: they use 13 validators and 500 transfers/s, at which `cheapest-batches`, `padded-censor` and
+`overdrawn-shares` passed, and their bound of 10 MB/s did not detect `expired-batches`. The older censoring
+attackers release their backlog every 4 s; without that, `long-censor` gave a p99 of 1,503 ms at the tests' size.
