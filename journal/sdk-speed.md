@@ -16,9 +16,17 @@ so small differences in wall time mean nothing.
 | Python decodes results by column instead of by row (CPU per million entries) | 5.2, 5.0, 5.0 s | 3.9, 3.8, 3.8 s | Kept. `json.loads` is 2 s of the rest. |
 | Python builds receipts with `tuple.__new__` (CPU per million) | 0.85, 0.75, 0.98 s | 0.60, 0.65, 0.70 s | Not kept: it loses type checking. |
 
-One consumer now reads about 80,000 entries per second, eight times the network's design load. The
-remaining time is serial: scan, JSON, proof request, verification. Fetching the next page during
-verification, and claims for ranges of receipts, were not tried.
+One consumer then read about 80,000 entries per second. The remaining time was serial: scan, JSON, proof request,
+verification. The next changes were timed on a million entries with references, at a load average of 30 to 90:
 
-The Python module passes JSON, so that the API's types are the only schema in Rust. Transfers and their
+| Change | Before | After | Decision |
+|---|---|---|---|
+| Pages of 10,000 alone, against a validator of 0.2.0 (one run each) | 18.3 s, the program | 22.3 s, Rust | No gain |
+| A binary page that is its own proof, with Merkle paths only for the ends of each range (Rust) | 22.3 s | 2.3, 2.4, 1.9 s | Kept. JSON pages are still verified, for validators of 0.2.0. |
+| The program prints one page while it downloads the next (not alternated) | 3.4, 3.2, 2.5 s | 2.3, 2.2, 1.9 s | Kept |
+| Python prefetches a page and bypasses the constructor of `UUID`, and receipts are hashed together (not timed separately) | 5.6, 5.2, 4.4 s | 2.5, 2.8, 2.7 s | Kept |
+
+`python/benchmark.py` needs 3.1 to 3.5 s. It holds three million other objects, so garbage collection is the likely cause; that was not confirmed.
+
+The Python module passes JSON, so that the API's types are the only schema in Rust. Transfers, feed entries and
 receipts bypass JSON, and the receipts of a batch share its ID, height and outcome objects.
