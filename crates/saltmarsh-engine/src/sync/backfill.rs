@@ -312,11 +312,13 @@ impl Backfill {
         }))
     }
 
-    /// Without a prune policy, keeps asking the peers that have not denied holding pruned payloads.
+    /// Unless pruning would discard them, keeps asking the peers that have not denied holding
+    /// pruned payloads.
     fn retry_pruned_payloads(&mut self, step: &mut Step, requester: &mut Requester) -> Result<()> {
+        let has_policy =
+            self.archiver.max_payload_age.is_some() || self.archiver.max_payload_bytes.is_some();
         if step.now < self.pruned_retry_at
-            || self.archiver.max_payload_age.is_some()
-            || self.archiver.max_payload_bytes.is_some()
+            || (has_policy && !step.services.block_store.has_archive())
         {
             return Ok(());
         }

@@ -122,6 +122,7 @@ fn check_archive(archive: ArchiveConfig, audit_arguments: &str, set_unavailable:
         spec.parameters.block_interval_ms = 5;
         spec.parameters.checkpoint_interval_blocks = 128;
         spec.parameters.checkpoint_delay_blocks = 32;
+        spec.node_config.log.level = "info,saltmarsh_node::api::services=debug".to_owned();
         spec.node_config.archive = Some(archive);
         spec.node_config.storage.max_payload_bytes = Some(0);
     });
@@ -170,12 +171,15 @@ fn check_archive(archive: ArchiveConfig, audit_arguments: &str, set_unavailable:
     network.wait_for_pruning(0, outage_height);
     network.assert_payment(0, &payment);
     // The archived snapshot is nearer to this height than the genesis and the latest state.
-    let height = network.get_gauge(0, "prune_height") - 1;
-    let statement = network.get_json(&format!("statement 0 --from-height {height} --validator 0"));
+    network.wait_for_height(2 * outage_height);
+    let statement = network.get_json(&format!(
+        "statement 0 --from-height {outage_height} --validator 0"
+    ));
     assert_eq!(
         statement["opening_balance"],
         (INITIAL_BALANCE - 5).to_string()
     );
+    network.wait_for_log(0, "read a balance from an archived snapshot");
     let report = network.get_json(&audit_command);
     assert!(report["start_height"].as_u64() > Some(0));
     assert!(report["tip_height"].as_u64() > first_report["tip_height"].as_u64());

@@ -131,6 +131,10 @@ fn read_archived_balance(
         // The account was opened later.
         Err(_) => 0,
     };
+    tracing::debug!(
+        height = snapshot.height().0,
+        "read a balance from an archived snapshot"
+    );
     Ok(Some(KnownBalance {
         account,
         height: snapshot.height().next(),
