@@ -19,6 +19,29 @@ Deferring checks means that a substituted payload can execute before a worker re
 later state root then differs. Reporting those as invalid would accuse honest validators, so results
 that depend on a corrupt block are discarded.
 
+## Batches of one transfer
+
+The goal is 300,000 transfers/s on eight cores, and the recorded rate was 96,000/s. We assumed that the
+library's verifier had to go. That figure came from a one-second audit at a load average of 140. On 1.6
+million transfers the unchanged code takes 19 to 24 µs of CPU each, and the rate follows the cores that
+it gets:
+
+| Workers | Load average on 32 cores | Transfers/s |
+|---|---|---|
+| 6 | about 55 | 201,000, 325,000, 326,000 |
+| 7 | 59 | 227,000 to 238,000 |
+| 8 | 68 to 84 | 60,000 to 196,000 |
+
+Eight free cores give a calculated 330,000 to 420,000/s, so the independent verifier stays. The
+validators' verifier would save about 16 µs per transfer.
+
+## Incremental audits
+
+The saved result is a snapshot, the transition chain and a pin. It is taken at the last certified
+checkpoint rather than at the tip, so a state root authenticates it and the existing snapshot code loads
+it. The price is replaying up to 1,280 blocks twice. On an archive of 3,072 full blocks, a complete audit
+took 15.5, 8.5 and 9.9 s, and one of the last 2,048 blocks 8.3, 6.0 and 7.1 s.
+
 ## The independent verifier
 
 `tools/verify_proof.py` was written from the specification and the vectors' manifest, before reading

@@ -1,0 +1,45 @@
+# Archive
+
+## Problem
+
+At the design load a validator stores 13.5 TB a year, or prunes it for good. An object store is cheaper
+and can be shared, but it is slow, fails, and must not be able to change an answer.
+
+## Decisions
+
+Only the chosen column was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit | Objects cut by height and size, so all validators derive the same ones | Segments: each restart and backfill makes them differ, so 151 validators would store 151 copies |
+| Finding a batch | Fingerprints in the store, their hashes in a local catalog | Unauthenticated fingerprints: hiding one would report a paid batch as expired. Reading its whole validity range: 27 MB per query |
+| Verification | A read-back when pruning asks for it, remembered only in memory | At upload: a week-old result says nothing after a bucket is emptied or the location changes |
+| A slow store in the API | A waiting step hands its pool to a new thread | Blocking: two old proofs would occupy the read pool. Asynchronous reads: a second copy of every read path |
+| A slow store in catch-up | The peer's request stays queued while another thread reads | Reading on the sync thread, which would delay a validator that a quorum needs |
+| Indexes | Moved to the store with local page hashes | Kept: the disk would still grow with the transfers |
+| Opening balances | One archived snapshot per 16,384 blocks | The account index alone: at least 211 requests per day of age |
+
+## What went wrong
+
+- `rclone serve s3` 1.73 answers range requests without status 206, which the client library rejects.
+  The validators kept their blocks, as they should. The test uses MinIO.
+- A validator that lacked blocks 1 to 1,023 but had the genesis block uploaded five objects that
+  duplicated the first window. Recovery now tries the whole window first.
+- The first cluster test stopped its load during the outage, and an idle chain needs 7 minutes per window.
+
+## Cost
+
+`reference` with 31 validators on one shared 32-core machine (load average 30 to 70), alternating runs,
+before the reference index existed. Each run starts with 3,050 full blocks. With the archive on, every
+validator archives three windows to one directory and starts verifying and pruning within the minute,
+which is 20 times the steady upload work. The directory held 530 MB: one copy.
+
+| | Off | On |
+|---|---|---|
+| Transfers/s | 10,107, 10,105, 10,105 | 10,105, 10,105, 10,105 |
+| Acknowledgement p50, ms | 255, 244, 284 | 239, 269, 303 |
+| Acknowledgement p99, ms | 470, 470, 529 | 487, 503, 528 |
+| CPU per block, ms | 26.2, 25.5, 29.0 | 33.4, 33.6, 29.5 |
+| Peak RSS, MB | 133, 133, 133 | 172, 175, 170 |
+
+The latency differences are smaller than those between runs. 151 validators and a remote store were not measured.
