@@ -1,0 +1,108 @@
+# The client's dispatcher, and validators that return together
+
+## Problem
+
+In `mass_return`, 45 of 151 validators restart at 1,000 batches/s, and release 0.2.0 had a p99 of several seconds. Its
+client kept up to 302 connections, sent three or four requests per batch, and had eight control loops that never ran
+against consensus in a deterministic test.
+
+## Trace
+
+`benchmarks/trace_cpu.py` on aac3101, on an otherwise idle 32-core machine, with 59 clients. Columns are cores.
+
+| Second | p99, ms | Opening data | Peer handshakes | Catch-up | Consensus | API | Generator |
+|---|---|---|---|---|---|---|---|
+| 25 | 405 | | | | 6.6 | 1.1 | 1.2 |
+| 34 | 370 | 4.4 | 3.3 | | 6.3 | 1.0 | 1.1 |
+| 35 | 635 | 6.1 | 8.9 | 4.5 | 8.1 | 1.9 | 1.2 |
+| 36 | 916 | 3.1 | 5.0 | 8.0 | 10.6 | 1.6 | 1.4 |
+| 37 | 1,908 | | 4.9 | 6.0 | 9.2 | 0.7 | 0.9 |
+| 38 | 2,491 | | | 6.0 | 12.5 | 2.7 | 2.5 |
+| 39 | 2,699 | | | | 22.9 | 4.2 | 3.5 |
+| 41 | 536 | | | | 8.2 | 0.7 | 0.9 |
+
+The guess was a storm of client connections. Locally, where clients use no TLS, it was wrong: the return itself costs 60
+core-seconds within five seconds, at the priority of votes. The generator then waits for a core (its delay has a p99
+of 551 ms), and works off its backlog at triple the usual CPU use. With builds running on the same machine, the old client never
+recovered: p50 was 34 s. A validator also accepted batches between two imports of its catch-up. Real machines were not traced.
+
+## Each change
+
+`mass_return`, p99 in ms. The first and last rows alternated, for 60 s each; the others are single runs of 50 s. All but the first also
+have the new leader rules and the shared mempool, and 200 clients. The refusal during catch-up was not measured alone.
+
+| Version | Each batch names a validator | The SDK selects |
+|---|---|---|
+| aac3101 | 3,243, 1,195, 1,045 | |
+| Dispatcher, and `not_ready` until caught up (333483f) | 1,175 | 672 |
+| Catch-up and peer handshakes at nice 10 | 526 | |
+| Opening the data too; no gain, so not kept | 515 | 612 |
+| 1a3d7fa | 554, 476, 483 | 551, 565, 510 with 1,977 clients |
+
+| Other local runs | aac3101 | 1a3d7fa |
+|---|---|---|
+| `mass_return`, worst second | 3,896, 1,631, 1,465 | 803, 655, 603 |
+| `outage`, p99 | 743, 654, 590 | 516, 588, 578 |
+| `reference`, p99 | 495 | 495; 493 if the SDK selects |
+| Its API threads, cores | 0.65 | 0.39; 0.31, about 4% of the validators' time |
+| Its batch threads, cores; CPU ms per block | 0.43; 18.2 | 1.14; 20.7 |
+| `slow_verify` for 20 s, with consensus on 28 cores, p99 | 1,196 | 1,874 |
+| One client with 1,000 verified batches/s, cores | 0.48 | 0.25 |
+| All down for 15 s at 1,000 batches/s: from resumed finality to the end of the backlog | 7 s | 8 s |
+
+On the emulated WAN with 31 validators and no TLS, from asia, `idle_benchmark` gave a mean of 554 ms after a minute of idleness,
+against 553 for a busy client, and 565 against 464 for a new client. `saltmarsh transfer` took 595 ms, and 619 with a reference (16 each).
+
+## Design
+
+The old client bounded its copies by estimating the network's load, and by budgets that prompt batches earned. A
+fixed rate per client needs neither: small clients get a copy of every batch, and a busy client loses only a second of traffic
+to a faulty primary, once.
+
+The first design, which was never run, sent a copy after 250 ms and replaced the primary if the backup did not hold the batch yet. It was
+dropped because the mempool does not promise that: it shares a sample, and faulty relays can drop it.
+
+```sh
+saltmarsh-sim scenario none --sdk-clients 200 --duration-s 120 --batch-size 4 --transfers-per-s 1000 --ingress-fault drop
+```
+
+These runs have 31 validators, of which 10 turn faulty, and seeds 0 and 1. Each changes one rule of 333483f. "Slow" is the share
+of batches above 1 s. Without faults p99 is 663 ms.
+
+| Copies | Requests per batch | Slow | With 2,000 clients |
+|---|---|---|---|
+| None | 1.05 | 1.2, 1.5% | 1.2; 4.9, 6.1% |
+| Two, every 4 s | 1.45 | 1.0, 1.3% | 2.0; 1.0, 1.2% |
+| One, every second | 1.45 | 0.44, 0.75% | 1.7; 1.4, 2.4% |
+| **Two, every second** | 1.86 | 0.33, 0.40% | 2.3; 0.54, 0.57% |
+| Two, of every batch | 3.0 | 0.04, 0.09% | 3.0; 0.22, 0.33% |
+
+| Without | Fault | With the rule, ms | Without, ms |
+|---|---|---|---|
+| Suspicion when a batch is overtaken | `drop-some` | p99 663, 665 | 80,272, 76,833 |
+| Suspicion after two misses | `withhold` | p99 670, 802 | 902, 1,116 |
+| Hedges of a suspect's batches | `drop` | max 2,214, 2,830 | 3,926, 10,188 |
+| New backups after a failed hedge | `drop` | max 2,214, 2,830 | 5,580, never answered |
+| Replacing a primary that declines | `decline` | p99 662, 663 | 853, 3,431 |
+| The acceptance timeout | `silent` | max 1,236, 1,643 | 1,638, 2,037 |
+| A 30 s pause in the search for near validators (deleted) | `drop --faulty-region` | p99 1,392, 1,399 | 1,431, 1,429 |
+
+The last row failed either way: a client in a faulty region tries one near validator after another. Hedging all batches
+after a suspicion (C5) brought it to 717 to 743 ms, and `withhold` from 1,616 and 1,639 to 817 to 827, for 2.2 to 2.4 requests per batch.
+
+C5 first also followed stalls, whose backlog overtakes itself. Limiting it to recent batches, lengthening the interval between
+hedges, and moving only overtaken batches cut the requests per batch from 4.4 to 2.7 around a 10 s partition, and from 3.5 to 2.6
+around a 15 s outage.
+
+With a faulty leader at the onset and faulty ingress, p99 was 691 to 805 ms in four attacks. At 50 ms blocks it was 322 ms
+for `drop` and 452 for `withhold`. At 1,500 batches/s without faults, a batch costs 1.33 requests.
+
+## Open
+
+- The maximum is a probability. In 24 runs of the final rules it exceeded 3 s six times, up to 5.0 s. With 151 validators and
+  a faulty region, p99 was 874 ms and the maximum 6.2 s.
+- After a simulated 15 s outage, new batches are below 1 s within 3 s at 1,000 Mbit/s, but only after 8 s at 100 Mbit/s. The client
+  sends its whole backlog at once, and new batches queue behind it.
+- A caller that names a different validator for each batch pays a handshake for most of them. On real machines with TLS and
+  2,000 such clients, a 4-core generator grew to 6 GB and never finished. That was not traced. The client now skips the named
+  validator while a batch is late; the gain is not measured.
