@@ -177,6 +177,8 @@ impl Dispatcher {
         self.submissions.insert(id, submission);
         if let Some(validator) = request.first_validator
             && self.get_primary() != Some(validator)
+            // The client may be late because it lacks CPU time, and a handshake would take more.
+            && self.late.is_empty()
             && self.validators.admit_named_validator(now, validator)
         {
             match self.get_primary().is_some() && request.batch_size_bytes.is_some() {
