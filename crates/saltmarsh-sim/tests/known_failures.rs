@@ -175,20 +175,23 @@ fn egress_stays_constant_through_ten_minutes_of_views_without_finality() {
             .map(|node| cluster.get_sent_bytes(node))
             .sum()
     };
-    let bytes_per_minute = [(); 10].map(|()| {
-        let earlier_bytes = sum_sent_bytes(&cluster);
+    let count_views = |cluster: &Cluster| {
+        BTreeSet::from_iter(cluster.list_votes(0).map(|vote| vote.view)).len() as u64
+    };
+    let minutes = [(); 10].map(|()| {
+        let (earlier_bytes, earlier_view_count) = (sum_sent_bytes(&cluster), count_views(&cluster));
         cluster.run_for(60 * SECOND);
-        sum_sent_bytes(&cluster) - earlier_bytes
+        let bytes = sum_sent_bytes(&cluster) - earlier_bytes;
+        (bytes, bytes / (count_views(&cluster) - earlier_view_count))
     });
-    let voted_views = BTreeSet::from_iter(cluster.list_votes(0).map(|vote| vote.view));
-    assert!(voted_views.len() > 500 && cluster.chain().get_height() == Height(1));
-    // The timeout grows during the first minute, which changes the mix of messages.
-    assert!(
-        bytes_per_minute
-            .iter()
-            .all(|&bytes| bytes < bytes_per_minute[1] * 5 / 4),
-        "{bytes_per_minute:?}"
-    );
+    assert!(count_views(&cluster) > 500 && cluster.chain().get_height() == Height(1));
+    // The first minute has more views, because the timeout still grows (L7).
+    for (index, &(bytes, bytes_per_view)) in minutes.iter().enumerate() {
+        assert!(bytes_per_view < minutes[1].1 * 5 / 4, "{minutes:?}");
+        for (earlier_bytes, _) in &minutes[..index] {
+            assert!(bytes < earlier_bytes * 5 / 4, "{minutes:?}");
+        }
+    }
     cluster.heal_network();
     cluster.wait_for_height(6 * SECOND, &QUORUM_NODES, Height(300));
 }
