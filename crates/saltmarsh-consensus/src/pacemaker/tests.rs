@@ -41,7 +41,7 @@ fn later_arrival_of_a_lower_view_does_not_restart_the_finalization_timer() {
     pacemaker.record_arrival(get_view(1, 5), Duration::from_millis(100));
     pacemaker.record_arrival(get_view(1, 1), Duration::from_millis(500));
     assert_eq!(
-        pacemaker.get_finalization_deadline(View(0)),
-        Some(Duration::from_millis(850))
+        pacemaker.get_finalization_start(View(0)),
+        Some(Duration::from_millis(100))
     );
 }

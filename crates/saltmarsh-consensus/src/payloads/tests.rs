@@ -216,14 +216,14 @@ fn window_grows_only_while_it_is_filled_and_shrinks_to_512_kib_when_blocks_are_s
 }
 
 #[test]
-fn leader_fills_one_window_and_voter_admits_two() {
+fn leader_fills_one_window_and_voter_admits_half_as_much_again() {
     let mut window = build_window(Parameters::default());
     for view in 0..=4 {
         assert_eq!(
             window.get_full_budget(Duration::ZERO, 0),
             (view < 2).then_some(256 * KIB)
         );
-        assert_eq!(window.admits_payload(256 * KIB), view < 4);
+        assert_eq!(window.admits_payload(256 * KIB), view < 3);
         assert!(window.admits_payload(window.get_min_budget()));
         window.record_block(
             View(view),
