@@ -197,11 +197,11 @@ fn leader_with_more_than_f_plus_one_accusers_loses_the_allowance_for_a_pause() {
             fixture.deliver_body(voter, Body::Status);
         }
         fixture.advance_time((timeout_ms - 1) * MILLISECOND);
-        assert_eq!(fixture.list_failure_causes(), []);
+        assert_eq!(fixture.consensus.get_suspicion(), None);
         fixture.advance_time(MILLISECOND);
         assert_eq!(
-            fixture.list_failure_causes(),
-            [FailureCause::FinalizationTimeout]
+            fixture.consensus.get_suspicion(),
+            Some(FailureCause::FinalizationTimeout)
         );
     }
 }
