@@ -54,6 +54,12 @@ impl Lottery {
         self.entries[owner.as_usize()].contains_key(&term)
     }
 
+    pub fn has_ticket(&self, owner: ValidatorIndex, term: Term) -> bool {
+        self.entries[owner.as_usize()]
+            .get(&term)
+            .is_some_and(Option::is_some)
+    }
+
     pub fn count_entries(&self, term: Term) -> usize {
         self.entry_counts.get(&term).copied().unwrap_or(0)
     }

@@ -6,7 +6,7 @@ mod rotation;
 mod state;
 mod ticket;
 
-use saltmarsh_types::{Header, ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{Header, ValidatorId, ValidatorIndex, ValidatorSet, View};
 
 pub(crate) use self::commitments::CommitmentStore;
 pub use self::commitments::{Commitments, Echo};
@@ -21,6 +21,9 @@ use crate::{Term, TermLayout};
 const ENTROPY_BITS_PER_TERM: u32 = 2;
 /// A period's seed comes from this many terms before it.
 const SEED_TERM_COUNT: u64 = (u32::BITS / ENTROPY_BITS_PER_TERM) as u64;
+
+/// A term that ends below this index has ended early.
+const MIN_ESTABLISHED_INDEX: u64 = 16;
 
 /// Returns the latest period whose seed is partly known in `term`.
 pub(crate) fn get_seeded_period(term: Term) -> Period {
@@ -72,19 +75,45 @@ impl LeaderSelector {
         }
     }
 
+    /// Returns who would lead after an early failure of `term`, if `parent` is its latest block or
+    /// directly precedes it. A fallback's own term never yields another one, so it cannot renew itself.
+    fn derive_fallback(&self, parent: &Header, term: Term) -> Option<ValidatorId> {
+        let state = LeaderState::from_header(parent)
+            .filter(|state| state.fallback != Some(state.leader))?;
+        let is_established = self.layout.get_index(parent.view) >= MIN_ESTABLISHED_INDEX;
+        let term_distance = term.0.checked_sub(self.layout.get_term(parent.view).0)?;
+        match (term_distance, state.is_last, is_established) {
+            (0, false, false) => state.fallback,
+            (1, true, true) => Some(state.leader),
+            _ => None,
+        }
+    }
+
+    /// Returns the leader of the last successful term, if only its successor has failed before `term`.
+    pub fn find_fallback_leader(&self, parent: &Header, term: Term) -> Option<ValidatorIndex> {
+        let failed_term = Term(term.0.checked_sub(1)?);
+        self.validators
+            .find_index(self.derive_fallback(parent, failed_term)?)
+    }
+
     /// Returns the state of a child of `parent` that `leader` proposes in `term`.
     pub fn derive_state(&self, parent: &Header, term: Term, leader: ValidatorIndex) -> LeaderState {
-        let mut entropy = LeaderState::from_header(parent).unwrap_or_default().entropy;
+        let id = self.validators.members()[leader.as_usize()].id;
+        let mut state = LeaderState {
+            is_last: false,
+            leader: id,
+            ..LeaderState::from_header(parent).unwrap_or_default()
+        };
         if term != self.layout.get_term(parent.view) {
             let new_bits = parent.parent.0[0] >> (u8::BITS - ENTROPY_BITS_PER_TERM);
-            entropy = entropy << ENTROPY_BITS_PER_TERM | u32::from(new_bits);
+            state.entropy = state.entropy << ENTROPY_BITS_PER_TERM | u32::from(new_bits);
+            state.seed = self.derive_seed(parent, term);
+            let is_fallback = self.find_fallback_leader(parent, term) == Some(leader);
+            state.fallback = is_fallback
+                .then_some(id)
+                .or(self.derive_fallback(parent, term));
         }
-        LeaderState {
-            is_last: false,
-            leader: self.validators.members()[leader.as_usize()].id,
-            entropy,
-            seed: self.derive_seed(parent, term),
-        }
+        state
     }
 
     /// Returns the member that first proposed the block of `header`, if any did.

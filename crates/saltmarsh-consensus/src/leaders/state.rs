@@ -4,6 +4,8 @@ use saltmarsh_types::{Decode, DecodeError, Encode, Header, Reader, ValidatorId};
 
 /// The bit of the first byte that marks the last block of a term.
 const LAST_BLOCK_FLAG: u8 = 0x80;
+/// The encoding of an absent `fallback`.
+const NO_VALIDATOR: ValidatorId = ValidatorId(u32::MAX);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct LeaderState {
@@ -15,6 +17,8 @@ pub struct LeaderState {
     pub entropy: u32,
     /// The value that this period's lottery tickets are mixed with.
     pub seed: u32,
+    /// Who leads next if this term fails early. In the term that results, it equals `leader`.
+    pub fallback: Option<ValidatorId>,
 }
 
 impl LeaderState {
@@ -40,6 +44,7 @@ impl Encode for LeaderState {
         self.leader.encode(output);
         self.entropy.encode(output);
         self.seed.encode(output);
+        self.fallback.unwrap_or(NO_VALIDATOR).encode(output);
     }
 }
 
@@ -50,6 +55,7 @@ impl Decode for LeaderState {
             leader: reader.read()?,
             entropy: reader.read()?,
             seed: reader.read()?,
+            fallback: Some(reader.read()?).filter(|&id| id != NO_VALIDATOR),
         })
     }
 }

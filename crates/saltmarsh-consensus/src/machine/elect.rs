@@ -1,6 +1,6 @@
 //! Entering and closing each term's lottery (L1).
 
-use saltmarsh_types::{ValidatorIndex, VoteKind};
+use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
 
 use super::Consensus;
 use crate::leaders::get_seeded_period;
@@ -64,7 +64,14 @@ impl Consensus {
                 self.list_live_validators(),
             )
         };
-        let winner = self.has_lottery(term).then(find_winner).flatten();
+        let fallback = self
+            .selector
+            .find_fallback_leader(self.get_tip_header(), term)
+            .filter(|&leader| self.is_live(leader) && self.lottery.has_ticket(leader, term));
+        let winner = self
+            .has_lottery(term)
+            .then(|| fallback.or_else(find_winner))
+            .flatten();
         winner.unwrap_or_else(|| self.selector.get_rotation_leader(term))
     }
 
@@ -110,9 +117,13 @@ impl Consensus {
 
     /// Returns the seed with which the tickets of `term`, the current or the next one, are ranked.
     pub fn get_lottery_seed(&self, term: Term) -> u32 {
-        let tip = self.payloads.get_header(&self.plan.tip);
-        self.selector
-            .derive_seed(tip.unwrap_or(self.finalized()), term)
+        self.selector.derive_seed(self.get_tip_header(), term)
+    }
+
+    fn get_tip_header(&self) -> &Header {
+        self.payloads
+            .get_header(&self.plan.tip)
+            .unwrap_or(self.finalized())
     }
 
     pub(super) fn has_lottery(&self, term: Term) -> bool {
@@ -163,7 +174,7 @@ impl Consensus {
                 && self.finalized().height.0 > 0
                 && self.peers.knows_distances()
             {
-                self.proposer.distance_at_entry = Some((term, self.advertiser.is_distant()));
+                self.proposer.drawn_term = Some(term);
             }
             let entry = LotteryEntry { term, ticket };
             self.lottery.insert_entry(own_index, entry);

@@ -407,3 +407,68 @@ fn distant_or_resigning_leader_ends_its_term_early_and_abstains() {
         );
     }
 }
+
+#[test]
+fn established_leader_returns_once_if_its_successor_fails_early() {
+    let fixture = Fixture::start_voter();
+    let selector = LeaderSelector::new(fixture.validators().clone());
+    let extend_chain = |parent: &Header, term, index, leader, is_last| {
+        let state = selector.derive_state(parent, Term(term), ValidatorIndex(leader));
+        Header {
+            view: get_view(term, index),
+            leader_state: LeaderState { is_last, ..state }.to_bytes().into(),
+            ..Header::default()
+        }
+    };
+    let established = extend_chain(&fixture.genesis, 1, 16, 1, true);
+    for (parent, term, expected) in [
+        (established.clone(), 2, None),
+        (established.clone(), 3, Some(1)),
+        (established.clone(), 4, None),
+        (extend_chain(&fixture.genesis, 1, 15, 1, true), 3, None),
+        (extend_chain(&established, 2, 15, 2, false), 3, Some(1)),
+        (extend_chain(&established, 2, 16, 2, false), 3, None),
+        (extend_chain(&established, 3, 0, 1, false), 4, None),
+        (extend_chain(&established, 3, 16, 1, true), 5, None),
+        (extend_chain(&established, 3, 16, 2, true), 5, Some(2)),
+    ] {
+        let leader = selector.find_fallback_leader(&parent, Term(term));
+        assert_eq!(
+            leader,
+            expected.map(ValidatorIndex),
+            "view {}, term {term}",
+            parent.view
+        );
+    }
+}
+
+#[test]
+fn fallback_leader_outranks_every_ticket_only_if_it_enters() {
+    for has_entered in [false, true] {
+        let (mut election, ranking) = Election::start(3);
+        election.deliver_echoes(&ranking);
+        let fixture = &mut election.fixture;
+        let id = fixture.validators().members()[ranking[5].as_usize()].id;
+        let state = LeaderState {
+            is_last: true,
+            leader: id,
+            ..LeaderState::default()
+        };
+        let header = Header {
+            view: get_view(1, 16),
+            leader_state: state.to_bytes().into(),
+            ..fixture.build_first_block(PAYLOAD).header
+        };
+        fixture.are_peers_responsive = false;
+        fixture
+            .consensus
+            .handle_imported_block(fixture.now, header, None);
+        fixture.deliver_quorum(build_nullify_vote(2));
+        election.deliver_tickets(3, &ranking[..5 + usize::from(has_entered)]);
+        election.fixture.advance_time(225 * MILLISECOND);
+        assert_eq!(
+            election.get_leader(),
+            Some(ranking[if has_entered { 5 } else { 0 }])
+        );
+    }
+}
