@@ -158,7 +158,7 @@ impl FaultyApplication<'_, '_> {
     }
 
     fn build_contents(&mut self, mut request: BuildRequest) -> Option<Block> {
-        // Voters accept two windows of incomplete blocks (L6).
+        // Voters accept 1.5 windows of incomplete blocks (L6).
         if request.max_payload_bytes == 0
             || request.view > self.view.next()
             || !self.adversary.take_action(Behavior::OversizedBlock)
