@@ -233,8 +233,10 @@ impl Coder {
     /// root over all of its shards.
     fn restore_codeword(&mut self, known_shards: &[(usize, &Bytes)], data: &mut [u8]) -> Digest {
         let shard_size = data.len() / self.data_shard_count;
-        (self.parity_buffer).resize(self.shard_count * shard_size - data.len(), 0);
-        let mut shards: Vec<&mut [u8]> = (data.chunks_mut(shard_size))
+        self.parity_buffer
+            .resize(self.shard_count * shard_size - data.len(), 0);
+        let mut shards: Vec<&mut [u8]> = data
+            .chunks_mut(shard_size)
             .chain(self.parity_buffer.chunks_mut(shard_size))
             .collect();
         let mut is_known = vec![false; self.shard_count];

@@ -49,7 +49,10 @@ struct QueryResult {
 
 impl QueryResult {
     fn count_terms_until(&self, layout: TermLayout, view: View) -> Option<u64> {
-        (layout.get_term(view).0).checked_sub(layout.get_term(self.view).0)
+        layout
+            .get_term(view)
+            .0
+            .checked_sub(layout.get_term(self.view).0)
     }
 }
 

@@ -67,7 +67,10 @@ impl FinalizedState {
 
     /// Returns the tree that validation built, if `digest` is this state's own block.
     pub fn find_receipts_tree(&self, digest: &Digest) -> Option<Arc<MerkleTree>> {
-        (self.state.receipts_tree.clone()).filter(|_| *digest == self.state.digest)
+        self.state
+            .receipts_tree
+            .clone()
+            .filter(|_| *digest == self.state.digest)
     }
 
     pub fn height(&self) -> Height {

@@ -246,7 +246,11 @@ pub struct LedgerBlock {
 
 impl From<&ExecutedBlock> for LedgerBlock {
     fn from(block: &ExecutedBlock) -> Self {
-        let padding_count = (block.batches.iter().rev().zip(block.outcomes.iter().rev()))
+        let padding_count = block
+            .batches
+            .iter()
+            .rev()
+            .zip(block.outcomes.iter().rev())
             .take_while(|(batch, outcome)| is_padding(batch) && !outcome.is_settled())
             .count();
         let batches = &block.batches[..block.batches.len() - padding_count];

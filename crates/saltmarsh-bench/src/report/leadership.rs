@@ -32,7 +32,8 @@ impl LeadershipReport {
         let mut starts = Vec::from_iter(&history.term_starts);
         starts.sort_by_key(|start| (start.term, start.parent_proposed_us));
         starts.dedup_by_key(|start| start.term);
-        let measured_starts = (starts.iter())
+        let measured_starts = starts
+            .iter()
             .filter(|start| start.proposed_us >= 0 && start.parent_proposed_us < duration_us);
         let demoted_validators: BTreeSet<_> = measured_starts
             .clone()
@@ -40,7 +41,10 @@ impl LeadershipReport {
             .filter_map(|term| find_leader(analysis, term))
             .collect();
         let is_unaffected = |validator: &&usize| {
-            (history.fault_changes.iter()).all(|change| !change.validators.contains(validator))
+            history
+                .fault_changes
+                .iter()
+                .all(|change| !change.validators.contains(validator))
         };
         let count_causes = |includes_leader: &dyn Fn(usize) -> bool| {
             let mut counts = BTreeMap::new();
@@ -63,7 +67,8 @@ impl LeadershipReport {
         };
         Self {
             failed_term_count: measured_starts.map(|start| start.failed_term_count).sum(),
-            honest_demoted_count: (demoted_validators.iter())
+            honest_demoted_count: demoted_validators
+                .iter()
                 .filter(|&&validator| analysis.is_honest(validator))
                 .count(),
             unaffected_demoted_count: demoted_validators.iter().filter(is_unaffected).count(),

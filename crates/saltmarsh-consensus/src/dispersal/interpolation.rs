@@ -57,16 +57,19 @@ impl Interpolator {
                     self.engine.mul(&mut work[point], locator[index]);
                 }
             }
-            (self.engine).ifft(&mut work, 0, point_count, self.end_point, 0);
+            self.engine
+                .ifft(&mut work, 0, point_count, self.end_point, 0);
             // The formal derivative.
             for point in 1..point_count {
                 let width = 1 << point.trailing_zeros();
                 xor_within(&mut work, point - width, point, width);
             }
-            (self.engine).fft(&mut work, 0, point_count, self.end_point, 0);
+            self.engine
+                .fft(&mut work, 0, point_count, self.end_point, 0);
             for (index, &point) in self.points.iter().enumerate() {
                 if !is_known[index] {
-                    (self.engine).mul(&mut work[point], GF_MODULUS - locator[index]);
+                    self.engine
+                        .mul(&mut work[point], GF_MODULUS - locator[index]);
                     store_symbols(&work[point], &mut shards[index][stripe.clone()]);
                 }
             }

@@ -105,7 +105,8 @@ impl Consensus {
                 .get_valid_header(&vote.digest)
                 .filter(|_| is_of_view)?;
             let parent_view = self.payloads.get_header(&header.parent)?.view;
-            (self.extends_parent(view, parent_view, vote.digest, header)).then_some(vote.digest)
+            self.extends_parent(view, parent_view, vote.digest, header)
+                .then_some(vote.digest)
         });
         if let Some(digest) = supported
             && let Some(block) = self.payloads.get_block(&digest)
@@ -147,9 +148,10 @@ impl Consensus {
         if self.layout.get_index(view) == 0 {
             return self.get_extendable_block(parent_view, self.layout.get_term(view));
         }
-        (self.get_optimistic_block(parent_view)).filter(|(_, parent)| {
-            parent_view.next() == view && !self.selector.is_last_of_term(parent)
-        })
+        self.get_optimistic_block(parent_view)
+            .filter(|(_, parent)| {
+                parent_view.next() == view && !self.selector.is_last_of_term(parent)
+            })
     }
 
     /// Whether the parent, height and timestamp of the block `digest` allow a vote in `view` now.
@@ -215,7 +217,9 @@ impl Consensus {
             return Err(Offense::InvalidShard);
         }
         let vote = Vote::notarize(self.epoch(), view, proposal.digest);
-        (self.votes.verify_stored_vote(&vote, sender).then_some(()))
+        self.votes
+            .verify_stored_vote(&vote, sender)
+            .then_some(())
             .ok_or(Offense::InvalidSignature)
     }
 

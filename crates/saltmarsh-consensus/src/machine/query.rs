@@ -38,14 +38,16 @@ impl Consensus {
         } else {
             view.previous()
         };
-        if (self.recovery).try_end_query(
+        if self.recovery.try_end_query(
             view,
             highest_final_view,
             self.certificates.finalization_view(),
         ) {
             self.pacemaker.restart_timers(self.clock.now());
         } else if self.recovery.poll_query_timer(&mut self.clock) {
-            let requests: Vec<_> = (self.peers.list_statuses())
+            let requests: Vec<_> = self
+                .peers
+                .list_statuses()
                 .filter_map(|(peer, _)| Some((peer, self.build_recovery_request(peer)?)))
                 .collect();
             for (peer, body) in requests {

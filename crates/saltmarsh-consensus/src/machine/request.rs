@@ -28,7 +28,9 @@ impl Consensus {
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {
             self.widen_subscriptions(item);
-            let holders = (self.peers.list_statuses())
+            let holders = self
+                .peers
+                .list_statuses()
                 .filter(|(peer, status)| self.may_hold_item(*peer, status, item))
                 .map(|(peer, _)| (peer, self.peers.get_round_trip(peer).unwrap_or_default()))
                 .collect();
@@ -72,11 +74,10 @@ impl Consensus {
                 .list_proposals(self.view())
                 .find_map(|(_, proposal)| {
                     let vote = Vote::notarize(self.epoch(), self.view(), proposal.digest);
-                    (self
-                        .votes
+                    self.votes
                         .list_supported_votes()
-                        .any(|entry| entry.0 == vote))
-                    .then_some(proposal)
+                        .any(|entry| entry.0 == vote)
+                        .then_some(proposal)
                 });
         let proposal = supported_proposal.or_else(|| self.get_leader_proposal(self.view()));
         let own_choice = self
@@ -110,13 +111,15 @@ impl Consensus {
     /// Returns the view below this validator's run of nullified views, if a peer's run includes it.
     /// Its nullification may lower the parent of the current term, and so change the leader (V1).
     fn find_earlier_skip(&self) -> Option<View> {
-        let view = (self
+        let view = self
             .certificates
-            .get_nullified_run_start(self.pacemaker.term()))
-        .previous();
+            .get_nullified_run_start(self.pacemaker.term())
+            .previous();
         let is_needed = self.layout.get_index(self.view()) == 0
             && self.certificates.needs_certificate(VoteKind::Nullify, view)
-            && (self.peers.list_statuses())
+            && self
+                .peers
+                .list_statuses()
                 .any(|(_, status)| self.is_advertised_skip(status, view));
         is_needed.then_some(view)
     }
@@ -154,7 +157,9 @@ impl Consensus {
 
     /// Returns up to `max_count` of the needed blocks whose header is held or not, by `has_header`.
     fn list_block_items(&self, has_header: bool, max_count: usize) -> Vec<Item> {
-        let mut items: Vec<Item> = (self.payloads.list_missing_blocks())
+        let mut items: Vec<Item> = self
+            .payloads
+            .list_missing_blocks()
             .filter(|block| block.has_header == has_header)
             .filter_map(|block| {
                 let MissingBlock { view, digest, .. } = block;
@@ -199,7 +204,7 @@ impl Consensus {
                 items.push(Item::Advertised(kind, own_view));
             }
         }
-        let parent_view = (self.get_needed_parent_view()).filter(|&view| {
+        let parent_view = self.get_needed_parent_view().filter(|&view| {
             self.certificates
                 .needs_certificate(VoteKind::Notarize, view)
         });

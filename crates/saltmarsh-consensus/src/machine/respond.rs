@@ -57,7 +57,9 @@ impl Consensus {
                 self.certificates.get_certificate(vote.kind, last_view)
             }
             // The requested one needs the fewest signatures.
-            VoteKind::Finalize => (self.certificates.list_finalizations())
+            VoteKind::Finalize => self
+                .certificates
+                .list_finalizations()
                 .find(|certificate| certificate.vote == vote)
                 .or(self.certificates.get_certificate(vote.kind, vote.view)),
         };

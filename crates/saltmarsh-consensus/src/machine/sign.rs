@@ -19,10 +19,10 @@ impl Consensus {
     fn may_have_discarded_nullify_vote(&self, view: View) -> bool {
         let final_view = self.finalized().view;
         self.layout.get_term(view) == self.layout.get_term(final_view)
-            && (self
+            && self
                 .certificates
-                .get_certificate(VoteKind::Finalize, final_view))
-            .is_none()
+                .get_certificate(VoteKind::Finalize, final_view)
+                .is_none()
     }
 
     /// Signs and journals `vote`, for which [`Self::may_vote`] holds.
@@ -47,7 +47,11 @@ impl Consensus {
     pub(super) fn broadcast_vote(&mut self, vote: Vote, shard: Option<Shard>) {
         let message = self.sign_vote(vote, shard);
         let own_index = self.config.own_index;
-        let mut peers = (self.config.validators.list_indexes()).filter(|&peer| peer != own_index);
+        let mut peers = self
+            .config
+            .validators
+            .list_indexes()
+            .filter(|&peer| peer != own_index);
         if message.shard.is_none()
             || self.window.is_congested(self.clock.now())
             || peers.all(|peer| self.subscriptions.is_subscriber(peer))

@@ -81,7 +81,8 @@ impl PayloadInbox {
         &self,
         view: View,
     ) -> impl Iterator<Item = (ValidatorIndex, &ReceivedProposal)> {
-        (self.proposals.range(get_key_range(view)))
+        self.proposals
+            .range(get_key_range(view))
             .map(|((_, sender), proposal)| (*sender, proposal))
     }
 
@@ -113,13 +114,16 @@ impl PayloadInbox {
     }
 
     pub fn list_shards(&self, view: View, digest: Digest) -> impl Iterator<Item = &Shard> {
-        (self.shards.range(get_key_range(view)))
+        self.shards
+            .range(get_key_range(view))
             .filter(move |(_, entry)| entry.0 == digest)
             .map(|(_, entry)| &entry.1)
     }
 
     pub fn take_shards(&mut self, view: View, digest: Digest) -> Vec<Shard> {
-        let entries = (self.shards).extract_if(get_key_range(view), |_, entry| entry.0 == digest);
+        let entries = self
+            .shards
+            .extract_if(get_key_range(view), |_, entry| entry.0 == digest);
         let shards: Vec<Shard> = entries.map(|(_, (_, shard))| shard).collect();
         for shard in &shards {
             self.used_bytes[shard.index.as_usize()] -= get_charged_bytes(Some(shard));

@@ -121,7 +121,10 @@ impl PayloadStore {
             return Some(&self.finalized);
         }
         let candidate = self.candidates.get(digest)?;
-        (candidate.header.as_ref()).filter(|_| candidate.verdict == Some(Verdict::Valid))
+        candidate
+            .header
+            .as_ref()
+            .filter(|_| candidate.verdict == Some(Verdict::Valid))
     }
 
     pub fn get_block(&self, digest: &Digest) -> Option<Block> {
@@ -142,7 +145,9 @@ impl PayloadStore {
     }
 
     pub fn is_invalid(&self, digest: &Digest) -> bool {
-        (self.candidates.get(digest)).is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
+        self.candidates
+            .get(digest)
+            .is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
     }
 
     /// Whether a shard of block `digest` can still be of use.
@@ -184,9 +189,11 @@ impl PayloadStore {
                 ..Candidate::default()
             });
             candidate.is_certified |= is_certified;
-            candidate.view =
-                (candidate.header.as_ref()).map_or(candidate.view.min(view), |header| header.view);
-            let depth = (candidate.header.as_ref()).map_or(0, |header| {
+            candidate.view = candidate
+                .header
+                .as_ref()
+                .map_or(candidate.view.min(view), |header| header.view);
+            let depth = candidate.header.as_ref().map_or(0, |header| {
                 header.height.0.saturating_sub(self.finalized.height.0)
             });
             let is_left_to_catch_up =
@@ -196,7 +203,7 @@ impl PayloadStore {
                 && !is_left_to_catch_up
             {
                 let (parent, parent_view_bound) = (header.parent, header.view.previous());
-                let is_linked = (self.candidates.get(&parent)).is_some_and(|entry| {
+                let is_linked = self.candidates.get(&parent).is_some_and(|entry| {
                     entry.header.is_some() && entry.is_certified >= is_certified
                 });
                 next = (!is_linked).then_some((parent, parent_view_bound));
@@ -253,7 +260,9 @@ impl PayloadStore {
                 return Err(Offense::InvalidShard);
             }
             // A slice would keep the whole response in memory.
-            (candidate.verified_shards).insert(shard.index, Bytes::copy_from_slice(&shard.data));
+            candidate
+                .verified_shards
+                .insert(shard.index, Bytes::copy_from_slice(&shard.data));
             is_useful = true;
         }
         self.offer_header(inbox, digest, header);
@@ -266,7 +275,9 @@ impl PayloadStore {
         inbox: &mut PayloadInbox,
         application: &mut dyn Application,
     ) -> Vec<(Digest, Verdict)> {
-        let mut undecided: Vec<_> = (self.candidates.iter())
+        let mut undecided: Vec<_> = self
+            .candidates
+            .iter()
             .filter(|(_, candidate)| candidate.verdict.is_none() && candidate.header.is_some())
             .map(|(digest, candidate)| (candidate.view, *digest))
             .collect();
@@ -333,7 +344,8 @@ impl PayloadStore {
             .get_mut(&digest)
             .expect("the digest is of a candidate");
         let Some(header) = &candidate.header else {
-            return (inbox.list_shards(candidate.view, digest))
+            return inbox
+                .list_shards(candidate.view, digest)
                 .map(|shard| shard.index)
                 .collect();
         };
@@ -349,7 +361,9 @@ impl PayloadStore {
 
     fn validate_candidate(&self, digest: &Digest, application: &mut dyn Application) -> Verdict {
         let candidate = &self.candidates[digest];
-        let has_valid_parent = (candidate.header.as_ref())
+        let has_valid_parent = candidate
+            .header
+            .as_ref()
             .is_some_and(|header| self.get_valid_header(&header.parent).is_some());
         match has_valid_parent.then(|| candidate.get_block()).flatten() {
             Some(block) => application.validate_block(&block),
@@ -450,7 +464,10 @@ impl PayloadStore {
         self.candidates.retain(|digest, candidate| {
             *digest != self.finalized_digest
                 && candidate.view > finalized.view
-                && (candidate.header.as_ref()).is_none_or(|header| header.height > finalized.height)
+                && candidate
+                    .header
+                    .as_ref()
+                    .is_none_or(|header| header.height > finalized.height)
                 && (candidate.is_journaled || candidate.view >= lowest_view)
                 && (candidate.is_certified || candidate.view >= lowest_voted_view)
         });
@@ -459,7 +476,9 @@ impl PayloadStore {
 
     /// Has each valid block whose parent was discarded validated again, once that parent is back.
     fn reset_orphaned_verdicts(&mut self) {
-        let mut links: Vec<_> = (self.candidates.keys())
+        let mut links: Vec<_> = self
+            .candidates
+            .keys()
             .filter_map(|digest| {
                 let header = self.get_valid_header(digest)?;
                 Some((header.height, *digest, header.parent))

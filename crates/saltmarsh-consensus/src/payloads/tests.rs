@@ -89,7 +89,7 @@ fn certified_block_makes_its_ancestors_missing_and_journals_them_parents_first()
         []
     );
     assert_eq!(
-        Vec::from_iter((store.list_missing_blocks()).map(|block| (
+        Vec::from_iter(store.list_missing_blocks().map(|block| (
             block.view,
             block.digest,
             block.is_certified

@@ -48,11 +48,14 @@ impl CertificateStore {
     pub fn get_certificate(&self, kind: VoteKind, view: View) -> Option<&Certificate> {
         match kind {
             VoteKind::Notarize => self.notarizations.get(&view),
-            VoteKind::Nullify => (self.nullifications.get(&self.layout.get_term(view)))
+            VoteKind::Nullify => self
+                .nullifications
+                .get(&self.layout.get_term(view))
                 .filter(|certificate| certificate.vote.view <= view),
-            VoteKind::Finalize => {
-                (self.finalizations.back()).filter(|certificate| certificate.vote.view >= view)
-            }
+            VoteKind::Finalize => self
+                .finalizations
+                .back()
+                .filter(|certificate| certificate.vote.view >= view),
         }
     }
 
@@ -68,9 +71,10 @@ impl CertificateStore {
         }
         match kind {
             VoteKind::Notarize => drop(self.notarizations.insert(view, certificate)),
-            VoteKind::Nullify => {
-                drop((self.nullifications).insert(self.layout.get_term(view), certificate))
-            }
+            VoteKind::Nullify => drop(
+                self.nullifications
+                    .insert(self.layout.get_term(view), certificate),
+            ),
             VoteKind::Finalize => {
                 self.finalization_view = self.finalization_view.max(view);
                 self.finalizations.push_back(certificate);
@@ -92,13 +96,14 @@ impl CertificateStore {
 
     /// Returns the number of finalizations above `finalized_view`.
     pub fn count_pending_finalizations(&self, finalized_view: View) -> usize {
-        (self.list_finalizations())
+        self.list_finalizations()
             .take_while(|entry| entry.vote.view > finalized_view)
             .count()
     }
 
     pub fn record_advertised_skip(&mut self, view: View) {
-        let lowest_view = (self.advertised_skips)
+        let lowest_view = self
+            .advertised_skips
             .entry(self.layout.get_term(view))
             .or_insert(view);
         *lowest_view = view.min(*lowest_view);
@@ -145,7 +150,9 @@ impl CertificateStore {
     /// Returns the highest vote of `signer` and `kind` in a certificate. Unlike direct votes, it
     /// survives a restart of this validator.
     pub fn find_latest_vote(&self, signer: ValidatorIndex, kind: VoteKind) -> Option<SignedVote> {
-        let certificates = (self.finalizations.iter())
+        let certificates = self
+            .finalizations
+            .iter()
             .chain(self.notarizations.values())
             .chain(self.nullifications.values());
         let certificate = certificates

@@ -64,9 +64,11 @@ impl OwnVotes {
     pub fn permits_vote(&self, kind: VoteKind, view: View) -> bool {
         let has_conflicting_vote = match kind {
             VoteKind::Notarize => false,
-            VoteKind::Nullify => (self.list_views_in_term(VoteKind::Finalize, view))
+            VoteKind::Nullify => self
+                .list_views_in_term(VoteKind::Finalize, view)
                 .any(|finalized| finalized >= view),
-            VoteKind::Finalize => (self.list_views_in_term(VoteKind::Nullify, view))
+            VoteKind::Finalize => self
+                .list_views_in_term(VoteKind::Nullify, view)
                 .any(|nullified| nullified <= view),
         };
         !has_conflicting_vote && self.get_vote(kind, view).is_none()

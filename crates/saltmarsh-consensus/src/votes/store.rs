@@ -75,7 +75,10 @@ impl VoteStore {
     pub fn record_latest_vote(&mut self, signed: &SignedVote) {
         let latest_vote =
             &mut self.latest_votes[signed.signer.as_usize()][signed.vote.kind as usize];
-        if (latest_vote.as_ref()).is_none_or(|latest| latest.vote.view <= signed.vote.view) {
+        if latest_vote
+            .as_ref()
+            .is_none_or(|latest| latest.vote.view <= signed.vote.view)
+        {
             *latest_vote = Some(signed.clone());
         }
     }
@@ -101,7 +104,8 @@ impl VoteStore {
     }
 
     fn list_votes(&self, vote: Vote, is_verified: bool) -> impl Iterator<Item = &SignedVote> {
-        (self.get_tally(vote.kind, vote.view).into_iter())
+        self.get_tally(vote.kind, vote.view)
+            .into_iter()
             .flat_map(move |tally| tally.list_votes(vote, is_verified))
     }
 
@@ -134,14 +138,16 @@ impl VoteStore {
 
     /// Returns the validators whose highest nullify vote is in one of `views`.
     pub fn list_nullifiers(&self, views: Range<View>) -> impl Iterator<Item = ValidatorIndex> {
-        (self.nullified_views.iter())
+        self.nullified_views
+            .iter()
             .filter(move |(_, view)| views.contains(view))
             .map(|(signer, _)| *signer)
     }
 
     /// Returns the views from `lowest_view` on in which some validator has voted to nullify.
     pub fn list_contested_views(&self, lowest_view: View) -> impl Iterator<Item = View> {
-        (self.views.range(lowest_view..))
+        self.views
+            .range(lowest_view..)
             .filter(|(_, votes)| {
                 votes.tallies[VoteKind::Nullify as usize]
                     .get_leading_vote()
@@ -151,7 +157,9 @@ impl VoteStore {
     }
 
     pub fn has_equivocated(&self, signer: ValidatorIndex, view: View) -> bool {
-        (self.views.get(&view)).is_some_and(|votes| votes.equivocators.contains(signer))
+        self.views
+            .get(&view)
+            .is_some_and(|votes| votes.equivocators.contains(signer))
     }
 
     /// Returns one verdict per signature over `vote`. Every signer is a member of the set.
@@ -195,8 +203,9 @@ impl VoteStore {
 
     /// Returns whether `vote` is stored with a valid signature of `signer`.
     pub fn verify_stored_vote(&mut self, vote: &Vote, signer: ValidatorIndex) -> bool {
-        let entry =
-            (self.get_tally(vote.kind, vote.view)).and_then(|tally| tally.get_entry(signer));
+        let entry = self
+            .get_tally(vote.kind, vote.view)
+            .and_then(|tally| tally.get_entry(signer));
         let Some(entry) = entry.filter(|entry| entry.signed.vote == *vote) else {
             return false;
         };
@@ -288,8 +297,10 @@ impl VoteStore {
     /// `signed`, or an error if it is invalid.
     pub fn detect_equivocation(&mut self, signed: &SignedVote) -> Result<bool, Offense> {
         let (view, signer) = (signed.vote.view, signed.signer);
-        let Some(votes) =
-            (self.views.get(&view)).filter(|votes| !votes.equivocators.contains(signer))
+        let Some(votes) = self
+            .views
+            .get(&view)
+            .filter(|votes| !votes.equivocators.contains(signer))
         else {
             return Ok(false);
         };

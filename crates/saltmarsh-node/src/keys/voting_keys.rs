@@ -73,7 +73,8 @@ impl KeyDirectory {
         }
         let is_unclaimed = AtomicBool::new(has_marker()?);
         Ok(move |public_key: &PublicKey| {
-            let key = (keys.read_voting_keys())
+            let key = keys
+                .read_voting_keys()
                 .inspect_err(|error| tracing::error!(%error, "cannot read the voting keys"))
                 .ok()?
                 .into_iter()

@@ -69,7 +69,8 @@ impl Adversary {
                 .blocks
                 .iter()
                 .find(|block| Some(block.0.parent) == parent_digest);
-            let (header, parent_view) = (child.filter(|_| self.random.random_ratio(3, 4)))
+            let (header, parent_view) = child
+                .filter(|_| self.random.random_ratio(3, 4))
                 .or_else(|| forged.blocks.choose(&mut self.random))?;
             let digest = header.compute_digest();
             parent_digest = Some(digest);
@@ -142,7 +143,8 @@ impl Adversary {
                         parent_view,
                     ))
                 }));
-            parents = (blocks.iter())
+            parents = blocks
+                .iter()
                 .filter(|block| {
                     !is_last_of_term(&block.0) || self.draw_behavior(cluster, Behavior::TermOverrun)
                 })

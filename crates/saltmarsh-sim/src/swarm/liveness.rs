@@ -194,7 +194,9 @@ impl Run {
                 self.cluster,
                 "quorum {quorum:?} of epoch {epoch} must resume"
             );
-            let (byzantine_nodes, honest_nodes): (Vec<_>, Vec<_>) = (self.cluster.list_nodes())
+            let (byzantine_nodes, honest_nodes): (Vec<_>, Vec<_>) = self
+                .cluster
+                .list_nodes()
                 .partition(|&node| self.cluster.checker.is_byzantine(node));
             for node in honest_nodes {
                 if !quorum.contains(&node) && Some(node) != informed_node {
@@ -219,11 +221,11 @@ impl Run {
                 .filter_map(|&node| Some((self.get_epoch(node), self.cluster.get_view(node)?)))
                 .max();
             let fault_budget = compute_fault_budget(validator_count) as u32;
-            let term_duration = (quorum
+            let term_duration = quorum
                 .iter()
-                .filter_map(|&node| self.cluster.get_consensus(node)))
-            .map(|consensus| 2 * consensus.get_timeouts().view_timeout)
-            .fold(MIN_FAULTY_TERM_DURATION, Duration::max);
+                .filter_map(|&node| self.cluster.get_consensus(node))
+                .map(|consensus| 2 * consensus.get_timeouts().view_timeout)
+                .fold(MIN_FAULTY_TERM_DURATION, Duration::max);
             let timeout = RESUMPTION_TIMEOUT + term_duration * fault_budget;
             let has_epoch_ended =
                 |run: &Self| quorum.iter().any(|&node| run.get_epoch(node) > epoch);

@@ -71,7 +71,8 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
 
 /// Returns the name of every coverage counter.
 pub(crate) fn list_coverage_names() -> impl Iterator<Item = &'static str> {
-    (Behavior::iter().map(Into::into))
+    Behavior::iter()
+        .map(Into::into)
         .chain(Fault::iter().map(Into::into))
         .chain(Trigger::iter().map(Into::into))
         .chain(clients::Submission::iter().map(Into::into))

@@ -78,7 +78,10 @@ impl Adversary {
             {
                 proposal.header = forged.header.clone();
                 proposal.leader_vote.signed = forged.leader_vote.clone();
-                proposal.leader_vote.shard = (proposal.leader_vote.shard.as_ref())
+                proposal.leader_vote.shard = proposal
+                    .leader_vote
+                    .shard
+                    .as_ref()
                     .and_then(|shard| forged.dispersal.get_shard(shard.index));
                 proposal.recipient_shard = forged.dispersal.get_shard(peer);
                 self.count_actions(Behavior::InvalidBlock, 1);

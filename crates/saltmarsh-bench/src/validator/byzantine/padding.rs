@@ -56,7 +56,10 @@ impl Padding {
         let parameters = ledger.get_validator_set().parameters();
         let max_bytes = (2 * request.max_payload_bytes).min(parameters.max_block_bytes as usize);
         let mut payload_bytes = block.payload.len();
-        let padding = (self.batches.iter().flat_map(Receiver::try_iter))
+        let padding = self
+            .batches
+            .iter()
+            .flat_map(Receiver::try_iter)
             .filter(|batch| {
                 batch.key().id.timestamp_ms() + parameters.batch_ttl_ms > request.timestamp_ms
             })

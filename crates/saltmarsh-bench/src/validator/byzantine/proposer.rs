@@ -177,7 +177,11 @@ impl FaultyApplication<'_, '_> {
 impl Application for FaultyApplication<'_, '_> {
     /// A full backlog makes the next block due at once, so that a late leader chooses when to build it.
     fn get_backlog(&mut self, parent: &Digest, max_payload_bytes: usize) -> Backlog {
-        let parent_view = (self.honest.ledger.get_block(parent)).map(|block| block.header.view);
+        let parent_view = self
+            .honest
+            .ledger
+            .get_block(parent)
+            .map(|block| block.header.view);
         let can_pad =
             self.adversary.has_behavior(Behavior::OversizedBlock) && parent_view <= Some(self.view);
         if self.adversary.is_late() || can_pad {

@@ -76,7 +76,8 @@ impl Adversary {
         let quorum = context.validator.validators().quorum();
         let peers = context.lane.get_peers_by_distance().iter();
         self.is_accomplice(peer)
-            || (peers.map(|peer| ValidatorId(peer.0)))
+            || peers
+                .map(|peer| ValidatorId(peer.0))
                 .filter(|&peer| !self.is_accomplice(peer))
                 .take(quorum.saturating_sub(self.faults.accomplices.len()))
                 .any(|recipient| recipient == peer)

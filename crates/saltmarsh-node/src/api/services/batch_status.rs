@@ -125,7 +125,9 @@ impl StatusRequest {
                 .await
                 .is_err();
             let waiters = &context.api.batch_waiters;
-            (waiters.wait_for_turn(context.owner, self.transfer_count)).await;
+            waiters
+                .wait_for_turn(context.owner, self.transfer_count)
+                .await;
         }
     }
 

@@ -45,7 +45,10 @@ impl BatchWaiters {
     /// Returns when `owner` may build a response with `outcome_count` outcomes.
     pub async fn wait_for_turn(&self, owner: Owner, outcome_count: usize) {
         let create_turn = || Arc::new(Semaphore::new(RESPONSES_PER_TURN));
-        let turn = (self.turns.lock().entry(owner))
+        let turn = self
+            .turns
+            .lock()
+            .entry(owner)
             .or_insert_with(create_turn)
             .clone();
         let cost = RESPONSES_PER_TURN.min(1 + outcome_count / OUTCOMES_PER_RESPONSE);
@@ -109,7 +112,8 @@ mod tests {
     async fn woken_requests_of_one_owner_do_not_precede_those_of_another() {
         for (outcome_count, max_position) in [(0, 2 * RESPONSES_PER_TURN), (4000, 2)] {
             let waiters = Arc::new(BatchWaiters::default());
-            let tasks: JoinSet<_> = (std::iter::repeat_n(0, 5000).chain([1]))
+            let tasks: JoinSet<_> = std::iter::repeat_n(0, 5000)
+                .chain([1])
                 .map(|participant| {
                     let waiters = waiters.clone();
                     async move {

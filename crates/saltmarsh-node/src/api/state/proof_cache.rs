@@ -40,7 +40,8 @@ impl ProofCache {
             .get_or_insert(block.header.height, Arc::default)
             .clone();
         cell.get_or_init(|| {
-            (state.find_receipts_tree(&block.digest))
+            state
+                .find_receipts_tree(&block.digest)
                 .unwrap_or_else(|| Arc::new(block.build_receipts_tree()))
         })
         .clone()

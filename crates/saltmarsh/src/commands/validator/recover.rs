@@ -107,7 +107,9 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
 
 /// Builds the plan from the reports in `arguments`, prints it and returns it.
 fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> Result<RestartPlan> {
-    let reports: Vec<SignedReport> = (arguments.report_files.iter())
+    let reports: Vec<SignedReport> = arguments
+        .report_files
+        .iter()
         .map(|path| {
             let contents = read_file(path, usize::from(arguments.max_report_mib) << 20)
                 .context("cannot load a report of at most --max-report-mib")?;
