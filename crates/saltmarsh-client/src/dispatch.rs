@@ -8,7 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_dispatch::{
-    Action, Dispatcher, Failure, NetworkConfig, SubmissionId, SubmissionRequest, Time,
+    Action, CONNECTION_IDLE_TIMEOUT, Dispatcher, Failure, NetworkConfig, SubmissionId,
+    SubmissionRequest, Time,
 };
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 use tokio::sync::Notify;
@@ -20,9 +21,6 @@ use crate::pool::Pool;
 use crate::retry::get_retry_delay;
 use crate::task::BackgroundTask;
 use crate::{ClientError, ClientOptions, ConfigError, TransportError};
-
-/// The connections to a validator without a role are closed after a whole such interval without use.
-const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
 struct State {
     dispatcher: Dispatcher,
@@ -224,7 +222,7 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
                 dispatcher.handle_timeout(now);
             }
             let members = (idle_check_at <= now).then(|| {
-                idle_check_at = now + IDLE_INTERVAL;
+                idle_check_at = now + CONNECTION_IDLE_TIMEOUT;
                 dispatcher.list_members(now)
             });
             state.timer_deadline =

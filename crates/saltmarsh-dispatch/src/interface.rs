@@ -33,7 +33,8 @@ pub struct AttemptId {
 pub struct SubmissionRequest {
     /// `None` if only the status of a batch is requested.
     pub batch_size_bytes: Option<usize>,
-    /// A validator that gets the batch at once, unless it is known to be unhealthy or batches are late.
+    /// A validator that gets the batch at once, unless it is known to be unhealthy, batches are late,
+    /// or it would exceed the limit of new connections.
     pub first_validator: Option<ValidatorId>,
 }
 

@@ -27,3 +27,4 @@ pub use interface::{
     Acceptance, Action, Answer, AttemptId, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
     Time,
 };
+pub use validators::CONNECTION_IDLE_TIMEOUT;

@@ -22,7 +22,12 @@ const CHECKS_PER_ROUND: usize = 4;
 const ROUND_INTERVAL: Duration = Duration::from_millis(30);
 /// The limit of health checks, each of which may open a connection.
 const CHECK_LIMIT: RateLimit = RateLimit::new(4, 40);
-const CHECK_INTERVAL: Duration = Duration::from_millis(1000 / CHECK_LIMIT.per_second);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A caller's choice of validator opens one connection per this many seconds.
+const NAMED_CONNECTION_COST: usize = 2;
+const NAMED_CONNECTION_LIMIT: RateLimit = RateLimit::new(1, 4 * NAMED_CONNECTION_COST as u64);
+/// An unused connection stays open for at least this long.
+pub const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The search for near validators leaves this many checks for a missing primary or backup.
 const RESERVED_CHECK_COUNT: usize = 20;
 /// A penalized validator becomes the primary if no other has passed a check within this time.
@@ -50,6 +55,8 @@ struct Entry {
     accepted_at: Time,
     /// Whether it has passed a health check since the last primary was lost.
     is_candidate: bool,
+    /// Until when its connection is open because the caller named it.
+    named_until: Time,
     down_duration: Duration,
     down_until: Time,
     throttled_until: Time,
@@ -91,6 +98,7 @@ pub(crate) struct ValidatorTable {
     selection_started_at: Option<Time>,
     next_round_at: Time,
     check_limiter: TokenBucket,
+    named_connection_limiter: TokenBucket,
     unsent_checks: VecDeque<ValidatorId>,
 }
 
@@ -98,6 +106,7 @@ impl ValidatorTable {
     pub fn new() -> Self {
         Self {
             check_limiter: TokenBucket::new(CHECK_LIMIT),
+            named_connection_limiter: TokenBucket::new(NAMED_CONNECTION_LIMIT),
             ..Self::default()
         }
     }
@@ -146,11 +155,20 @@ impl ValidatorTable {
         let Some(entry) = entry.filter(|entry| entry.is_healthy(now)) else {
             return false;
         };
-        let needs_check = entry.needs_check;
+        let (needs_check, is_connected) = (entry.needs_check, now < entry.named_until);
         if needs_check && !entry.is_checking {
             self.start_check(now, validator, RESERVED_CHECK_COUNT);
         }
-        !needs_check
+        let is_admitted = !needs_check
+            && (is_connected
+                || self.list_members(now).contains(&validator)
+                || self
+                    .named_connection_limiter
+                    .try_consume_tokens(NAMED_CONNECTION_COST, now));
+        if is_admitted {
+            self.get_entry(validator).named_until = now + CONNECTION_IDLE_TIMEOUT;
+        }
+        is_admitted
     }
 
     pub fn get_round_trip(&self, validator: ValidatorId) -> Option<Duration> {

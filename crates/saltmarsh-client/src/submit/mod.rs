@@ -23,7 +23,8 @@ const LONG_POLL_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SubmitOptions {
-    /// A validator that gets the batch first, unless it is unhealthy or batches are late. The client's
+    /// A validator that gets the batch first, unless it is unhealthy, batches are late, or it would
+    /// exceed the limit of new connections. The client's
     /// primary validator gets it too, so this costs a second request, and possibly a connection.
     pub first_validator: Option<ValidatorId>,
     /// Overrides [`ClientOptions::submit_timeout`](crate::ClientOptions::submit_timeout).

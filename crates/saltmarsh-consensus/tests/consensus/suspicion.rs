@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
+use saltmarsh_types::testing::TestConfig;
 
 use crate::fixture::{Fixture, build_nullify_vote, build_status, get_view};
 
@@ -122,10 +123,12 @@ fn leader_is_not_live_after_the_status_interval_and_a_quarter_of_t() {
 
 #[test]
 fn leader_whose_every_step_proposes_still_times_out() {
-    let mut fixture = Fixture::start_leader(4, 2);
+    let mut config = TestConfig::default();
+    config.parameters.block_interval_ms = 100;
+    let mut fixture = Fixture::start_with_config(&config, 2);
     fixture.finalize_first_term();
-    for _ in 0..2 {
-        fixture.now.monotonic += 500 * MILLISECOND;
+    for _ in 0..6 {
+        fixture.now.monotonic += 140 * MILLISECOND;
         fixture.are_peers_responsive = false;
         fixture.effects.messages.clear();
         fixture.run_step();
@@ -203,5 +206,15 @@ fn leader_with_more_than_f_plus_one_accusers_loses_the_allowance_for_a_pause() {
             fixture.consensus.get_suspicion(),
             Some(FailureCause::FinalizationTimeout)
         );
+    }
+}
+
+#[test]
+fn own_step_that_is_later_than_a_leader_may_be_raises_the_timeout() {
+    for (delay_ms, expected_ms) in [(150, 600), (151, 900)] {
+        let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
+        fixture.now.monotonic = fixture.consensus.get_deadline() + delay_ms * MILLISECOND;
+        fixture.run_step();
+        assert_eq!(get_timeout_ms(&fixture), expected_ms);
     }
 }
