@@ -49,7 +49,7 @@ to blocks that the validator voted for.
 
 ## Open defects
 
-From the runs of `docs/performance.md` and a review by reading. None has been fixed.
+From the runs of release 0.2.0 and a review by reading. [Suspicions and a lottery](leader-lottery.md) have since replaced these rules.
 
 | Finding | Evidence | Candidate |
 |---|---|---|

@@ -328,3 +328,29 @@ fn outage_of_all_validators_costs_a_bounded_rate_of_health_checks() {
         assert!(fixture.batch_request_count < 1520);
     }
 }
+
+#[test]
+fn named_validators_open_at_most_four_connections_at_once_and_reuse_them() {
+    let mut fixture = Fixture::start(0);
+    let members = fixture.dispatcher.list_members(fixture.get_time());
+    let others = (0..30).map(ValidatorId).filter(|id| !members.contains(id));
+    let mut recipients = Vec::new();
+    for validator in others.clone().chain(others) {
+        let request = SubmissionRequest {
+            batch_size_bytes: Some(700),
+            first_validator: Some(validator),
+        };
+        fixture
+            .dispatcher
+            .start_submission(fixture.get_time(), request);
+        while let Some(action) = fixture.dispatcher.poll_action() {
+            if let Action::Copy(id) = action
+                && id.validator == validator
+            {
+                recipients.push(validator);
+            }
+        }
+    }
+    assert_eq!(recipients.len(), 8);
+    assert_eq!(recipients[..4], recipients[4..]);
+}
