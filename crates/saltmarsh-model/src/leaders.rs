@@ -235,18 +235,11 @@ impl LeaderModel {
         let faulty_count = self.get_faulty_count();
         let min_nullifiers = faulty_count + usize::from(self.has_rule(Rule::NullifierCount));
         let min_accusers = self.get_majority() - usize::from(!self.has_rule(Rule::AccuserCount));
-        let has_leader_nullified = state
-            .validators
-            .iter()
-            .any(|peer| validator.leader == Some(peer.ticket) && is_nullifier(peer));
         enabled.add_action(
             Action::VoteNullify(first_view),
             nullifier_count + faulty_count >= min_nullifiers
-                || accuser_count + faulty_count >= min_accusers
-                || validator.leader == Some(BYZANTINE_TICKET),
-            nullifier_count >= min_nullifiers
-                || accuser_count >= min_accusers
-                || has_leader_nullified,
+                || accuser_count + faulty_count >= min_accusers,
+            nullifier_count >= min_nullifiers || accuser_count >= min_accusers,
         );
     }
 
