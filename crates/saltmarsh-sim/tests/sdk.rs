@@ -45,9 +45,10 @@ fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_fault
     }
 }
 
-/// The backlog is 12 MB, which each validator sends three times as shards.
+/// The backlog is 12 MB, which each validator sends three times as shards. At 100 Mbit/s,
+/// recovery takes 8 to 9 s.
 #[test]
-fn new_batches_are_prompt_five_seconds_after_an_outage_of_all_validators() {
+fn new_batches_are_prompt_five_seconds_after_a_total_outage_on_gigabit_links() {
     let (report, sdk) = run_scenario(
         "none --duration-s 40 --outage-s 15 --transfers-per-s 5000 --batch-size 5 --link-mbit-s 1000",
     );
