@@ -59,7 +59,7 @@ hosts had the feed's receipts, and the chain rejected 63,262 duplicates. It took
 ## Latency
 
 The goal is at most 10 ms more p99 than ready-made batches, at 50,000 individual payments/s. The rate is sustained.
-The latency goal was missed on the shared 32-core machine, and has not been measured on an idle one.
+The latency goal was missed on the shared 32-core machine. When it was idle, p99 was 71, 88 and 91 ms, against 62.
 
 | State | Load average | p99 with the outbox, ms | Without, ms |
 |---|---|---|---|
