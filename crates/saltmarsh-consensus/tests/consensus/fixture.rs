@@ -3,6 +3,8 @@
 //! Every step checks that no two own votes conflict, that every sent vote is journaled, and that
 //! every certificate verifies. A test fails if it does not take every offense that it caused.
 
+mod application;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::mem;
@@ -10,15 +12,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_consensus::{
-    Application, Backlog, Body, BuildRequest, Coder, Config, Consensus, Counters, Dispersal,
-    Effects, FailureCause, InitialState, LeaderSelector, LeaderState, LotteryEntry, Message, Now,
-    Offense, Proposal, Recipient, Record, Status, Term, Verdict, VoteHistory, VoteMessage,
+    Body, Coder, Config, Consensus, Counters, Effects, FailureCause, InitialState, LeaderSelector,
+    LeaderState, LotteryEntry, Message, Now, Offense, Proposal, Recipient, Record, Status, Term,
+    VoteHistory, VoteMessage,
 };
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_vote, sign_vote};
 use saltmarsh_types::{
-    Block, Decode, Digest, Encode, Epoch, Header, ProtocolVersion, SignedVote, ValidatorIndex,
-    ValidatorSet, View, Vote, VoteKind,
+    Decode, Encode, Epoch, Header, ProtocolVersion, SignedVote, ValidatorIndex, ValidatorSet, View,
+    Vote, VoteKind,
 };
+
+use application::build_child_header;
+pub use application::{TestApplication, TestBlock};
 
 /// Longer than any view timeout, retransmission interval or rotation of repair requests.
 pub const LONG_DELAY: Duration = Duration::from_secs(10);
@@ -46,80 +51,6 @@ pub fn build_status(term: u64) -> Status {
         unix_s: u32::MAX,
         can_lead: true,
         ..Status::default()
-    }
-}
-
-fn build_child_header(parent: &Header, view: View, payload: &[u8]) -> Header {
-    Header {
-        view,
-        height: parent.height.next(),
-        parent: parent.compute_digest(),
-        payload_size: payload.len() as u32,
-        ..parent.clone()
-    }
-}
-
-pub struct TestBlock {
-    pub header: Header,
-    pub parent_view: View,
-    pub leader: ValidatorIndex,
-    pub dispersal: Dispersal,
-}
-
-impl TestBlock {
-    pub fn get_notarize_vote(&self) -> Vote {
-        Vote::notarize(
-            self.header.epoch,
-            self.header.view,
-            self.header.compute_digest(),
-        )
-    }
-
-    pub fn get_finalize_vote(&self) -> Vote {
-        Vote {
-            kind: VoteKind::Finalize,
-            ..self.get_notarize_vote()
-        }
-    }
-}
-
-#[derive(Default)]
-pub struct TestApplication {
-    headers: BTreeMap<Digest, Header>,
-    pub payload: Bytes,
-    pub validation_count: usize,
-    pub build_requests: Vec<BuildRequest>,
-    /// Whether `payload` counts as a full block.
-    pub is_full: bool,
-}
-
-impl Application for TestApplication {
-    fn get_backlog(&mut self, _parent: &Digest, _max_payload_bytes: usize) -> Backlog {
-        match (self.payload.is_empty(), self.is_full) {
-            (true, _) => Backlog::Empty,
-            (false, false) => Backlog::Partial,
-            (false, true) => Backlog::Full,
-        }
-    }
-
-    fn build_block(&mut self, request: BuildRequest) -> Option<Block> {
-        self.build_requests.push(request);
-        let payload = self
-            .payload
-            .slice(..self.payload.len().min(request.max_payload_bytes));
-        let mut header = build_child_header(&self.headers[&request.parent], request.view, &payload);
-        header.timestamp_ms = request.timestamp_ms;
-        Some(Block { header, payload })
-    }
-
-    fn validate_block(&mut self, block: &Block) -> Verdict {
-        self.validation_count += 1;
-        if block.payload == INVALID_PAYLOAD {
-            return Verdict::Invalid;
-        }
-        self.headers
-            .insert(block.header.compute_digest(), block.header.clone());
-        Verdict::Valid
     }
 }
 
