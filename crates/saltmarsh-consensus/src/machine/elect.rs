@@ -91,13 +91,15 @@ impl Consensus {
         {
             self.pacemaker.record_lottery_quorum(now, term);
         }
-        let entered_count = self
-            .peers
-            .list_statuses()
-            .filter(|(_, status)| status.view >= self.view())
-            .count();
-        if self.pacemaker.awaits_quorum() && entered_count + 1 >= self.config.validators.quorum() {
-            self.pacemaker.set_awaits_quorum(now, false);
+        if self.pacemaker.awaits_quorum() {
+            let entered_count = self
+                .peers
+                .list_statuses()
+                .filter(|(_, status)| status.view >= self.view())
+                .count();
+            if entered_count + 1 >= self.config.validators.quorum() {
+                self.pacemaker.set_awaits_quorum(now, false);
+            }
         }
         if self.leader().is_none() && (!self.has_lottery(term) || self.poll_lottery(term)) {
             self.plan.leadership.leader = Some(self.select_leader(term));
@@ -139,7 +141,8 @@ impl Consensus {
     /// Reveals the ticket for the next term once the current one seems to end, and no earlier.
     pub(super) fn enter_next_lottery(&mut self) {
         let next_term = self.pacemaker.term().next();
-        if self.lottery.count_entries(next_term) >= self.config.validators.quorum() {
+        let entry_count = self.lottery.count_entries(next_term);
+        if entry_count >= self.config.validators.quorum() {
             self.pacemaker
                 .record_lottery_quorum(self.clock.now(), next_term);
         }
@@ -152,8 +155,7 @@ impl Consensus {
             .and_then(|view| self.get_optimistic_block(view))
             .is_some_and(|(_, header)| self.selector.is_last_of_term(header));
         // Otherwise a faulty leader could choose whose tickets arrive in time.
-        let have_peers_entered =
-            self.lottery.count_entries(next_term) > self.config.validators.max_faulty();
+        let have_peers_entered = entry_count > self.config.validators.max_faulty();
         if has_failed || has_voted_for_last_block || have_peers_entered {
             // After a failure, every honest ticket lowers the chance of another one.
             let is_candidate = !self.is_leader() && (has_failed || !self.advertiser.is_distant());
