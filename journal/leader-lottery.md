@@ -75,6 +75,9 @@ only at twice the base timeout, so that one pause does not lower the capacity.
 | A leader that staggers finalizations might stay ahead of the nullify votes. | Reading | No finalize vote while a majority suspects; model it first |
 | Faulty validators can grind tickets for the first period after genesis or a mass restart. | Calculation | Store the echoed commitments |
 | Invalid tickets are hashed again for each forecast of the winner. | Reading | Cache the verdict |
+| Each step counts the accusing peers and the nullifiers two to four times. | Reading; cost not measured | Count once per step |
+| The backoff has three triggers, and the lottery has a special case for height 0 beside `knows_distances`. | Reading | One trigger; no special case |
+| `leader_whose_every_step_proposes_still_times_out` covers only steps of 140 ms. | The test was narrowed | |
 
 ## Cost
 
