@@ -1,5 +1,8 @@
 // Preloaded into a validator. Each fault is active while its file exists in FAULT_DIRECTORY.
 
+#include <errno.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -22,4 +25,14 @@ int fdatasync(int descriptor) {
         usleep(60000);
     }
     return syscall(SYS_fdatasync, descriptor);
+}
+
+// The result for an unprivileged process if tcp_allowed_congestion_control lacks the algorithm.
+int setsockopt(int descriptor, int level, int name, const void *value, socklen_t length) {
+    if (level == IPPROTO_TCP && name == TCP_CONGESTION &&
+        access(FAULT_DIRECTORY "/forbidden-congestion-control", F_OK) == 0) {
+        errno = EPERM;
+        return -1;
+    }
+    return syscall(SYS_setsockopt, descriptor, level, name, value, length);
 }

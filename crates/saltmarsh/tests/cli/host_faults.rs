@@ -1,4 +1,4 @@
-//! Validators whose machine suspends or whose disk is slow, as `host_faults.c` emulates it.
+//! A suspend, a slow disk and a forbidden TCP algorithm, as `host_faults.c` emulates them.
 
 use std::fs;
 use std::process::Command;
@@ -10,8 +10,8 @@ use crate::support::{Network, wait_until};
 
 const SUSPEND_DURATION_S: u64 = 8 * 3600;
 
-/// Starts four validators, of which the first `faulty_count` have the faults.
-fn start_network(faulty_count: usize) -> Network {
+/// Returns four validators, of which the first `faulty_count` have the faults.
+fn generate_network(faulty_count: usize) -> Network {
     let mut network = Network::generate(4, |_| {});
     let library = network.get_path("host_faults.so");
     let mut command = Command::new("cc");
@@ -35,6 +35,11 @@ fn start_network(faulty_count: usize) -> Network {
     for index in 0..faulty_count {
         network.cluster.set_command(index, &script_file, &[""; 0]);
     }
+    network
+}
+
+fn start_network(faulty_count: usize) -> Network {
+    let mut network = generate_network(faulty_count);
     network.start_validators();
     network
 }
@@ -109,4 +114,23 @@ fn governance_refuses_a_view_timeout_below_the_measured_latency() {
             "governance submit proposal.json approval-0.json approval-1.json approval-2.json",
         )
         .assert_result(1, "view_timeout_ms 100 is below the median");
+}
+
+#[test]
+fn forbidden_tcp_algorithm_is_logged_once_with_its_remedy() {
+    let mut network = generate_network(1);
+    fs::write(network.get_path("forbidden-congestion-control"), "").unwrap();
+    network.start_validators();
+    let read_log = || fs::read_to_string(network.generated.layout.get_log_file(0)).unwrap();
+    let count_warnings = |subject: &str| {
+        let remedy = "net.ipv4.tcp_allowed_congestion_control (see deploy/60-saltmarsh.conf)";
+        let is_warning = |line: &&str| line.contains(subject) && line.contains(remedy);
+        read_log().lines().filter(is_warning).count()
+    };
+    let restarts_slow_start =
+        fs::read("/proc/sys/net/ipv4/tcp_slow_start_after_idle").ok() != Some(b"0\n".into());
+    wait_until(|| {
+        ["peer connections", "idle API connection"].map(count_warnings)
+            == [1, restarts_slow_start.into()]
+    });
 }
