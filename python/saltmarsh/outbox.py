@@ -4,20 +4,12 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from functools import lru_cache
-from typing import TYPE_CHECKING
 from uuid import UUID
 
 from . import _native
 from .errors import OutboxError
-from .models import FilePath, PaymentReceipt, Receipt, Signer, Transfer
+from .models import FilePath, PaymentReceipt, Signer, Transfer
 from .participant import Participant
-
-if TYPE_CHECKING:
-    from ._native import _ReceiptFields
-
-# Consecutive results mostly share their batch.
-_parse_batch_id = lru_cache(maxsize=16)(UUID)
 
 
 @asynccontextmanager
@@ -34,7 +26,7 @@ async def open_outbox(
     native = await asyncio.to_thread(
         _native.Outbox, participant._native, state_directory, accept_pruned_history
     )
-    outbox = Outbox(native, participant.id)
+    outbox = Outbox(native)
     try:
         yield outbox
     finally:
@@ -47,9 +39,8 @@ class Outbox:
     resumed_payments: list[tuple[Transfer, asyncio.Future[PaymentReceipt]]]
     """The payments that an earlier process left unfinished, each with its future result."""
 
-    def __init__(self, native: _native.Outbox, participant_id: int) -> None:
+    def __init__(self, native: _native.Outbox) -> None:
         self._native = native
-        self._participant_id = participant_id
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         self.resumed_payments = [
@@ -80,32 +71,24 @@ class Outbox:
 
     async def find_payment(self, reference: UUID | str) -> PaymentReceipt | None:
         """Return the settled payment of `reference`, or else its latest rejection. Pay nothing."""
-        fields = await asyncio.to_thread(self._native.find_payment, reference)
-        return None if fields is None else self._build_receipt(fields)
+        return await asyncio.to_thread(self._native.find_payment, reference)
 
     async def rotate_key(self, new_key: FilePath | Signer) -> None:
         """Replace the participant's key, and sign the unfinished payments with the new one."""
         await asyncio.to_thread(self._native.rotate_key, new_key)
 
-    def _build_receipt(self, fields: "_ReceiptFields") -> PaymentReceipt:
-        payment, is_repeated, outcome, batch_id, index, height, timestamp_ms = fields
-        payer, payee, amount, reference = payment
-        receipt = Receipt(
-            outcome, self._participant_id, _parse_batch_id(batch_id), index, height, timestamp_ms
-        )
-        return PaymentReceipt(
-            Transfer(payer, payee, amount, UUID(int=reference)), receipt, is_repeated
-        )
-
-    def _complete_futures(self) -> None:
-        for request_id, result in self._native.take_results():
+    def _complete_futures(self) -> int:
+        """Deliver some of the available results, and return their number."""
+        results = self._native.take_results()
+        for request_id, result in results:
             future = self._futures.pop(request_id)
             if future.cancelled():
                 continue
             if isinstance(result, tuple):
-                future.set_result(self._build_receipt(result))
+                future.set_result(result)
             else:
                 future.set_exception(result)
+        return len(results)
 
     async def _close(self) -> None:
         self._is_closed = True
@@ -113,7 +96,8 @@ class Outbox:
             await asyncio.to_thread(self._native.close)
         finally:
             self._loop.remove_reader(self._native.fileno())
-            self._complete_futures()
+            while self._complete_futures():
+                pass
             for future in self._futures.values():
                 if not future.cancelled():
                     message = "the outbox was closed before the payment was final"

@@ -117,7 +117,7 @@ pub fn convert_entries<'py>(
 }
 
 /// Creates `uuid.UUID` objects as unpickling does, because their constructor takes a microsecond.
-fn build_uuid_factory<'py>(
+pub fn build_uuid_factory<'py>(
     py: Python<'py>,
 ) -> PyResult<impl Fn(&[u8; 16]) -> PyResult<Bound<'py, PyAny>>> {
     let (module, object) = (py.import("uuid")?, py.get_type::<PyAny>());

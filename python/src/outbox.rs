@@ -1,6 +1,7 @@
 //! The outbox for an event loop. Payments run on the runtime's worker, which never takes the GIL: it
 //! queues their results and makes a socket readable.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -8,22 +9,26 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 use saltmarsh_client::outbox::{OutboxOptions, Payment, PaymentReceipt, PaymentResult};
 
 use crate::convert::{extract_payment, extract_reference};
 use crate::error::IntoException;
 use crate::executor::Executor;
+use crate::feed::build_uuid_factory;
 use crate::keys::extract_signer;
 use crate::participant::Participant;
 
+/// A block finalizes hundreds of payments at once. The callers that have waited longest resume after
+/// this many conversions, instead of after all of them.
+const MAX_RESULTS_PER_CALLBACK: usize = 32;
+
 /// The payer, payee, amount and reference.
 type PaymentFields = (u32, u32, u64, u128);
-/// The payment, `is_repeated`, outcome, batch ID, index, height and timestamp.
-type ReceiptFields = (PaymentFields, bool, String, String, u16, u64, u64);
 
 #[derive(IntoPyObject)]
-enum ResultFields {
-    Final(ReceiptFields),
+enum ResultObject<'py> {
+    Final(Bound<'py, PyAny>),
     Failed(PyErr),
 }
 
@@ -36,23 +41,37 @@ fn convert_payment(payment: Payment) -> PaymentFields {
     )
 }
 
-fn convert_receipt(paid: PaymentReceipt) -> ReceiptFields {
-    let receipt = paid.receipt;
-    (
-        convert_payment(paid.payment),
-        paid.is_repeated,
-        receipt.outcome.to_string(),
-        receipt.batch_key.id.to_string(),
-        receipt.index,
-        receipt.cursor.height.0,
-        receipt.timestamp_ms,
-    )
+/// Creates `saltmarsh.PaymentReceipt` objects as `NamedTuple._make` does, without running Python code.
+fn build_receipt_factory<'py>(
+    py: Python<'py>,
+) -> PyResult<impl Fn(PaymentReceipt) -> PyResult<Bound<'py, PyAny>>> {
+    let (models, create_uuid) = (py.import("saltmarsh.models")?, build_uuid_factory(py)?);
+    let create_tuple = py.get_type::<PyTuple>().getattr("__new__")?;
+    let transfer_class = models.getattr("Transfer")?;
+    let receipt_class = models.getattr("Receipt")?;
+    let result_class = models.getattr("PaymentReceipt")?;
+    Ok(move |paid: PaymentReceipt| {
+        let (payment, receipt) = (paid.payment, paid.receipt);
+        let reference = create_uuid(payment.reference.0.as_bytes())?;
+        let transfer_fields = (payment.payer.0, payment.payee.0, payment.amount, reference);
+        let receipt_fields = (
+            receipt.outcome.to_string(),
+            receipt.batch_key.participant.0,
+            create_uuid(receipt.batch_key.id.as_bytes())?,
+            receipt.index,
+            receipt.cursor.height.0,
+            receipt.timestamp_ms,
+        );
+        let transfer = create_tuple.call1((&transfer_class, transfer_fields))?;
+        let receipt = create_tuple.call1((&receipt_class, receipt_fields))?;
+        create_tuple.call1((&result_class, (transfer, receipt, paid.is_repeated)))
+    })
 }
 
 /// Invariant: `reader` is readable whenever `results` is not empty.
 struct ResultQueue {
-    /// Each result with the ID of its request.
-    results: Mutex<Vec<(u64, PaymentResult)>>,
+    /// By request ID, which ascends with time.
+    results: Mutex<BTreeMap<u64, PaymentResult>>,
     reader: UnixStream,
     writer: UnixStream,
 }
@@ -65,15 +84,16 @@ impl ResultQueue {
                 .write_all(&[0])
                 .expect("the socket is open and empty");
         }
-        results.push((request_id, result));
+        results.insert(request_id, result);
     }
 
     fn take_results(&self) -> std::io::Result<Vec<(u64, PaymentResult)>> {
         let mut results = self.results.lock().expect("no holder panics");
-        if !results.is_empty() {
+        if (1..=MAX_RESULTS_PER_CALLBACK).contains(&results.len()) {
             (&self.reader).read_exact(&mut [0])?;
         }
-        Ok(std::mem::take(&mut results))
+        let oldest_first = std::iter::from_fn(|| results.pop_first());
+        Ok(oldest_first.take(MAX_RESULTS_PER_CALLBACK).collect())
     }
 }
 
@@ -156,29 +176,26 @@ impl Outbox {
             .collect()
     }
 
-    fn take_results(&self) -> PyResult<Vec<(u64, ResultFields)>> {
+    fn take_results<'py>(&self, py: Python<'py>) -> PyResult<Vec<(u64, ResultObject<'py>)>> {
+        let create_receipt = build_receipt_factory(py)?;
         let convert_result = |(request_id, result): (u64, PaymentResult)| match result {
-            Ok(paid) => (request_id, ResultFields::Final(convert_receipt(paid))),
-            Err(error) => (request_id, ResultFields::Failed(error.into_exception())),
+            Ok(paid) => Ok((request_id, ResultObject::Final(create_receipt(paid)?))),
+            Err(error) => Ok((request_id, ResultObject::Failed(error.into_exception()))),
         };
-        Ok(self
-            .queue
-            .take_results()?
-            .into_iter()
-            .map(convert_result)
-            .collect())
+        let results = self.queue.take_results()?;
+        results.into_iter().map(convert_result).collect()
     }
 
-    fn find_payment(
+    fn find_payment<'py>(
         &self,
-        py: Python<'_>,
+        py: Python<'py>,
         reference: &Bound<'_, PyAny>,
-    ) -> PyResult<Option<ReceiptFields>> {
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
         let references = [extract_reference(reference, "reference")?];
         let receipts = self
             .executor
             .block_on(py, self.inner.find_payments(&references))?;
-        Ok(receipts[0].map(convert_receipt))
+        receipts[0].map(build_receipt_factory(py)?).transpose()
     }
 
     fn rotate_key(&self, py: Python<'_>, new_key: &Bound<'_, PyAny>) -> PyResult<()> {

@@ -75,7 +75,7 @@ pub struct Outbox(Arc<Handle>);
 
 struct Handle {
     sender: Arc<Sender>,
-    tasks: [AbortHandle; 2],
+    tasks: [AbortHandle; 3],
     resumed_payments: Mutex<Vec<(Payment, PendingPayment)>>,
 }
 
@@ -139,7 +139,10 @@ impl Outbox {
             pending,
             executed_height: watch::Sender::new(Height(0)),
         });
+        let timer_sender = sender.clone();
         let tasks = [
+            tokio::spawn(async move { timer_sender.pending.close_due_groups().await })
+                .abort_handle(),
             tokio::spawn(sender.clone().dispatch_groups(groups)).abort_handle(),
             tokio::spawn(sender.clone().maintain_history()).abort_handle(),
         ];

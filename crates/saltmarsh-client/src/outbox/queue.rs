@@ -7,7 +7,6 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::mpsc;
-use std::time::Duration;
 
 use rusqlite::{Connection, TransactionBehavior, params};
 use saltmarsh_types::codec::write_list;
@@ -21,12 +20,10 @@ const SCHEMA: &str = "
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     CREATE TABLE IF NOT EXISTS queue (id INTEGER PRIMARY KEY, data BLOB NOT NULL) STRICT;";
-/// How long a change waits for others to share its sync.
-const COMMIT_DELAY: Duration = Duration::from_millis(2);
 /// A row's slot is its ID shifted by this many bits.
 const SLOT_SHIFT: u32 = 48;
 
-/// The payments of one call, which stay stored until all of them have a result.
+/// The payments of one group, which stay stored until all of them have a result.
 pub(super) struct QueueRow {
     pub id: i64,
     /// A rejection above this height is a result of these payments, and not of earlier ones.
@@ -34,7 +31,7 @@ pub(super) struct QueueRow {
     pub payments: Vec<Payment>,
 }
 
-type Completion = oneshot::Sender<Result<(), OutboxError>>;
+pub(super) type Completion = oneshot::Sender<Result<(), OutboxError>>;
 
 enum Command {
     Insert {
@@ -78,23 +75,26 @@ impl Queue {
         Ok((Self { commands, next_id }, rows))
     }
 
-    /// Returns the ID of the new row, and a receiver that completes when the row is durable.
+    pub fn allocate_row_id(&self) -> i64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// `completion` gets the result once the row is durable.
     pub fn insert_row(
         &self,
+        id: i64,
         enqueued_height: Height,
         payments: &[Payment],
-    ) -> (i64, oneshot::Receiver<Result<(), OutboxError>>) {
-        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        completion: Completion,
+    ) {
         let mut data = enqueued_height.to_bytes();
         write_list(&mut data, payments);
-        let (completion, receiver) = oneshot::channel();
         // After `close`, the dropped completion reports the failure.
         let _ = self.commands.send(Command::Insert {
             id,
             data,
             completion,
         });
-        (id, receiver)
     }
 
     /// A row that outlives its results is harmless, because the chain has them.
@@ -169,7 +169,6 @@ fn run_writer(mut database: Database, slot_lock: File, receiver: &mpsc::Receiver
     while closure.is_none()
         && let Ok(first) = receiver.recv()
     {
-        std::thread::sleep(COMMIT_DELAY);
         let commands: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
         let result = database.run_transaction(TransactionBehavior::Immediate, |connection| {
             let mut deletion = connection.prepare_cached("DELETE FROM queue WHERE id = ?1")?;

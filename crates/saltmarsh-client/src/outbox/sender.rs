@@ -20,8 +20,6 @@ use super::sequence::{Sequence, find_guard_start};
 use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt};
 use crate::{Client, Participant, SubmitError, TransferReceipt};
 
-/// How long a payment waits for others to share its batch.
-const BATCH_DELAY: Duration = Duration::from_millis(2);
 /// Ten full blocks, which is below the backlog at which validators refuse a participant.
 const MAX_PAYMENTS_IN_FLIGHT: usize = 40_000;
 const MAX_BATCHES_IN_FLIGHT: usize = 400;
@@ -67,9 +65,8 @@ impl Sender {
             else {
                 return;
             };
-            let deadline = Instant::now() + BATCH_DELAY;
             while instructions.len() < max_count
-                && let Ok(Some(group)) = timeout_at(deadline, groups.recv()).await
+                && let Ok(group) = groups.try_recv()
             {
                 if instructions.len() + group.len() > max_count {
                     next_group = Some(group);
@@ -395,9 +392,11 @@ impl BatchJob {
         // The callers do not wait for the history: the chain rejects a repetition that precedes it.
         let report_results = async {
             executed_height.send_modify(|height| *height = execution.height.max(*height));
-            for result in results {
-                pending.finish_payment(result.payment.reference, Ok(result));
-            }
+            pending.finish_payments(
+                results
+                    .iter()
+                    .map(|result| (result.payment.reference, Ok(*result))),
+            );
         };
         tokio::join!(insertion, report_results).0?;
         let mut outcomes = execution.outcomes.iter();
