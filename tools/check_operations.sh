@@ -85,7 +85,7 @@ create_network() {
     local index address
     generate_certificate -subj /CN=test-ca -addext basicConstraints=critical,CA:TRUE -keyout ca.key -out ca.pem
     openssl rand -hex 32 | tr -d '\n' > operator.token
-    saltmarsh key generate --output authority.key
+    for index in 0 1 2; do saltmarsh key generate --output authority-$index.key; done
     saltmarsh key generate --output participant.key
     printf 'genesis_file = "genesis.json"\nca_file = "ca.pem"\nparticipant = 0\nkey_file = "participant.key"\n' > client.toml
     for index in 0 1 2 3; do
@@ -111,7 +111,7 @@ network_name = "example"
 timestamp = 2026-01-01T00:00:00Z
 currency = "EUR"
 currency_scale = 2
-authority_public_key_file = "authority.key.pub"
+authority = { threshold = 2, public_key_files = ["authority-0.key.pub", "authority-1.key.pub", "authority-2.key.pub"] }
 parameters = { block_interval_ms = 100, checkpoint_interval_blocks = 16, checkpoint_delay_blocks = 4 }
 
 [[participants]]

@@ -528,6 +528,22 @@ def build_validator_set(
     return ValidatorSet(digest, network_id, epoch, protocol, scheme, members)
 
 
+def read_key_text(reader: Reader) -> str:
+    scheme, key = reader.read_public_key()
+    return f"{scheme.name}:{key.hex()}"
+
+
+def read_authority(reader: Reader) -> JsonObject:
+    """Decode an `Authority` and require that it is valid."""
+    if reader.read_integer(1) != 0:
+        reader.offset -= 1  # The byte is the scheme of a single key.
+        return {"threshold": 1, "keys": [read_key_text(reader)]}
+    threshold, keys = reader.read_integer(1), reader.read_list(read_key_text, 32)
+    require(len(set(keys)) == len(keys) > 1, "the authority's list needs several distinct keys")
+    require(1 <= threshold <= len(keys), f"threshold {threshold} is outside 1..={len(keys)}")
+    return {"threshold": threshold, "keys": keys}
+
+
 def read_genesis(reader: Reader) -> ValidatorSet:
     """Decode a `Genesis`, require that it is valid, and return the set of epoch 0."""
     start = reader.offset
@@ -540,7 +556,10 @@ def read_genesis(reader: Reader) -> ValidatorSet:
         protocol = Protocol(parameters=read_parameters(reader, VERSION_1_PARAMETERS))
     else:
         protocol = read_protocol(reader)
-    reader.read_public_key()  # authority_key
+    require(
+        len(read_authority(reader)["keys"]) == 1 or protocol.version >= 3,
+        "an authority of several keys needs protocol version 3",
+    )
     scheme = reader.read_scheme()
     members = reader.read_list(read_validator, MAX_VALIDATOR_COUNT)
     participant_count = reader.read_varint(100_000)
@@ -587,7 +606,7 @@ def build_validator_set_schema(*, is_version_1: bool) -> JsonObject:
     }
 
 
-def build_genesis_schema(*, is_version_1: bool) -> JsonObject:
+def build_genesis_schema(*, is_version_1: bool, has_key_list: bool) -> JsonObject:
     return {
         "version": "u8",
         "network_name": "string",
@@ -596,7 +615,7 @@ def build_genesis_schema(*, is_version_1: bool) -> JsonObject:
         "currency_scale": "u8",
         **({} if is_version_1 else {"protocol_version": "u16"}),
         "parameters": dict.fromkeys(VERSION_1_PARAMETERS if is_version_1 else PARAMETERS, "u64"),
-        "authority_key": "public_key",
+        **({"authority": "authority"} if has_key_list else {"authority_key": "public_key"}),
         "scheme": "scheme",
         "validators": [VALIDATOR_SCHEMA],
         "participants": [{"name": "string", "public_key": "public_key"}],
@@ -639,6 +658,8 @@ def encode_json_string(text: str, type_name: str, path: str) -> bytes:
 
 def encode_json(value: Any, schema: Any, path: str) -> bytes:
     """Return the binary encoding of the JSON `value` at `path`, which must match `schema`."""
+    if schema == "authority":
+        return b"\0" + encode_json(value, {"threshold": "u8", "keys": ["public_key"]}, path)
     if isinstance(schema, dict):
         require(isinstance(value, dict), f"{path} is not an object")
         wrong_keys = sorted(value.keys() ^ schema.keys())
@@ -697,7 +718,9 @@ def parse_validators_json(data: bytes) -> ValidatorSet:
 def parse_genesis_json(data: bytes) -> ValidatorSet:
     document = parse_json_object(data)
     stated_network_id = document.pop("network_id", None)
-    schema = build_genesis_schema(is_version_1=document.get("version") == 1)
+    schema = build_genesis_schema(
+        is_version_1=document.get("version") == 1, has_key_list="authority" in document
+    )
     insert_default_parameters(document, schema["parameters"])
     validator_set = read_genesis(Reader(encode_json(document, schema, "genesis")))
     check_stated_digest(stated_network_id, validator_set.network_id, "network_id")
@@ -719,6 +742,8 @@ OUTCOMES = (
     "stale_guard",
     "guard_mismatch",
     "guard_required",
+    "participant_suspended",
+    "suspension_mismatch",
 )
 
 
@@ -806,9 +831,22 @@ def read_transfer(reader: Reader) -> Transfer:
     return Transfer(reader.get_bytes_since(start), fields)
 
 
+# The kinds of operation whose first field is `participant`.
+PARTICIPANT_OPERATIONS = {
+    0: "register_participant",
+    1: "rotate_key",
+    4: "rotate_key",
+    7: "set_offline_key",
+    8: "suspend_participant",
+    9: "resume_participant",
+}
+
+
 def read_operation(reader: Reader) -> JsonObject:
     """Decode an `Operation` into its fields as they are reported."""
-    kind = reader.read_kind("operation kind", 6)
+    kind = reader.read_kind("operation kind", 10)
+    if kind == 6:
+        return {"kind": "set_authority", **read_authority(reader)}
     if kind == 5:
         is_required = reader.read_kind("is_guard_required", 2) == 1
         return {"kind": "set_guard_policy", "is_guard_required": is_required}
@@ -817,13 +855,17 @@ def read_operation(reader: Reader) -> JsonObject:
     if kind == 2:
         names = ("owner", "first_account", "account_count")
         return {"kind": "open_accounts", **{name: reader.read_integer(4) for name in names}}
-    operation: JsonObject = {"kind": "rotate_key", "participant": reader.read_integer(4)}
+    operation: JsonObject = {"kind": PARTICIPANT_OPERATIONS[kind]}
+    operation["participant"] = reader.read_integer(4)
     if kind == 0:
-        operation |= {"kind": "register_participant", "name": reader.read_string()}
-    scheme, key = reader.read_public_key()
+        operation["name"] = reader.read_string()
+    if kind == 9:
+        operation["suspension_height"] = reader.read_integer(8)
+    elif kind != 8:
+        operation["public_key"] = read_key_text(reader)
     if kind == 4:
         reader.read_bytes(2420)  # possession_proof
-    return operation | {"public_key": f"{scheme.name}:{key.hex()}"}
+    return operation
 
 
 # Sections 4 and 5: headers and finalizations

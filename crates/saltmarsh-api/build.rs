@@ -10,6 +10,7 @@ fn main() {
         ("AccountId", "AccountIdSchema"),
         ("ParticipantId", "ParticipantIdSchema"),
         ("ValidatorId", "u32"),
+        ("Authority", "AuthoritySchema"),
         ("BatchId", "BatchIdSchema"),
         ("Bytes", "HexBytesSchema"),
         ("Cursor", "CursorSchema"),

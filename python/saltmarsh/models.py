@@ -24,6 +24,8 @@ Outcome: TypeAlias = Literal[
     "stale_guard",
     "guard_mismatch",
     "guard_required",
+    "participant_suspended",
+    "suspension_mismatch",
 ]
 
 

@@ -30,7 +30,7 @@ def load_vectors(prefix):
 
 VECTORS = [
     vector
-    for prefix in ("", "version-2/", "version-3/", "falcon-1024/")
+    for prefix in ("", "version-2/", "version-3/", "falcon-1024/", "authority/")
     for vector in load_vectors(prefix)
 ]
 

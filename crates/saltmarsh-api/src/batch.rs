@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
-    AccountId, Batch, BatchContent, BatchId, BatchKey, DecodeError, Digest, ExecutedBatch, Guard,
-    Header, Height, Operation, Outcome, ParticipantId, Reference, Transfer, json,
+    AccountId, Authority, Authorization, Batch, BatchContent, BatchId, BatchKey, Decode,
+    DecodeError, Digest, Encode, ExecutedBatch, Guard, Header, Height, Operation, Outcome,
+    ParticipantId, Reference, Transfer, json,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,22 @@ pub enum OperationJson {
     SetGuardPolicy {
         is_guard_required: bool,
     },
+    SetAuthority {
+        authority: Authority,
+    },
+    SetOfflineKey {
+        participant: ParticipantId,
+        #[serde(with = "json::public_key")]
+        public_key: PublicKey,
+    },
+    SuspendParticipant {
+        participant: ParticipantId,
+    },
+    ResumeParticipant {
+        participant: ParticipantId,
+        /// The height of the participant's latest suspension.
+        suspension_height: Height,
+    },
 }
 
 impl From<Operation> for OperationJson {
@@ -121,6 +138,24 @@ impl From<Operation> for OperationJson {
                 account_count,
             },
             Operation::ChangeValidators(change) => Self::ChangeValidators { change },
+            Operation::SetOfflineKey {
+                participant,
+                public_key,
+            } => Self::SetOfflineKey {
+                participant,
+                public_key,
+            },
+            Operation::SuspendParticipant { participant } => {
+                Self::SuspendParticipant { participant }
+            }
+            Operation::ResumeParticipant {
+                participant,
+                suspension_height,
+            } => Self::ResumeParticipant {
+                participant,
+                suspension_height,
+            },
+            Operation::SetAuthority(authority) => Self::SetAuthority { authority },
             Operation::SetGuardPolicy { is_guard_required } => {
                 Self::SetGuardPolicy { is_guard_required }
             }
@@ -159,6 +194,24 @@ impl From<OperationJson> for Operation {
                 account_count,
             },
             OperationJson::ChangeValidators { change } => Self::ChangeValidators(change),
+            OperationJson::SetOfflineKey {
+                participant,
+                public_key,
+            } => Self::SetOfflineKey {
+                participant,
+                public_key,
+            },
+            OperationJson::SuspendParticipant { participant } => {
+                Self::SuspendParticipant { participant }
+            }
+            OperationJson::ResumeParticipant {
+                participant,
+                suspension_height,
+            } => Self::ResumeParticipant {
+                participant,
+                suspension_height,
+            },
+            OperationJson::SetAuthority { authority } => Self::SetAuthority(authority),
             OperationJson::SetGuardPolicy { is_guard_required } => {
                 Self::SetGuardPolicy { is_guard_required }
             }
@@ -183,6 +236,15 @@ pub struct GuardJson {
 pub struct BatchJson {
     pub participant: ParticipantId,
     pub batch_id: BatchId,
+    /// The encoded `Authorization` of `docs/proof-format.md`, in hexadecimal: the approvals that
+    /// replace the signature of the authority.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        with = "json::optional_hex_bytes"
+    )]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub authorization: Option<Bytes>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guard: Option<GuardJson>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -190,7 +252,7 @@ pub struct BatchJson {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operation: Option<OperationJson>,
     /// The signature of the 72 bytes `"SM1:BTCH" || network_id || SHA-256("SM1:BODY" || body)`,
-    /// with the participant's key. It is empty for governance.
+    /// with the participant's key. It is empty for governance, and with `authorization`.
     ///
     /// The body of transfers is `participant` (4 bytes, big-endian), `batch_id` (16 bytes), a zero
     /// byte, the transfer count, and each transfer: `payer`, `payee`, `amount`, and either a zero
@@ -213,6 +275,7 @@ impl From<&Batch> for BatchJson {
         Self {
             participant: batch.key().participant,
             batch_id: batch.key().id,
+            authorization: batch.authorization().map(|value| value.to_bytes().into()),
             guard: batch.content().guard().map(|guard| GuardJson {
                 height: guard.height,
                 reference_count: guard.reference_count,
@@ -257,7 +320,11 @@ impl TryFrom<BatchJson> for Batch {
             id: json.batch_id,
             participant: json.participant,
         };
-        Self::assemble(key, &content, |_| json.signature)
+        let authorization = json
+            .authorization
+            .map(Authorization::from_bytes)
+            .transpose()?;
+        Self::from_parts(key, authorization.as_ref(), &content, &json.signature)
     }
 }
 

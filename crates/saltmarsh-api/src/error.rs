@@ -18,6 +18,10 @@ pub enum ErrorCode {
     /// The time in the batch ID is too far ahead of the validator's clock.
     BatchNotYetValid,
     InvalidValidatorChange,
+    /// A batch of the authority lacks valid approvals, or its proposal has executed or expired.
+    InvalidAuthorization,
+    /// The batch's signer is suspended.
+    ParticipantSuspended,
     Unauthenticated,
     /// The access token does not permit this request.
     Forbidden,
@@ -78,7 +82,9 @@ impl ErrorCode {
             Self::InvalidSignature
             | Self::UnknownSigner
             | Self::BatchNotYetValid
-            | Self::InvalidValidatorChange => 422,
+            | Self::InvalidValidatorChange
+            | Self::InvalidAuthorization
+            | Self::ParticipantSuspended => 422,
             Self::RateLimited => 429,
             Self::Internal | Self::Unrecognized => 500,
             Self::Overloaded

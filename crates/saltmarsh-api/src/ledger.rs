@@ -1,7 +1,7 @@
 //! Ledger state. Each response describes the state after exactly block `finalized_height`.
 
 use saltmarsh_crypto::PublicKey;
-use saltmarsh_types::{AccountId, Height, ParticipantId, json};
+use saltmarsh_types::{AccountId, BatchId, Digest, Height, ParticipantId, json};
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "openapi")]
@@ -61,7 +61,43 @@ pub struct ParticipantResponse {
     pub name: String,
     #[serde(with = "json::public_key")]
     pub public_key: PublicKey,
+    /// The key with which the participant can suspend itself.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        with = "json::optional_public_key"
+    )]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub offline_key: Option<PublicKey>,
+    /// The height of the latest suspension. Present only while the participant is suspended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub suspension_height: Option<Height>,
     pub accounts: Vec<AccountRangeJson>,
+    pub finalized_height: Height,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
+pub struct AuthorityQuery {
+    /// The proposal whose batch to look up.
+    pub proposal_digest: Option<Digest>,
+    pub min_height: Option<Height>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AuthorityResponse {
+    /// The number of keys that must approve a proposal.
+    pub threshold: u8,
+    #[serde(with = "json::public_keys")]
+    pub keys: Vec<PublicKey>,
+    /// Only proposals that state this number are valid.
+    pub authority_revision: u64,
+    /// The batch that executed `proposal_digest`. Its absence is conclusive only for an unexpired
+    /// proposal of the current revision.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proposal_batch_id: Option<BatchId>,
     pub finalized_height: Height,
 }
 

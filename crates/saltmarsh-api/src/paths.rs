@@ -22,6 +22,8 @@ pub const OWNERS: &str = "/v1/owners";
 pub const PARTICIPANT: &str = "/v1/participants/{participant}";
 /// Returns `ReferenceLogResponse`.
 pub const REFERENCE_LOG: &str = "/v1/participants/{participant}/references";
+/// `AuthorityQuery`; returns `AuthorityResponse`.
+pub const AUTHORITY: &str = "/v1/authority";
 /// Returns `SupplyResponse`.
 pub const SUPPLY: &str = "/v1/supply";
 /// `BlockQuery`; returns `BlockResponse` or an encoded `ExecutedBlock`. `height` is a

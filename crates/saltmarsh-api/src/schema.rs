@@ -50,7 +50,8 @@ define_schemas! {
         700,
     );
     ParticipantIdSchema = build_number(
-        "A participant number. 4294967295 is the authority, and 4294967294 is governance.",
+        "A participant number. 4294967295 is the authority, 4294967294 is governance, and \
+         2147483648 + N is the offline key of participant N.",
         3,
     );
     AmountSchema = build_string(
@@ -80,6 +81,15 @@ define_schemas! {
         "^[a-zA-Z0-9-]+:[0-9a-fA-F]+$",
         "falcon-512:09a1",
     );
+    AuthoritySchema = json!({
+        "type": "object",
+        "description": "Distinct keys, of which `threshold` act as the authority.",
+        "required": ["threshold", "keys"],
+        "properties": {
+            "threshold": {"type": "integer", "format": "int32", "minimum": 1},
+            "keys": {"type": "array", "items": {"$ref": "#/components/schemas/PublicKey"}},
+        },
+    });
     OutcomeSchema = json!({
         "type": "string",
         "description": "Only `settled` takes effect. Every other outcome is a final rejection.",

@@ -9,7 +9,7 @@ use saltmarsh_api::files::{ClientFile, FileError};
 use saltmarsh_api::{Cursor, Execution, SupplyResponse};
 use saltmarsh_crypto::{PublicKey, Signature};
 use saltmarsh_types::{
-    AccountId, Batch, BatchContent, BatchId, BatchKey, Operation, Outcome, ParticipantId,
+    AccountId, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome, ParticipantId,
     Reference, Transfer, build_possession_message,
 };
 
@@ -297,6 +297,44 @@ impl Participant {
     ) -> Result<TransferReceipt, SubmitError> {
         self.send_operation(Operation::SetGuardPolicy { is_guard_required })
             .await
+    }
+
+    /// Sets the key with which `participant` can suspend itself. A participant may set its own first
+    /// one; only the authority may replace it.
+    pub async fn set_offline_key(
+        &self,
+        participant: ParticipantId,
+        public_key: &PublicKey,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::SetOfflineKey {
+            participant,
+            public_key: public_key.clone(),
+        })
+        .await
+    }
+
+    /// Suspends `participant` from the next block. This signer must be the authority, or
+    /// `participant.get_offline_signer()` with the offline key.
+    pub async fn suspend_participant(
+        &self,
+        participant: ParticipantId,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::SuspendParticipant { participant })
+            .await
+    }
+
+    /// Ends the suspension of `participant`, if its latest one was at `suspension_height`. Only the
+    /// authority may do this.
+    pub async fn resume_participant(
+        &self,
+        participant: ParticipantId,
+        suspension_height: Height,
+    ) -> Result<TransferReceipt, SubmitError> {
+        self.send_operation(Operation::ResumeParticipant {
+            participant,
+            suspension_height,
+        })
+        .await
     }
 
     async fn send_numbered_operation<Number>(

@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use saltmarsh_api::{
-    AccountResponse, BINARY_CONTENT_TYPE, BatchQuery, BatchResponse, BlockFormat, BlockQuery,
-    BlockResponse, BlockSelector, EvidenceResponse, HeadersQuery, HeadersResponse,
-    IdentityResponse, MAX_WAIT_MS, NetworkResponse, ParticipantResponse, ParticipationResponse,
-    ReadQuery, RecentBlocksResponse, ReferenceLogResponse, StatusResponse, SubmitQuery,
-    SupplyResponse, paths,
+    AccountResponse, AuthorityQuery, AuthorityResponse, BINARY_CONTENT_TYPE, BatchQuery,
+    BatchResponse, BlockFormat, BlockQuery, BlockResponse, BlockSelector, EvidenceResponse,
+    HeadersQuery, HeadersResponse, IdentityResponse, MAX_WAIT_MS, NetworkResponse,
+    ParticipantResponse, ParticipationResponse, ReadQuery, RecentBlocksResponse,
+    ReferenceLogResponse, StatusResponse, SubmitQuery, SupplyResponse, paths,
 };
 use saltmarsh_types::{
-    AccountId, Batch, BatchKey, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
+    AccountId, Batch, BatchKey, Digest, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
 };
 use serde::de::DeserializeOwned;
 
@@ -68,6 +68,20 @@ impl Client {
     ) -> Result<ReferenceLogResponse, ClientError> {
         let request = Request::new(paths::REFERENCE_LOG, &[&signer], self.build_read_query());
         self.read_json(request, |body: &ReferenceLogResponse| body.finalized_height)
+            .await
+    }
+
+    /// Returns the authority, and the batch that executed the proposal with `proposal_digest`.
+    pub async fn get_authority(
+        &self,
+        proposal_digest: Option<Digest>,
+    ) -> Result<AuthorityResponse, ClientError> {
+        let query = AuthorityQuery {
+            proposal_digest,
+            min_height: self.get_read_height(),
+        };
+        let request = Request::new(paths::AUTHORITY, &[], query);
+        self.read_json(request, |body: &AuthorityResponse| body.finalized_height)
             .await
     }
 

@@ -303,7 +303,7 @@ fn build_genesis(
         currency_scale: spec.currency_scale,
         protocol_version: spec.protocol_version,
         parameters: spec.parameters,
-        authority_key: authority_key.public_key().clone(),
+        authority: authority_key.public_key().clone().into(),
         scheme: spec.scheme,
         validators: validators.collect(),
         participants,

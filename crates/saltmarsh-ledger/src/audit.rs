@@ -2,7 +2,7 @@
 
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
 
-use crate::admission::{is_governance, verify_possession_proof};
+use crate::admission::{resolve_signing_key, verify_possession_proof};
 use crate::builder::{complete_header, start_header};
 use crate::ledger::compare_headers;
 use crate::{BatchError, FinalizedState, InvalidBlock};
@@ -35,7 +35,7 @@ impl FinalizedState {
             next_validator_set,
         );
         compare_headers(header, &expected)?;
-        for batch in batches.iter().filter(|batch| !is_governance(batch)) {
+        for batch in batches {
             let key = batch.key();
             self.verify_signature(batch)
                 .map_err(|cause| InvalidBlock::InvalidBatch { key, cause })?;
@@ -43,13 +43,15 @@ impl FinalizedState {
         Ok(())
     }
 
+    /// Verifies the signature of `batch`, or the authority's approvals, with this state's keys.
+    ///
     /// Uses the signature library's verifier, so an audit does not depend on the batched verifier
     /// with which validators accepted the block.
-    fn verify_signature(&self, batch: &Batch) -> Result<(), BatchError> {
+    pub fn verify_signature(&self, batch: &Batch) -> Result<(), BatchError> {
         let signer = batch.key().participant;
-        let public_key = self
-            .get_public_key(signer)
-            .ok_or(BatchError::UnknownParticipant(signer))?;
+        let Some(public_key) = resolve_signing_key(&self.state, batch)? else {
+            return Ok(());
+        };
         let message = batch.get_signing_message(self.genesis.network_id());
         if !public_key.verify(&message, batch.signature()) {
             return Err(BatchError::InvalidSignature(signer));

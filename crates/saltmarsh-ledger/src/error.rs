@@ -1,8 +1,8 @@
 //! The reasons for which batches, blocks and snapshots are rejected.
 
 use saltmarsh_types::{
-    AccountId, BatchKey, DecodeError, Digest, GovernanceError, Height, NetworkId, ParticipantId,
-    ProtocolVersion, UnsupportedProtocol, View,
+    AccountId, AuthorityError, BatchKey, DecodeError, Digest, GovernanceError, Height, NetworkId,
+    ParticipantId, ProtocolVersion, UnsupportedProtocol, View,
 };
 
 /// The reason why a batch cannot be part of a block.
@@ -43,6 +43,13 @@ pub enum BatchError {
     ProtocolTooOld(ProtocolVersion),
     #[error("the operation opens accounts beyond max_accounts {0}")]
     TooManyAccounts(u64),
+    #[error("the offline key of participant {0} can sign only that participant's suspension")]
+    OfflineKeyMisused(ParticipantId),
+    /// Only a client's submission is refused for this reason. In a block, the batch is valid.
+    #[error("participant {0} is suspended")]
+    ParticipantSuspended(ParticipantId),
+    #[error(transparent)]
+    InvalidAuthorization(#[from] AuthorityError),
     #[error("the validator set change does not apply: {0}")]
     InvalidValidatorChange(#[from] GovernanceError),
 }

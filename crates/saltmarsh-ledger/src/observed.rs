@@ -27,7 +27,8 @@ impl ObservedBlock {
     }
 
     /// Whether the block's chain lacks `verified`, although it was valid in the block, or would have
-    /// been with the timestamp `now_ms`. A governance batch may wait for its epoch.
+    /// been with the timestamp `now_ms`. A governance batch may wait for its epoch, and no
+    /// leader owes a suspended participant a rejection.
     pub fn omits_batch(&self, verified: &VerifiedBatch, now_ms: u64) -> bool {
         let (state, batch) = (&self.state, verified.batch());
         let id_time_ms = batch.key().id.timestamp_ms();
@@ -36,6 +37,7 @@ impl ObservedBlock {
             .get_validity_range(&batch.key().id)
             .start();
         !is_governance(batch)
+            && !state.registry.is_suspended(batch.key().participant)
             && verified.has_current_key(state)
             && match check_admission(state, batch, state.header.timestamp_ms) {
                 // A leader whose clock is behind can have refused a batch that has just become valid.

@@ -13,7 +13,9 @@ use saltmarsh_types::{
 use crate::admission::{check_admission, verify_signatures};
 use crate::balances::Balances;
 use crate::state::{BlockState, is_expired};
-use crate::{BatchError, OwnedRange, ReferenceLog, Supply, VerifiedBatch};
+use crate::{
+    AuthorityState, BatchError, OwnedRange, ReferenceLog, Supply, SuspensionState, VerifiedBatch,
+};
 
 /// An account after the finalized block at `height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -104,7 +106,15 @@ impl FinalizedState {
         self.state.registry.get_participant(participant)
     }
 
-    /// Returns the key of a participant or of the authority.
+    pub fn authority_state(&self) -> &AuthorityState {
+        &self.state.registry.authority
+    }
+
+    pub fn get_suspension_state(&self, participant: ParticipantId) -> SuspensionState {
+        self.state.registry.get_suspension_state(participant)
+    }
+
+    /// Returns the key of a participant, of an offline signer, or of an authority with one key.
     pub fn get_public_key(&self, signer: ParticipantId) -> Option<&PublicKey> {
         self.state.registry.get_public_key(signer)
     }
@@ -173,13 +183,21 @@ impl LedgerReader {
         self.0.load().find_batch(key)
     }
 
-    /// Checks that `batch` is valid in a child of the finalized block at Unix time `now_ms`.
+    /// Checks that `batch` is valid in a child of the finalized block at Unix time `now_ms`, and
+    /// that a client may submit it: its signer is not suspended.
     pub fn verify_batch(&self, batch: &Batch, now_ms: u64) -> Result<VerifiedBatch, BatchError> {
-        self.verify_batches(std::slice::from_ref(batch), now_ms)
-            .remove(0)
+        let verified = self
+            .verify_batches(std::slice::from_ref(batch), now_ms)
+            .remove(0)?;
+        let signer = batch.key().participant;
+        if self.0.load().state.registry.is_suspended(signer) {
+            return Err(BatchError::ParticipantSuspended(signer));
+        }
+        Ok(verified)
     }
 
-    /// Returns [`Self::verify_batch`] of each of `batches`, with batched signature verification.
+    /// Like [`Self::verify_batch`] for a peer's `batches`, with batched signature verification. It
+    /// accepts those of suspended signers, so that a queued batch gets a final rejection.
     pub fn verify_batches(
         &self,
         batches: &[Batch],

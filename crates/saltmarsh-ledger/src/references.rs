@@ -85,11 +85,11 @@ impl ReferenceLogs {
         Ok(segments)
     }
 
-    /// Writes nothing while no log exists, which keeps the state roots of protocol versions 1 and 2.
+    pub fn is_empty(&self) -> bool {
+        self.logs.is_empty()
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
-        if self.logs.is_empty() {
-            return;
-        }
         write_varint(output, self.logs.size() as u64);
         for (signer, log) in &self.logs {
             signer.encode(output);

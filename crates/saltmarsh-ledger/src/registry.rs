@@ -1,12 +1,16 @@
-//! Participants, their keys and account ownership, and the operations that change them.
+//! The authority, the participants, their keys and suspensions, and account ownership.
 
 use std::sync::Arc;
 
+use rpds::RedBlackTreeMapSync;
 use saltmarsh_crypto::PublicKey;
+use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountId, MAX_ACCOUNTS, MAX_PARTICIPANTS, Operation, Outcome, Participant, ParticipantId,
-    ProtocolVersion, ValidatorSet,
+    AccountId, Authority, DecodeError, Encode, Height, MAX_PARTICIPANTS, Participant,
+    ParticipantId, Reader, impl_struct_codec,
 };
+
+use crate::AuthorityState;
 
 /// A maximal run of consecutive accounts with one owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,111 +76,85 @@ impl Ownership {
     }
 }
 
-/// The bounds on the memory that opening accounts can take.
-#[derive(Clone, Copy)]
-pub(crate) struct AccountLimits {
-    max_accounts: u64,
-    /// Each unfinalized block that opens accounts has its own copy of the ranges.
-    max_ranges: u64,
+/// Whether a participant is suspended, and the key with which it can suspend itself.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SuspensionState {
+    pub offline_key: Option<PublicKey>,
+    /// The height of the latest suspension, unless the participant has been resumed since.
+    pub suspension_height: Option<Height>,
 }
 
-impl AccountLimits {
-    pub fn for_epoch(validators: &ValidatorSet) -> Self {
-        let max_accounts = validators.parameters().max_accounts;
-        match validators.protocol_version() {
-            ProtocolVersion::V1 => Self {
-                max_accounts: MAX_ACCOUNTS as u64,
-                max_ranges: u64::MAX,
-            },
-            _ => Self {
-                max_accounts,
-                max_ranges: (max_accounts / 32).max(4096),
-            },
-        }
-    }
-}
+impl_struct_codec!(SuspensionState {
+    offline_key,
+    suspension_height
+});
 
-/// Clones share their lists until an operation changes one.
+/// Clones share their contents until an operation changes them.
 #[derive(Clone)]
 pub(crate) struct Registry {
-    pub authority_key: PublicKey,
+    pub authority: Arc<AuthorityState>,
     pub participants: Arc<Vec<Participant>>,
+    /// Only the participants that have ever had an offline key or a suspension.
+    pub suspensions: RedBlackTreeMapSync<ParticipantId, SuspensionState>,
     pub ownership: Ownership,
 }
 
 impl Registry {
+    pub fn new(authority: Authority, participants: Vec<Participant>, ownership: Ownership) -> Self {
+        Self {
+            authority: Arc::new(AuthorityState::new(authority)),
+            participants: Arc::new(participants),
+            suspensions: RedBlackTreeMapSync::default(),
+            ownership,
+        }
+    }
+
     pub fn get_participant(&self, participant: ParticipantId) -> Option<&Participant> {
         self.participants.get(participant.0 as usize)
     }
 
+    /// Returns the key that verifies the batches of `signer`.
     pub fn get_public_key(&self, signer: ParticipantId) -> Option<&PublicKey> {
         if signer == ParticipantId::AUTHORITY {
-            return Some(&self.authority_key);
+            return self.authority.authority().get_single_key();
         }
-        Some(&self.get_participant(signer)?.public_key)
+        match signer.get_offline_key_owner() {
+            Some(owner) => self.suspensions.get(&owner)?.offline_key.as_ref(),
+            None => Some(&self.get_participant(signer)?.public_key),
+        }
     }
 
-    /// Executes an `operation` that a participant or the authority signed.
-    pub fn execute_operation(
-        &mut self,
-        signer: ParticipantId,
-        operation: &Operation,
-        limits: AccountLimits,
-    ) -> Outcome {
-        let is_authority = signer == ParticipantId::AUTHORITY;
-        match operation {
-            Operation::RegisterParticipant {
-                participant,
-                name,
-                public_key,
-            } if is_authority => {
-                if participant.0 as usize != self.participants.len() {
-                    return Outcome::NumberMismatch;
-                }
-                if self.participants.len() == MAX_PARTICIPANTS {
-                    return Outcome::Overflow;
-                }
-                Arc::make_mut(&mut self.participants).push(Participant {
-                    name: name.clone(),
-                    public_key: public_key.clone(),
-                });
-            }
-            Operation::RotateParticipantKey {
-                participant,
-                public_key,
-                ..
-            } if is_authority || signer == *participant => {
-                if *participant == ParticipantId::AUTHORITY {
-                    self.authority_key = public_key.clone();
-                } else if self.get_participant(*participant).is_some() {
-                    Arc::make_mut(&mut self.participants)[participant.0 as usize].public_key =
-                        public_key.clone();
-                } else {
-                    return Outcome::UnknownParticipant;
-                }
-            }
-            Operation::OpenAccounts {
-                owner,
-                first_account,
-                account_count,
-            } if is_authority => {
-                if self.get_participant(*owner).is_none() {
-                    return Outcome::UnknownParticipant;
-                }
-                if first_account.0 != self.ownership.account_count() {
-                    return Outcome::NumberMismatch;
-                }
-                let ranges = self.ownership.ranges();
-                if u64::from(first_account.0) + u64::from(*account_count) > limits.max_accounts
-                    || (ranges.len() as u64 >= limits.max_ranges
-                        && ranges.last().is_some_and(|last| last.owner != *owner))
-                {
-                    return Outcome::Overflow;
-                }
-                self.ownership.append_accounts(*owner, *account_count);
-            }
-            _ => return Outcome::NotAuthorized,
+    pub fn get_suspension_state(&self, participant: ParticipantId) -> SuspensionState {
+        self.suspensions
+            .get(&participant)
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    pub fn is_suspended(&self, signer: ParticipantId) -> bool {
+        let state = self.suspensions.get(&signer);
+        state.is_some_and(|state| state.suspension_height.is_some())
+    }
+
+    /// Whether it has state that [`Self::new`] does not reproduce, which needs protocol version 3.
+    pub fn has_extension(&self) -> bool {
+        !self.authority.is_initial() || !self.suspensions.is_empty()
+    }
+
+    pub fn encode_extension(&self, output: &mut Vec<u8>) {
+        self.authority.encode_record(output);
+        write_varint(output, self.suspensions.size() as u64);
+        for (participant, state) in &self.suspensions {
+            participant.encode(output);
+            state.encode(output);
         }
-        Outcome::Settled
+    }
+
+    pub fn decode_extension(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        Arc::make_mut(&mut self.authority).decode_record(reader)?;
+        for _ in 0..reader.read_count("suspension state count", MAX_PARTICIPANTS)? {
+            self.suspensions.insert_mut(reader.read()?, reader.read()?);
+        }
+        Ok(())
     }
 }

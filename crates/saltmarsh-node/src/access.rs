@@ -27,9 +27,12 @@ pub enum AccessScope {
 }
 
 impl AccessScope {
-    /// Whether the scope includes the data of `participant`.
+    /// Whether the scope includes the data of `participant`. A participant's scope includes its
+    /// offline signer.
     pub fn includes_participant(self, participant: ParticipantId) -> bool {
-        self == Self::Operator || self == Self::Participant(participant)
+        self == Self::Operator
+            || self == Self::Participant(participant)
+            || Some(self) == participant.get_offline_key_owner().map(Self::Participant)
     }
 }
 

@@ -41,7 +41,9 @@ impl Transfer {
             | Outcome::DuplicateReference
             | Outcome::StaleGuard
             | Outcome::GuardMismatch
-            | Outcome::GuardRequired => 0,
+            | Outcome::GuardRequired
+            | Outcome::ParticipantSuspended
+            | Outcome::SuspensionMismatch => 0,
         };
         [
             BalanceChange {
@@ -73,6 +75,10 @@ pub fn list_balance_changes<'a>(
             | Operation::RotateParticipantKey { .. }
             | Operation::OpenAccounts { .. }
             | Operation::SetGuardPolicy { .. }
+            | Operation::SetAuthority(_)
+            | Operation::SetOfflineKey { .. }
+            | Operation::SuspendParticipant { .. }
+            | Operation::ResumeParticipant { .. }
             | Operation::ChangeValidators(_) => &[],
         },
     };

@@ -135,6 +135,14 @@ impl Reader {
         Ok(&self.input[offset..self.offset])
     }
 
+    /// Consumes the next byte if it is `marker`, and returns whether it was.
+    #[inline]
+    pub fn skip_marker(&mut self, marker: u8) -> bool {
+        let is_present = self.input.get(self.offset) == Some(&marker);
+        self.offset += usize::from(is_present);
+        is_present
+    }
+
     /// Reads exactly `length` bytes, without copying.
     pub fn read_raw(&mut self, length: usize) -> Result<Bytes, DecodeError> {
         let start_offset = self.offset;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{MAX_STRING_BYTES, write_list};
 use crate::parameters::Version1Parameters;
 use crate::{
-    Decode, DecodeError, Encode, Epoch, ExecutedBlock, Header, MAX_VALIDATORS, NetworkId,
-    OutOfRange, Parameters, ParticipantId, Protocol, ProtocolVersion, Reader, Validator,
+    Authority, Decode, DecodeError, Encode, Epoch, ExecutedBlock, Header, MAX_VALIDATORS,
+    NetworkId, OutOfRange, Parameters, ParticipantId, Protocol, ProtocolVersion, Reader, Validator,
     ValidatorId, ValidatorSet, ValidatorSetError, ValidatorSetFields, define_format_version,
     impl_struct_codec,
 };
@@ -71,8 +71,8 @@ pub struct GenesisFields {
     pub protocol_version: ProtocolVersion,
     /// The parameters of epoch 0.
     pub parameters: Parameters,
-    /// The key of [`ParticipantId::AUTHORITY`].
-    pub authority_key: PublicKey,
+    /// The keys of [`ParticipantId::AUTHORITY`].
+    pub authority: Authority,
     pub scheme: Scheme,
     /// Each validator's ID is its index.
     pub validators: Vec<Validator>,
@@ -93,7 +93,7 @@ impl Encode for GenesisFields {
             GenesisVersion::V1 => Version1Parameters(self.parameters).encode(output),
             GenesisVersion::V2 => self.protocol().encode(output),
         }
-        self.authority_key.encode(output);
+        self.authority.encode(output);
         self.scheme.encode(output);
         write_list(output, &self.validators);
         write_list(output, &self.participants);
@@ -107,6 +107,8 @@ pub enum GenesisError {
     OutOfRange(#[from] OutOfRange),
     #[error("account owner {0} is not a participant")]
     UnknownOwner(ParticipantId),
+    #[error("an authority of several keys needs protocol_version 3")]
+    AuthorityTooNew,
     #[error(transparent)]
     ValidatorSet(#[from] ValidatorSetError),
 }
@@ -169,6 +171,9 @@ impl GenesisFields {
             ),
         ] {
             OutOfRange::check(field, value, 0..=maximum)?;
+        }
+        if self.authority.keys().len() > 1 && self.protocol_version < ProtocolVersion::V3 {
+            return Err(GenesisError::AuthorityTooNew);
         }
         match self
             .accounts
@@ -274,7 +279,7 @@ impl Decode for Genesis {
             currency_scale,
             protocol_version: protocol.version,
             parameters: protocol.parameters,
-            authority_key: reader.read()?,
+            authority: reader.read()?,
             scheme: reader.read()?,
             validators: reader.read_list("validator_count", MAX_VALIDATORS)?,
             participants: reader.read_list("participant count", MAX_PARTICIPANTS)?,

@@ -23,6 +23,8 @@ pub enum GovernanceError {
         scheme: &'static str,
         minimum: ProtocolVersion,
     },
+    #[error("replacing the authority requires that the current epoch has protocol_version 3")]
+    AuthorityTooNew,
     #[error("the validator change is malformed: {0}")]
     Malformed(#[from] DecodeError),
     #[error("the proposal is for network {actual}; expected {expected}")]
@@ -444,7 +446,11 @@ impl MembershipProposal {
                 return Err(GovernanceError::ConstantChanged(name));
             }
         }
+        if self.authority.is_some() && current.protocol_version() < ProtocolVersion::V3 {
+            return Err(GovernanceError::AuthorityTooNew);
+        }
         if self.remove.is_empty()
+            && self.authority.is_none()
             && self.list_descriptors().next().is_none()
             && self
                 .protocol

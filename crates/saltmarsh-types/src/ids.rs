@@ -104,6 +104,20 @@ impl ParticipantId {
     /// The submitter of validator set changes. They contain their own approvals, so its batches
     /// have an empty signature.
     pub const GOVERNANCE: Self = Self(u32::MAX - 1);
+    const FIRST_OFFLINE_SIGNER: u32 = 1 << 31;
+
+    /// Returns the signer of the batches that this participant signs with its offline key. As a
+    /// separate signer it has its own batch IDs and fair share, which a stolen signing key cannot use up.
+    pub fn get_offline_signer(self) -> Self {
+        Self(self.0 | Self::FIRST_OFFLINE_SIGNER)
+    }
+
+    /// The inverse of [`Self::get_offline_signer`]; `None` for every other signer.
+    #[inline]
+    pub fn get_offline_key_owner(self) -> Option<Self> {
+        let owner = self.0.checked_sub(Self::FIRST_OFFLINE_SIGNER)?;
+        ((owner as usize) < crate::MAX_PARTICIPANTS).then_some(Self(owner))
+    }
 }
 
 impl AccountId {

@@ -108,3 +108,27 @@ define_optional_string_form! {
     /// An optional byte string as hexadecimal digits or `null`.
     optional_hex_bytes: bytes::Bytes, hex::encode, |text| hex::decode(text).map(bytes::Bytes::from)
 }
+define_optional_string_form! {
+    /// An optional public key in the form of [`format_public_key`], or `null`.
+    optional_public_key: saltmarsh_crypto::PublicKey, super::format_public_key, super::parse_public_key
+}
+
+/// An array of public keys in the form of [`format_public_key`].
+pub mod public_keys {
+    use saltmarsh_crypto::PublicKey;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(keys: &[PublicKey], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(keys.iter().map(super::format_public_key))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<PublicKey>, D::Error> {
+        let parse_key = |text: String| super::parse_public_key(&text).map_err(D::Error::custom);
+        Vec::deserialize(deserializer)?
+            .into_iter()
+            .map(parse_key)
+            .collect()
+    }
+}

@@ -10,9 +10,9 @@ use crate::genesis::GenesisVersion;
 use crate::validator_change::ProposalVersion;
 use crate::validator_set::ValidatorSetVersion;
 use crate::{
-    AccountRange, Epoch, Genesis, GenesisFields, MembershipProposal, NetworkId, Parameters,
-    Participant, Protocol, ProtocolVersion, Replacement, Validator, ValidatorDescriptor,
-    ValidatorId, ValidatorSet, ValidatorSetFields, json,
+    AccountRange, Authority, Epoch, Genesis, GenesisFields, MembershipProposal, NetworkId,
+    Parameters, Participant, Protocol, ProtocolVersion, Replacement, Validator,
+    ValidatorDescriptor, ValidatorId, ValidatorSet, ValidatorSetFields, json,
 };
 
 fn check_stated_digest<E: Error>(
@@ -51,8 +51,14 @@ struct GenesisFile<ParameterTable> {
     #[serde(skip_serializing_if = "Option::is_none")]
     protocol_version: Option<ProtocolVersion>,
     parameters: ParameterTable,
-    #[serde(with = "json::public_key")]
-    authority_key: PublicKey,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        with = "json::optional_public_key"
+    )]
+    authority_key: Option<PublicKey>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    authority: Option<Authority>,
     #[serde(with = "json::scheme")]
     scheme: Scheme,
     validators: Vec<Validator>,
@@ -74,7 +80,8 @@ impl Serialize for Genesis {
             protocol_version: Some(protocol.version)
                 .filter(|&version| version != ProtocolVersion::V1),
             parameters: protocol.format_parameters(),
-            authority_key: fields.authority_key,
+            authority_key: fields.authority.get_single_key().cloned(),
+            authority: Some(fields.authority).filter(|authority| authority.keys().len() > 1),
             scheme: fields.scheme,
             validators: fields.validators,
             participants: fields.participants,
@@ -87,6 +94,14 @@ impl Serialize for Genesis {
 impl<'de> Deserialize<'de> for Genesis {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let file = GenesisFile::<Parameters>::deserialize(deserializer)?;
+        let authority = match (file.authority_key, file.authority) {
+            (Some(key), None) => key.into(),
+            (None, Some(authority)) if authority.keys().len() > 1 => authority,
+            _ => {
+                let message = "expected either authority_key, or authority with several keys";
+                return Err(D::Error::custom(message));
+            }
+        };
         let genesis = Self::new(GenesisFields {
             network_name: file.network_name,
             timestamp_ms: file.timestamp_ms,
@@ -94,7 +109,7 @@ impl<'de> Deserialize<'de> for Genesis {
             currency_scale: file.currency_scale,
             protocol_version: file.protocol_version.unwrap_or(ProtocolVersion::V1),
             parameters: file.parameters,
-            authority_key: file.authority_key,
+            authority,
             scheme: file.scheme,
             validators: file.validators,
             participants: file.participants,
@@ -171,6 +186,8 @@ struct ProposalFile {
     membership_revision: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     protocol: Option<Protocol>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    authority: Option<Authority>,
     #[serde(default, with = "json::optional_scheme")]
     scheme: Option<Scheme>,
     remove: Vec<ValidatorId>,
@@ -185,6 +202,7 @@ impl Serialize for MembershipProposal {
             network_id: self.network_id,
             membership_revision: self.membership_revision,
             protocol: self.protocol,
+            authority: self.authority.clone(),
             scheme: self.scheme,
             remove: self.remove.clone(),
             replace: self.replace.clone(),
@@ -201,6 +219,7 @@ impl<'de> Deserialize<'de> for MembershipProposal {
             network_id: file.network_id,
             membership_revision: file.membership_revision,
             protocol: file.protocol,
+            authority: file.authority,
             scheme: file.scheme,
             remove: file.remove,
             replace: file.replace,

@@ -8,6 +8,7 @@ pub mod json;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+mod authority;
 mod balance_change;
 mod batch;
 mod block;
@@ -30,6 +31,7 @@ mod validator_set;
 mod version;
 mod vote;
 
+pub use authority::*;
 pub use balance_change::*;
 pub use batch::*;
 pub use block::*;

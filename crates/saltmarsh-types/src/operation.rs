@@ -5,14 +5,17 @@ use bytes::Bytes;
 use saltmarsh_crypto::{PublicKey, SecretKey, Signature};
 
 use crate::codec::write_bytes;
-use crate::{AccountId, Decode, DecodeError, Encode, NetworkId, ParticipantId, Reader};
+use crate::{
+    AccountId, Authority, Decode, DecodeError, Encode, Height, NetworkId, ParticipantId, Reader,
+};
 
 /// Largest encoded validator set change: new ML-DSA-44 keys for 850 validators, with the approvals.
 pub const MAX_VALIDATOR_CHANGE_BYTES: usize = 12_000_000;
 
 const POSSESSION_TAG: &[u8; 8] = b"SM2:KPOP";
 
-/// A change to the participants, accounts or validators. New keys apply from the next block.
+/// A change to the participants, accounts or validators. New keys and suspensions apply from the
+/// next block.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Operation {
     /// Signed by the authority. `participant` must be the next unused number.
@@ -39,6 +42,22 @@ pub enum Operation {
     ChangeValidators(Bytes),
     /// Sets whether the signer's own transfers are rejected unless their batch has a guard.
     SetGuardPolicy { is_guard_required: bool },
+    /// Signed by the authority, which it replaces.
+    SetAuthority(Authority),
+    /// Sets the key of [`ParticipantId::get_offline_signer`]. Signed by the authority, or by
+    /// `participant` while it has no such key.
+    SetOfflineKey {
+        participant: ParticipantId,
+        public_key: PublicKey,
+    },
+    /// Signed by the authority or with the offline key of `participant`.
+    SuspendParticipant { participant: ParticipantId },
+    /// Signed by the authority.
+    ResumeParticipant {
+        participant: ParticipantId,
+        /// The height of the latest suspension, so that a delayed resumption cannot end a later one.
+        suspension_height: Height,
+    },
 }
 
 /// Returns the message with which the holder of `public_key` accepts it as the key of `participant`.
@@ -114,6 +133,30 @@ impl Encode for Operation {
                 output.push(5);
                 is_guard_required.encode(output);
             }
+            Self::SetAuthority(authority) => {
+                output.push(6);
+                authority.encode(output);
+            }
+            Self::SetOfflineKey {
+                participant,
+                public_key,
+            } => {
+                output.push(7);
+                participant.encode(output);
+                public_key.encode(output);
+            }
+            Self::SuspendParticipant { participant } => {
+                output.push(8);
+                participant.encode(output);
+            }
+            Self::ResumeParticipant {
+                participant,
+                suspension_height,
+            } => {
+                output.push(9);
+                participant.encode(output);
+                suspension_height.encode(output);
+            }
         }
     }
 }
@@ -141,6 +184,18 @@ impl Decode for Operation {
             ),
             5 => Self::SetGuardPolicy {
                 is_guard_required: reader.read()?,
+            },
+            6 => Self::SetAuthority(reader.read()?),
+            7 => Self::SetOfflineKey {
+                participant: reader.read()?,
+                public_key: reader.read()?,
+            },
+            8 => Self::SuspendParticipant {
+                participant: reader.read()?,
+            },
+            9 => Self::ResumeParticipant {
+                participant: reader.read()?,
+                suspension_height: reader.read()?,
             },
             kind => return Err(DecodeError::unsupported("operation kind", kind)),
         })

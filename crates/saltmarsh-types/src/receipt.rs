@@ -37,11 +37,15 @@ pub enum Outcome {
     GuardMismatch = 10,
     /// The signer has forbidden batches without a guard.
     GuardRequired = 11,
+    /// The batch's signer was suspended after the parent block.
+    ParticipantSuspended = 12,
+    /// The participant to resume is not suspended, or its latest suspension has another height.
+    SuspensionMismatch = 13,
 }
 
 impl Outcome {
     /// Every outcome, indexed by its code.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Settled,
         Self::PayerNotOwned,
         Self::UnknownAccount,
@@ -54,6 +58,8 @@ impl Outcome {
         Self::StaleGuard,
         Self::GuardMismatch,
         Self::GuardRequired,
+        Self::ParticipantSuspended,
+        Self::SuspensionMismatch,
     ];
 
     pub fn is_settled(self) -> bool {

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{write_bytes, write_list};
 use crate::descriptor::build_tagged_message;
 use crate::{
-    Batch, BatchContent, BatchId, BatchKey, Decode, DecodeError, Encode, MAX_VALIDATORS, NetworkId,
-    Operation, ParticipantId, Protocol, Reader, ValidatorDescriptor, ValidatorId, ValidatorSet,
-    define_format_version, impl_struct_codec, json,
+    Authority, Batch, BatchContent, BatchId, BatchKey, Decode, DecodeError, Encode, MAX_VALIDATORS,
+    NetworkId, Operation, ParticipantId, Protocol, Reader, ValidatorDescriptor, ValidatorId,
+    ValidatorSet, define_format_version, impl_struct_codec, json,
 };
 
 const PROPOSAL_TAG: &[u8; 8] = b"SM1:MEMB";
@@ -37,10 +37,12 @@ define_format_version! {
         /// Keeps the protocol.
         V1 = 1,
         V2 = 2,
+        /// Replaces the authority.
+        V3 = 3,
     }
 }
 
-/// A change of the membership, the protocol or both, without its approvals. Its descriptors have
+/// A change of the membership, the protocol or the authority, without its approvals. Its descriptors have
 /// the membership context.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MembershipProposal {
@@ -50,6 +52,8 @@ pub struct MembershipProposal {
     /// The new protocol version, which is at least 2 and at least the current one, with all
     /// parameters.
     pub protocol: Option<Protocol>,
+    /// Replaces the ledger's authority, whatever it is by then. It needs protocol version 3.
+    pub authority: Option<Authority>,
     /// The new voting scheme. A different scheme requires replacing every remaining member.
     pub scheme: Option<Scheme>,
     pub remove: Vec<ValidatorId>,
@@ -65,6 +69,7 @@ impl MembershipProposal {
             network_id: *current.network_id(),
             membership_revision: current.fields().membership_revision,
             protocol: None,
+            authority: None,
             scheme: None,
             remove: Vec::new(),
             replace: Vec::new(),
@@ -74,6 +79,7 @@ impl MembershipProposal {
 
     pub(crate) fn format_version(&self) -> ProposalVersion {
         match self.protocol {
+            _ if self.authority.is_some() => ProposalVersion::V3,
             None => ProposalVersion::V1,
             Some(_) => ProposalVersion::V2,
         }
@@ -96,7 +102,10 @@ impl Encode for MembershipProposal {
         self.format_version().encode(output);
         self.network_id.encode(output);
         self.membership_revision.encode(output);
-        if let Some(protocol) = &self.protocol {
+        if let Some(authority) = &self.authority {
+            self.protocol.encode(output);
+            authority.encode(output);
+        } else if let Some(protocol) = &self.protocol {
             protocol.encode(output);
         }
         self.scheme.encode(output);
@@ -112,7 +121,12 @@ impl Decode for MembershipProposal {
         Ok(Self {
             network_id: reader.read()?,
             membership_revision: reader.read()?,
-            protocol: (version == ProposalVersion::V2)
+            protocol: match version {
+                ProposalVersion::V1 => None,
+                ProposalVersion::V2 => Some(reader.read()?),
+                ProposalVersion::V3 => reader.read()?,
+            },
+            authority: (version == ProposalVersion::V3)
                 .then(|| reader.read())
                 .transpose()?,
             scheme: reader.read()?,
@@ -123,11 +137,13 @@ impl Decode for MembershipProposal {
     }
 }
 
-/// One administration key's signature over a [`MembershipProposal`].
+/// One administration key's signature over a [`MembershipProposal`], or one authority key's
+/// signature over a proposal of the [`Authority`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
     pub proposal_digest: Digest,
+    /// The approver: a validator's ID, or the index of an authority key.
     pub validator: ValidatorId,
     #[serde(with = "json::hex_bytes")]
     pub signature: Signature,

@@ -21,7 +21,7 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The protocol of release 0.2.0.
     pub const V2: Self = Self(2);
-    /// Adds guarded batches and Falcon-1024.
+    /// Adds guarded batches, Falcon-1024, an authority of several keys, and suspension.
     pub const V3: Self = Self(3);
     /// The version of new networks.
     pub const LATEST: Self = Self::V3;

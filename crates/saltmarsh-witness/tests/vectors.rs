@@ -32,6 +32,7 @@ fn list_vectors() -> Vec<Vector> {
         .into_iter()
         .chain(version_2_vectors)
         .chain(list_directory_vectors("version-3/"))
+        .chain(list_directory_vectors("authority/"))
         .collect()
 }
 

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use saltmarsh_api::Execution;
+use saltmarsh_api::{Execution, OperationJson};
 use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
 use serde::Serialize;
 
@@ -124,7 +124,48 @@ pub fn format_signer(signer: ParticipantId) -> String {
     match signer {
         ParticipantId::AUTHORITY => "the authority".into(),
         ParticipantId::GOVERNANCE => "the validators".into(),
-        _ => format!("participant {signer}"),
+        _ => match signer.get_offline_key_owner() {
+            Some(owner) => format!("the offline key of participant {owner}"),
+            None => format!("participant {signer}"),
+        },
+    }
+}
+
+pub fn describe_operation(operation: &OperationJson) -> String {
+    match operation {
+        OperationJson::RegisterParticipant {
+            participant, name, ..
+        } => format!("registration of participant {participant}, {name:?}"),
+        OperationJson::RotateParticipantKey { participant, .. } => {
+            format!("key rotation of participant {participant}")
+        }
+        OperationJson::OpenAccounts {
+            owner,
+            first_account,
+            account_count,
+        } => format!(
+            "opening of {account_count} accounts from {first_account} for participant {owner}"
+        ),
+        OperationJson::ChangeValidators { .. } => "validator set change".into(),
+        OperationJson::SetGuardPolicy { is_guard_required } => {
+            format!("guard policy with is_guard_required {is_guard_required}")
+        }
+        OperationJson::SetAuthority { authority } => {
+            let (threshold, key_count) = (authority.threshold(), authority.keys().len());
+            format!("replacement of the authority with {threshold} of {key_count} keys")
+        }
+        OperationJson::SetOfflineKey { participant, .. } => {
+            format!("new offline key of participant {participant}")
+        }
+        OperationJson::SuspendParticipant { participant } => {
+            format!("suspension of participant {participant}")
+        }
+        OperationJson::ResumeParticipant {
+            participant,
+            suspension_height,
+        } => format!(
+            "resumption of participant {participant}, suspended at height {suspension_height}"
+        ),
     }
 }
 

@@ -12,9 +12,11 @@ pub fn parse_signer(text: &str) -> Result<ParticipantId> {
     match text.to_ascii_lowercase().as_str() {
         "authority" => Ok(ParticipantId::AUTHORITY),
         "governance" => Ok(ParticipantId::GOVERNANCE),
-        _ => text
-            .parse()
-            .context("expected a participant number, `authority` or `governance`"),
+        name => match name.strip_prefix("offline:") {
+            Some(owner) => owner.parse().map(ParticipantId::get_offline_signer),
+            None => name.parse(),
+        }
+        .context("expected a participant number, `authority`, `governance` or `offline:NUMBER`"),
     }
 }
 

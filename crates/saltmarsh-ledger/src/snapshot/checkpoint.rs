@@ -92,12 +92,19 @@ impl CheckpointJob {
     }
 }
 
-/// Encodes the authority key, the participants, the deduplication window and the reference logs.
+/// Encodes the registry, the deduplication window and the reference logs. It omits trailing
+/// sections that are empty, which keeps the state roots of protocol versions 1 and 2.
 fn encode_metadata_chunks(state: &BlockState) -> Vec<Bytes> {
-    let mut output = state.registry.authority_key.to_bytes();
+    let mut output = state.registry.authority.authority().to_bytes();
     write_list(&mut output, &state.registry.participants);
     state.window.encode(state.header.height, &mut output);
-    state.reference_logs.encode(&mut output);
+    let has_extension = state.registry.has_extension();
+    if has_extension || !state.reference_logs.is_empty() {
+        state.reference_logs.encode(&mut output);
+    }
+    if has_extension {
+        state.registry.encode_extension(&mut output);
+    }
     let output = Bytes::from(output);
     output
         .chunks(METADATA_CHUNK_BYTES)

@@ -67,13 +67,16 @@ fn decode_state(
         ..
     } = manifest.metadata.clone();
     let mut reader = Reader::new(metadata_bytes);
-    let registry = Registry {
-        authority_key: reader.read()?,
-        participants: Arc::new(reader.read_list("participant count", MAX_PARTICIPANTS)?),
+    let mut registry = Registry::new(
+        reader.read()?,
+        reader.read_list("participant count", MAX_PARTICIPANTS)?,
         ownership,
-    };
+    );
     let window = DeduplicationWindow::decode(header.height, &mut reader)?;
     let reference_logs = ReferenceLogs::decode(&mut reader)?;
+    if reader.remaining() > 0 {
+        registry.decode_extension(&mut reader)?;
+    }
     reader.finish()?;
     let digest = header.compute_digest();
     let latest_checkpoint = Arc::new(CheckpointRoot {

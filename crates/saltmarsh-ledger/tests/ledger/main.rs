@@ -1,6 +1,7 @@
 //! Tests of the ledger's public interface.
 
 mod admission;
+mod authority;
 mod checkpoints;
 mod execution;
 mod fixture;
@@ -9,4 +10,5 @@ mod guards;
 mod hash_scheme;
 mod mempool;
 mod random_chains;
+mod suspension;
 mod validation;

@@ -130,7 +130,7 @@ fn client_files_name_the_genesis_and_the_key_of_their_signer() {
         ),
         (
             layout.get_participant_config_file(ParticipantId::AUTHORITY),
-            &fields.authority_key,
+            &fields.authority.keys()[0],
         ),
     ] {
         let file = ClientFile::read(&path).unwrap();

@@ -200,7 +200,7 @@ impl ChainModel {
         );
         let public_key = match key.participant {
             ParticipantId::GOVERNANCE => return,
-            ParticipantId::AUTHORITY => &fields.authority_key,
+            ParticipantId::AUTHORITY => &fields.authority.keys()[0],
             ParticipantId(index) => &fields.participants[index as usize].public_key,
         };
         assert!(

@@ -5,6 +5,7 @@
 //! regenerated.
 
 mod anchors;
+mod authority;
 mod certificates;
 mod claims;
 mod falcon_1024;
@@ -31,7 +32,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         [version, directory] if version == "2" => (version_2::write_vectors, directory),
         [version, directory] if version == "3" => (version_3::write_vectors, directory),
         [name, directory] if name == "falcon-1024" => (falcon_1024::write_vectors, directory),
-        _ => return Err("usage: generate_test_vectors 1|2|3|falcon-1024 OUTPUT_DIRECTORY".into()),
+        [name, directory] if name == "authority" => (authority::write_vectors, directory),
+        _ => {
+            return Err(
+                "usage: generate_test_vectors 1|2|3|falcon-1024|authority OUTPUT_DIRECTORY".into(),
+            );
+        }
     };
     let mut writer = Writer::create(PathBuf::from(output_directory))?;
     write_vectors(&mut writer);

@@ -105,7 +105,7 @@ fn build_transfers(references: &[u8]) -> Vec<Transfer> {
     transfers.collect()
 }
 
-fn prove_batch(chain: &TestChain, height: u64) -> Proof {
+pub fn prove_batch(chain: &TestChain, height: u64) -> Proof {
     chain.build_proof(height, |builder| {
         let block = &chain.blocks[height as usize];
         builder

@@ -139,7 +139,7 @@ pub enum ClaimedReceipts {
         receipt: Receipt,
         salt: Salt,
     },
-    /// All receipts of `batch`. It lacks its signature and guard, which no receipt authenticates.
+    /// All receipts of `batch`. It lacks its signature, authorization and guard, which no receipt authenticates.
     Batch {
         batch: Batch,
         /// [`Batch::derive_salt_key`] of the signed batch.
@@ -181,6 +181,9 @@ impl Decode for ClaimedReceipts {
                 let batch: Batch = reader.read()?;
                 if batch.content().guard().is_some() {
                     return Err(DecodeError::invalid("claimed batch", "it has a guard"));
+                }
+                if batch.authorization().is_some() {
+                    return Err(DecodeError::invalid("claimed batch", "it has approvals"));
                 }
                 let salt_key = reader.read()?;
                 let outcomes = read_outcomes(reader, batch.receipt_count())?;

@@ -264,7 +264,7 @@ impl TestNetwork {
             currency_scale: 2,
             protocol_version: config.protocol_version,
             parameters: config.parameters,
-            authority_key: authority_key.public_key().clone(),
+            authority: authority_key.public_key().clone().into(),
             scheme,
             validators: validator_ids
                 .zip(&validator_keys)

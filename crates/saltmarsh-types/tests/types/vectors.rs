@@ -39,6 +39,7 @@ fn every_vector_has_its_recorded_verdict() {
     check_verdicts("", (155, 115));
     check_verdicts("version-2", (15, 7));
     check_verdicts("version-3", (8, 1));
+    check_verdicts("authority", (7, 1));
     check_verdicts("falcon-1024", (6, 4));
 }
 
@@ -87,6 +88,7 @@ fn version_1_files_keep_their_json_form() {
 fn recorded_batches_keep_their_digests_and_signatures() {
     check_batches("", 3);
     check_batches("version-3/", 1);
+    check_batches("authority/", 1);
 }
 
 fn check_batches(prefix: &str, expected_count: usize) {
@@ -96,7 +98,7 @@ fn check_batches(prefix: &str, expected_count: usize) {
     for vector in batches {
         let batch: Batch = read_binary(&get_directory().join(prefix), &vector.file).unwrap();
         let public_key = match batch.key().participant {
-            ParticipantId::AUTHORITY => &genesis.fields().authority_key,
+            ParticipantId::AUTHORITY => genesis.fields().authority.get_single_key().unwrap(),
             ParticipantId(index) => &genesis.fields().participants[index as usize].public_key,
         };
         assert_eq!(batch.digest(), vector.digest);

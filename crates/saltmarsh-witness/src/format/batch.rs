@@ -28,7 +28,7 @@ pub const NOT_AUTHORIZED: Outcome = 5;
 pub const DUPLICATE_REFERENCE: Outcome = 8;
 pub const STALE_GUARD: Outcome = 9;
 pub const GUARD_MISMATCH: Outcome = 10;
-pub const OUTCOME_NAMES: [&str; 12] = [
+pub const OUTCOME_NAMES: [&str; 14] = [
     "settled",
     "payer_not_owned",
     "unknown_account",
@@ -41,6 +41,8 @@ pub const OUTCOME_NAMES: [&str; 12] = [
     "stale_guard",
     "guard_mismatch",
     "guard_required",
+    "participant_suspended",
+    "suspension_mismatch",
 ];
 
 pub fn parse_outcome(name: &str) -> Result<Outcome> {
@@ -238,14 +240,14 @@ impl Batch {
 
 fn skip_operation(reader: &mut Reader) -> Result<()> {
     match reader.read_u8()? {
-        kind @ (0 | 1) => {
+        kind @ (0 | 1 | 7) => {
             reader.read_u32()?;
             if kind == 0 {
                 str::from_utf8(reader.read_bytes(255)?)?;
             }
             PublicKey::decode(reader).map(drop)
         }
-        2 => reader.read_slice(12).map(drop),
+        2 | 9 => reader.read_slice(12).map(drop),
         3 => reader.read_bytes(12_000_000).map(drop),
         4 => {
             reader.read_u32()?;
@@ -253,6 +255,12 @@ fn skip_operation(reader: &mut Reader) -> Result<()> {
             reader.read_bytes(2420).map(drop)
         }
         5 => reader.read_option(|_| Ok(())).map(drop),
+        6 if reader.remaining.first() == Some(&0) => {
+            reader.read_slice(2)?;
+            reader.read_list(32, PublicKey::decode).map(drop)
+        }
+        6 => PublicKey::decode(reader).map(drop),
+        8 => reader.read_u32().map(drop),
         kind => bail!("operation kind {kind} is unknown"),
     }
 }

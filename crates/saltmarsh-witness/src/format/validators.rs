@@ -136,6 +136,12 @@ pub struct AccountRange {
 }
 
 #[derive(Deserialize)]
+struct Authority {
+    threshold: u8,
+    keys: Vec<PublicKey>,
+}
+
+#[derive(Deserialize)]
 pub struct Genesis {
     #[serde(with = "hex")]
     pub network_id: Digest,
@@ -146,7 +152,8 @@ pub struct Genesis {
     /// `None` in version 1.
     pub protocol_version: Option<u16>,
     pub parameters: Parameters,
-    authority_key: PublicKey,
+    authority_key: Option<PublicKey>,
+    authority: Option<Authority>,
     pub validators: Vec<Validator>,
     pub participants: Vec<Participant>,
     pub accounts: Vec<AccountRange>,
@@ -180,7 +187,13 @@ impl Genesis {
             Some(protocol) => protocol.encode(&mut output),
             None => self.parameters.encode(5, &mut output),
         }
-        output.extend(&self.authority_key.0);
+        output.extend(self.authority_key.iter().flat_map(|key| &key.0));
+        if let Some(authority) = &self.authority {
+            output.extend([0, authority.threshold]);
+            write_list(&mut output, &authority.keys, |key, output| {
+                output.extend(&key.0)
+            });
+        }
         output.push(FALCON_SCHEME);
         write_list(&mut output, &self.validators, Validator::encode);
         write_list(&mut output, &self.participants, |participant, output| {

@@ -31,7 +31,7 @@ pub struct Arguments {
 pub struct BatchArguments {
     /// The batch's ID
     batch_id: BatchId,
-    /// The batch's signer: a number, `authority` or `governance` [default: the configured one]
+    /// The batch's signer: a number, `authority`, `governance` or `offline:NUMBER` [default: the configured one]
     #[arg(long, value_parser = parse_signer)]
     participant: Option<ParticipantId>,
 }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod audit;
+mod authority;
 mod balance;
 mod batch;
 mod block;
@@ -70,7 +71,7 @@ pub enum Command {
     Export(export::Arguments),
     /// Generate a signing key for a participant or the authority
     Key(key::Arguments),
-    /// Show or register a participant, or rotate its key
+    /// Show, register, suspend or resume a participant, or change its keys
     Participant(participant::Arguments),
     /// Open accounts for a participant (authority only)
     OpenAccounts(accounts::Arguments),
@@ -78,6 +79,8 @@ pub enum Command {
     Issue(issuance::Arguments),
     /// Destroy funds of an account (authority only)
     Redeem(issuance::Arguments),
+    /// Propose, approve and submit actions of an authority with several keys
+    Authority(authority::Arguments),
     /// Check a copy of a validator's history offline, or extract proofs from it
     Audit(audit::Arguments),
     /// Generate a validator's keys, and request and sign changes of its entry
@@ -114,6 +117,9 @@ impl Command {
             Self::Audit(arguments) => audit::run_command(arguments).map(Termination::report),
             Self::Validator(arguments) => {
                 validator::run_command(arguments).map(Termination::report)
+            }
+            Self::Authority(arguments) => {
+                authority::run_command(arguments).map(Termination::report)
             }
             Self::Genesis(arguments) => genesis::run_command(arguments).map(Termination::report),
             Self::Governance(arguments) => {

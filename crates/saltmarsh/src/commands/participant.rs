@@ -1,11 +1,11 @@
-//! `saltmarsh participant`: shows and registers participants, rotates their keys and sets their guard policy.
+//! `saltmarsh participant`: shows, registers, suspends and resumes participants, and sets their keys and guard policy.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_client::Signer;
+use saltmarsh_client::{Client, Participant, Signer};
 use saltmarsh_crypto::{PublicKey, hash_bytes};
-use saltmarsh_types::ParticipantId;
+use saltmarsh_types::{Height, ParticipantId};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
@@ -25,7 +25,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show a participant's name, key and accounts
+    /// Show a participant's name, keys, status and accounts
     Show { participant: ParticipantId },
     /// Register a participant under the next unused number (authority only)
     Register {
@@ -54,6 +54,29 @@ enum Action {
         #[arg(long)]
         off: bool,
     },
+    /// Set the key with which a participant can suspend itself. Only the authority can replace it
+    SetOfflineKey {
+        /// [default: the configured participant]
+        #[arg(long)]
+        participant: Option<ParticipantId>,
+        /// The FILE.pub of the offline key
+        #[arg(long, value_name = "FILE")]
+        public_key: PathBuf,
+    },
+    /// Reject everything that a participant signs, from the next block until the authority resumes it
+    Suspend {
+        /// [default: the configured participant]
+        #[arg(long)]
+        participant: Option<ParticipantId>,
+        /// The participant's secret offline key. The authority needs none
+        #[arg(long, value_name = "FILE_OR_URI")]
+        offline_key: Option<PathBuf>,
+    },
+    /// End a participant's suspension (authority only)
+    Resume {
+        #[arg(long)]
+        participant: ParticipantId,
+    },
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -67,6 +90,55 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 .register_participant(name, &read_public_key(public_key)?)
                 .await?,
         ),
+        Action::SetOfflineKey {
+            participant,
+            public_key,
+        } => {
+            let participant = resolve_participant(connection, *participant)?;
+            let (signer, public_key) = (
+                connection.build_participant()?,
+                read_public_key(public_key)?,
+            );
+            let receipt = signer.set_offline_key(participant, &public_key).await.context(
+                "cannot set the offline key, which must differ from the signing key and which only the authority can replace",
+            )?;
+            ("Set the offline key of", (participant, receipt))
+        }
+        Action::Suspend {
+            participant,
+            offline_key,
+        } => {
+            let participant = resolve_participant(connection, *participant)?;
+            let signer = match offline_key {
+                Some(location) => Participant::new(
+                    connection.build_client()?,
+                    participant.get_offline_signer(),
+                    open_signer(location)?,
+                ),
+                None => {
+                    ensure!(
+                        connection.get_signer()? == ParticipantId::AUTHORITY,
+                        "a participant needs --offline-key to suspend itself"
+                    );
+                    connection.build_participant()?
+                }
+            };
+            (
+                "Suspended",
+                (participant, signer.suspend_participant(participant).await?),
+            )
+        }
+        &Action::Resume { participant } => {
+            let signer = connection.build_participant()?;
+            let height = get_suspension_height(signer.client(), participant).await?;
+            (
+                "Resumed",
+                (
+                    participant,
+                    signer.resume_participant(participant, height).await?,
+                ),
+            )
+        }
         Action::RequireGuards { off } => {
             let signer = connection.build_participant()?;
             let summary = if *off {
@@ -110,10 +182,42 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         json!({ "participant": participant, "batch_id": receipt.batch_key.id, "height": height });
     arguments.output.print_result(&report, || {
         print_line!(
-            "{summary} {} at height {height}",
-            format_signer(participant)
+            "{summary} {} at height {height}, in batch {}",
+            format_signer(participant),
+            receipt.batch_key.id
         )
     })
+}
+
+/// Returns the value of `--participant`, or else the configured participant.
+fn resolve_participant(
+    connection: &ConnectionArguments,
+    argument: Option<ParticipantId>,
+) -> Result<ParticipantId> {
+    let participant = argument.map_or_else(|| connection.get_signer(), Ok)?;
+    ensure!(
+        participant != ParticipantId::AUTHORITY,
+        "the authority must pass --participant NUMBER"
+    );
+    Ok(participant)
+}
+
+pub async fn get_suspension_height(client: &Client, participant: ParticipantId) -> Result<Height> {
+    let response = client.get_participant(participant).await?;
+    response.suspension_height.with_context(|| {
+        format!(
+            "participant {participant} is not suspended at height {}",
+            response.finalized_height
+        )
+    })
+}
+
+fn format_key(public_key: &PublicKey) -> String {
+    format!(
+        "{}, SHA-256 {}",
+        public_key.scheme(),
+        hash_bytes(public_key.as_bytes())
+    )
 }
 
 fn read_new_secret_key(path: &Path, expected: &PublicKey) -> Result<impl Signer + Clone> {
@@ -135,17 +239,20 @@ async fn show_participant(arguments: &Arguments, id: ParticipantId) -> Result<()
         .get_participant(id)
         .await?;
     arguments.output.print_result(&participant, || {
-        let public_key = &participant.public_key;
         print_field("participant", participant.participant)?;
         print_field("name", &participant.name)?;
+        print_field("public key", format_key(&participant.public_key))?;
         print_field(
-            "public key",
-            format!(
-                "{}, SHA-256 {}",
-                public_key.scheme(),
-                hash_bytes(public_key.as_bytes())
-            ),
+            "offline key",
+            participant
+                .offline_key
+                .as_ref()
+                .map_or("none".into(), format_key),
         )?;
+        match participant.suspension_height {
+            Some(height) => print_field("status", format!("SUSPENDED at height {height}"))?,
+            None => print_field("status", "active")?,
+        }
         for range in &participant.accounts {
             print_field(
                 "accounts",

@@ -1,5 +1,6 @@
 //! The genesis ceremony and validator set changes, through the commands and on real processes.
 
+mod authority;
 mod ceremony;
 mod load;
 mod membership;

@@ -53,7 +53,13 @@ impl Network {
                 select_validator(index)
             ));
         }
-        for name in ["authority", "payer", "payee"] {
+        for name in [
+            "authority-0",
+            "authority-1",
+            "authority-2",
+            "payer",
+            "payee",
+        ] {
             workspace.run_command(&format!("key generate --output {name}.key"));
         }
         let parameters = toml::to_string(&parameters).unwrap();
@@ -248,6 +254,15 @@ impl Network {
             .workspace
             .run_json(&format!("block {height} --min-height {height}"));
         block["header"]["timestamp_ms"].as_u64().unwrap()
+    }
+
+    pub fn wait_for_validator_height(&self, index: usize, height: &Value) {
+        wait_until(&format!("validator {index} has block {height}"), || {
+            let block = self
+                .workspace
+                .run_json(&format!("block latest --validator {index}"));
+            block["header"]["height"].as_u64() >= height.as_u64()
+        });
     }
 
     /// Settles a transfer, writes its proof to `proof_file`, and returns the verified contents.

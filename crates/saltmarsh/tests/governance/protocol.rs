@@ -41,6 +41,7 @@ fn start_version_1_network(parameters: Parameters) -> Network {
     let fields = GenesisFields {
         protocol_version: ProtocolVersion::V1,
         parameters,
+        authority: genesis.fields().authority.keys()[0].clone().into(),
         ..genesis.fields().clone()
     };
     let genesis = Genesis::new(fields).unwrap();

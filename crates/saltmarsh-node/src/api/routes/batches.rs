@@ -220,8 +220,18 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
         }
         Err(SubmitError::Invalid(error)) => error,
     };
+    match error {
+        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => Ok(false),
+        _ => Err(convert_batch_error(error)),
+    }
+}
+
+fn convert_batch_error(error: BatchError) -> ApiError {
     let code = match error {
-        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => return Ok(false),
+        // These have a status instead.
+        BatchError::AlreadyExecuted(_) | BatchError::Expired { .. } => ErrorCode::Internal,
+        BatchError::InvalidAuthorization(_) => ErrorCode::InvalidAuthorization,
+        BatchError::ParticipantSuspended(_) => ErrorCode::ParticipantSuspended,
         BatchError::UnknownParticipant(_) => ErrorCode::UnknownSigner,
         BatchError::InvalidSignature(_) => ErrorCode::InvalidSignature,
         BatchError::NotYetValid { .. } => ErrorCode::BatchNotYetValid,
@@ -229,12 +239,13 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
         | BatchError::SignedValidatorChange(_)
         | BatchError::MissingPossessionProof(_)
         | BatchError::InvalidPossessionProof(_)
+        | BatchError::OfflineKeyMisused(_)
         | BatchError::TooLarge { .. }
         | BatchError::ProtocolTooOld(_)
         | BatchError::TooManyAccounts(_) => ErrorCode::MalformedBatch,
         BatchError::InvalidValidatorChange(_) => ErrorCode::InvalidValidatorChange,
     };
-    Err(ApiError::new(code, error))
+    ApiError::new(code, error)
 }
 
 fn insert_batch(node: &NodeState, batch: &Batch) -> Result<(), SubmitError> {
@@ -265,24 +276,12 @@ async fn get_repeated_batch_status(
     let response = request
         .get_status(context.wait_for_height(min_height).await?)
         .await?;
-    let signer = request.key.participant;
     let may_have_executed = matches!(
         response.status,
         BatchStatus::Final(_) | BatchStatus::HistoryPruned | BatchStatus::HistoryUnavailable
     );
-    if may_have_executed || signer == ParticipantId::GOVERNANCE {
-        return Ok(response);
+    if !may_have_executed {
+        state.verify_signature(batch).map_err(convert_batch_error)?;
     }
-    let message = batch.get_signing_message(state.genesis().network_id());
-    match state.get_public_key(signer) {
-        Some(public_key) if public_key.verify(&message, batch.signature()) => Ok(response),
-        Some(_) => Err(ApiError::new(
-            ErrorCode::InvalidSignature,
-            BatchError::InvalidSignature(signer),
-        )),
-        None => Err(ApiError::new(
-            ErrorCode::UnknownSigner,
-            BatchError::UnknownParticipant(signer),
-        )),
-    }
+    Ok(response)
 }

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::response::Response;
 use saltmarsh_api::{
-    AccountRangeJson, AccountResponse, ErrorCode, MAX_PAGE_ENTRIES, OwnerRange, OwnersQuery,
-    OwnersResponse, ParticipantResponse, ReadQuery, ReferenceLogResponse, SupplyResponse, paths,
+    AccountRangeJson, AccountResponse, AuthorityQuery, AuthorityResponse, ErrorCode,
+    MAX_PAGE_ENTRIES, OwnerRange, OwnersQuery, OwnersResponse, ParticipantResponse, ReadQuery,
+    ReferenceLogResponse, SupplyResponse, paths,
 };
 use saltmarsh_types::{AccountId, ParticipantId};
 
@@ -73,7 +74,7 @@ fn read_owners(reader: &ChainReader, query: OwnersQuery) -> ApiResult<Response> 
     })
 }
 
-/// Returns a participant's name, key and accounts.
+/// Returns a participant's name, keys, suspension and accounts.
 #[utoipa::path(get, path = paths::PARTICIPANT, params(("participant" = u64, Path), ReadQuery),
     responses((status = 200, description = "The participant", body = ParticipantResponse)))]
 pub(super) async fn get_participant(
@@ -103,10 +104,13 @@ fn read_participant(reader: &ChainReader, participant: ParticipantId) -> ApiResu
             first_account: range.first_account,
             account_count: range.account_count,
         });
+    let suspension = reader.state().get_suspension_state(participant);
     reader.context.build_json_response(&ParticipantResponse {
         participant,
         name: entry.name.clone(),
         public_key: entry.public_key.clone(),
+        offline_key: suspension.offline_key,
+        suspension_height: suspension.suspension_height,
         accounts: accounts.collect(),
         finalized_height: reader.height(),
     })
@@ -129,6 +133,26 @@ pub(super) async fn get_reference_log(
         is_guard_required: log.is_guard_required,
         finalized_height: reader.height(),
     }))
+}
+
+/// Returns the authority's keys and threshold, and optionally the batch that executed a proposal.
+#[utoipa::path(get, path = paths::AUTHORITY, params(AuthorityQuery),
+    responses((status = 200, description = "The authority", body = AuthorityResponse)))]
+pub(super) async fn get_authority(
+    context: RequestContext,
+    Query(query): Query<AuthorityQuery>,
+) -> ApiResult<Response> {
+    let reader = context.wait_for_height(query.min_height).await?;
+    let state = reader.state().authority_state();
+    context.build_json_response(&AuthorityResponse {
+        threshold: state.authority().threshold(),
+        keys: state.authority().keys().to_vec(),
+        authority_revision: state.revision(),
+        proposal_batch_id: query
+            .proposal_digest
+            .and_then(|digest| state.find_proposal_batch(&digest)),
+        finalized_height: reader.height(),
+    })
 }
 
 /// Returns the money supply and the numbers of accounts and participants.

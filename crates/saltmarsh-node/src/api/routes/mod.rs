@@ -51,6 +51,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(ledger::list_owners))
         .routes(routes!(ledger::get_participant))
         .routes(routes!(ledger::get_reference_log))
+        .routes(routes!(ledger::get_authority))
         .routes(routes!(ledger::get_supply))
         .routes(routes!(statement::get_statement))
         .routes(routes!(feed::get_feed_page))

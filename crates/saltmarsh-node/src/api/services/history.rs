@@ -190,6 +190,7 @@ pub fn authorize_signer(reader: &ChainReader, signer: ParticipantId) -> ApiResul
     reader.context.authorize_participant(signer)?;
     match reader.state().get_public_key(signer) {
         Some(_) => Ok(()),
+        None if signer == ParticipantId::AUTHORITY => Ok(()),
         None => Err(ApiError::new(
             ErrorCode::ParticipantNotFound,
             format!("participant {signer} is not registered"),

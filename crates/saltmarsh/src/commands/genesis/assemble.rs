@@ -13,6 +13,7 @@ use saltmarsh_types::{
 };
 use serde::Deserialize;
 
+use crate::commands::authority::read_authority;
 use crate::commands::validator::descriptor::{UsedValues, parse_name, read_descriptor};
 use crate::keys::read_public_key;
 use crate::parsers::parse_time_ms;
@@ -28,7 +29,9 @@ struct NetworkFile {
     currency_scale: u8,
     #[serde(default = "Scheme::falcon512", with = "json::scheme")]
     scheme: Scheme,
-    authority_public_key_file: PathBuf,
+    authority: Option<AuthorityEntry>,
+    /// Abbreviates an `authority` with one key.
+    authority_public_key_file: Option<PathBuf>,
     #[serde(
         default = "Parameters::for_new_network",
         deserialize_with = "deserialize_parameters"
@@ -36,6 +39,13 @@ struct NetworkFile {
     parameters: Parameters,
     #[serde(default)]
     participants: Vec<ParticipantEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AuthorityEntry {
+    threshold: u8,
+    public_key_files: Vec<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -110,11 +120,20 @@ fn build_genesis(
         toml::Value::Datetime(time) => time.to_string(),
         value => value.to_string(),
     };
-    let authority_key = read_public_key(&base_directory.join(&network.authority_public_key_file))?;
-    let mut key_owners = HashMap::from([(
-        authority_key.as_bytes().to_vec(),
-        "the authority".to_owned(),
-    )]);
+    let (threshold, key_files) = match (network.authority, network.authority_public_key_file) {
+        (Some(entry), None) => (entry.threshold, entry.public_key_files),
+        (None, Some(key_file)) => (1, vec![key_file]),
+        _ => bail!(
+            "expected either [authority] with threshold and public_key_files, or authority_public_key_file"
+        ),
+    };
+    let key_files = Vec::from_iter(key_files.iter().map(|path| base_directory.join(path)));
+    let authority = read_authority(threshold, &key_files)?;
+    let mut key_owners: HashMap<_, _> = authority
+        .keys()
+        .iter()
+        .map(|key| (key.as_bytes().to_vec(), "the authority".to_owned()))
+        .collect();
     let (mut participants, mut accounts) = (Vec::new(), Vec::new());
     for (owner, entry) in (0..).map(ParticipantId).zip(network.participants) {
         let name = parse_name(&entry.name)
@@ -146,7 +165,7 @@ fn build_genesis(
         currency_scale: network.currency_scale,
         protocol_version: ProtocolVersion::LATEST,
         parameters: network.parameters,
-        authority_key,
+        authority,
         scheme: network.scheme,
         validators,
         participants,

@@ -13,7 +13,8 @@ use serde_json::Value;
 
 use self::assemble::assemble_genesis;
 use self::usability::check_usability;
-use super::validator::descriptor::{describe_changes, format_fingerprint, read_descriptor};
+use super::authority::print_authority;
+use super::validator::descriptor::{describe_changes, read_descriptor};
 use crate::output::{format_amount, format_timestamp, print_field};
 
 #[derive(clap::Args)]
@@ -34,6 +35,9 @@ enum Action {
         descriptors: Vec<PathBuf>,
         #[arg(long, short, default_value = "genesis.json", value_name = "FILE")]
         output: PathBuf,
+        /// Accept an authority that acts with one key alone
+        #[arg(long)]
+        allow_single_key_authority: bool,
     },
     /// Check a genesis that someone else assembled, and show its network ID
     Verify {
@@ -55,9 +59,15 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             network,
             descriptors,
             output,
+            allow_single_key_authority,
         } => {
             let genesis = assemble_genesis(&network, &descriptors)?;
             check_usability(&genesis)?;
+            ensure!(
+                genesis.fields().authority.threshold() > 1 || allow_single_key_authority,
+                "one authority key alone would control all funds; give [authority] in {} a threshold of at least 2, or pass --allow-single-key-authority",
+                network.display()
+            );
             ensure!(
                 !fs::exists(&output)?
                     || read_json(&output).is_ok_and(|existing: Genesis| existing == genesis),
@@ -195,7 +205,7 @@ fn print_summary(genesis: &Genesis) -> Result<()> {
             validators.quorum()
         ),
     )?;
-    print_field("authority key", format_fingerprint(&fields.authority_key))?;
+    print_authority(&fields.authority)?;
     print_field("participants", fields.participants.len())?;
     print_field("accounts", account_count)?;
     print_field("supply", format_amount(genesis, supply))?;

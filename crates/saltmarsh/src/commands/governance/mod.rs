@@ -1,4 +1,4 @@
-//! `saltmarsh governance`: changes of the validator set and the protocol, exchanged as files. Only `submit` uses
+//! `saltmarsh governance`: changes of the validator set, the protocol and the authority, exchanged as files. Only `submit` uses
 //! the network.
 
 mod propose;
@@ -10,12 +10,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use saltmarsh_api::files::{read_json_document, write_json};
+use saltmarsh_client::Signer;
 use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{
-    Approval, DescriptorContext, DescriptorFields, Height, MembershipProposal, ValidatorSet,
+    Approval, DescriptorContext, DescriptorFields, Digest, Height, MembershipProposal, ValidatorId,
+    ValidatorSet,
 };
 
 use self::protocol::{CurrentSetArguments, print_protocol_changes};
+use super::authority::print_authority;
 use super::genesis::usability::check_timing_change;
 use super::validator::descriptor::{check_descriptor, print_changes};
 use crate::connection::block_on;
@@ -29,7 +32,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write a proposal to add, remove or replace validators, or to change the voting scheme, the protocol version or parameters
+    /// Write a proposal to add, remove or replace validators, or to change the voting scheme, the protocol version, parameters or the authority
     Propose(propose::Arguments),
     /// Check a proposal and show what it changes
     Show(ReviewArguments),
@@ -91,12 +94,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 )
             })?;
             let output = output.unwrap_or_else(|| format!("approval-{}.json", approver.id).into());
-            let proposal_digest = proposal.compute_digest();
-            let approval = Approval {
-                proposal_digest,
-                validator: approver.id,
-                signature: sign_and_verify(&key, &Approval::build_message(&proposal_digest))?,
-            };
+            let approval = sign_approval(&key, approver.id, proposal.compute_digest())?;
             write_json(&output, &approval)?;
             print_line!(
                 "Wrote {}: the approval of validator {} ({:?})",
@@ -107,6 +105,31 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         Action::Submit(arguments) => block_on(submit::submit_change(arguments)),
     }
+}
+
+pub fn sign_approval(
+    key: &impl Signer,
+    approver: ValidatorId,
+    proposal_digest: Digest,
+) -> Result<Approval> {
+    Ok(Approval {
+        proposal_digest,
+        validator: approver,
+        signature: sign_and_verify(key, &Approval::build_message(&proposal_digest))?,
+    })
+}
+
+/// Reads approval files. The error of `verify_approval` names the file.
+pub fn read_approvals(
+    paths: &[PathBuf],
+    verify_approval: impl Fn(&Approval) -> Result<()>,
+) -> Result<Vec<Approval>> {
+    let read_approval = |path: &PathBuf| {
+        let approval = read_json_document(path)?;
+        verify_approval(&approval).with_context(|| format!("{} is invalid", path.display()))?;
+        Ok(approval)
+    };
+    paths.iter().map(read_approval).collect()
 }
 
 fn describe_inapplicable(path: &Path, current: &ValidatorSet) -> String {
@@ -158,6 +181,11 @@ fn print_proposal(
             Some(_) => continue,
         }
         print_changes(&fields, previous.as_ref())?;
+        print_line!("")?;
+    }
+    if let Some(authority) = &proposal.authority {
+        print_line!("REPLACE the authority, which controls all funds")?;
+        print_authority(authority)?;
         print_line!("")?;
     }
     print_protocol_changes(current, next)?;

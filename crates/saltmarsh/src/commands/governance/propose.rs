@@ -12,6 +12,7 @@ use saltmarsh_types::{
 
 use super::protocol::{CurrentSetArguments, ProtocolArguments};
 use super::{check_proposal, print_proposal};
+use crate::commands::authority::read_authority;
 use crate::commands::validator::descriptor::{UsedValues, read_descriptor};
 
 #[derive(clap::Args)]
@@ -28,6 +29,12 @@ pub struct Arguments {
     /// Signed `replace` descriptors, matched to members by administration key or else by name
     #[arg(long, num_args = 1.., value_name = "FILE", group = "change")]
     replace: Vec<PathBuf>,
+    /// Replace the authority with these public keys
+    #[arg(long, num_args = 1.., value_name = "FILE", group = "change", requires = "authority_threshold")]
+    authority_keys: Vec<PathBuf>,
+    /// The number of approvals that the new authority needs
+    #[arg(long, value_name = "COUNT", requires = "authority_keys")]
+    authority_threshold: Option<u8>,
     /// The new voting scheme. Every member must be replaced or removed
     #[arg(long, value_parser = parse_scheme)]
     scheme: Option<Scheme>,
@@ -51,6 +58,10 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
     };
     let mut proposal = MembershipProposal {
         protocol: arguments.protocol.build_protocol(&current)?,
+        authority: arguments
+            .authority_threshold
+            .map(|threshold| read_authority(threshold, &arguments.authority_keys))
+            .transpose()?,
         scheme: arguments.scheme,
         remove: arguments.remove,
         add: arguments

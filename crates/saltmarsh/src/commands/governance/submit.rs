@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Client;
 use saltmarsh_types::{
-    Approval, DescriptorContext, GovernanceError, MembershipProposal, Transition, TransitionChain,
-    ValidatorChange, ValidatorSet,
+    DescriptorContext, GovernanceError, Height, Transition, TransitionChain, ValidatorChange,
+    ValidatorSet,
 };
 use serde_json::{Value, json};
 
 use super::protocol::{check_account_limit, check_measured_latency};
 use super::quorum::check_next_quorum;
-use super::{check_timing_change, describe_inapplicable};
+use super::{check_timing_change, describe_inapplicable, read_approvals};
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 
@@ -55,7 +55,10 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
             proposal
                 .preview_validator_set(current, height)
                 .with_context(describe_failure)?;
-            let approvals = read_approvals(&arguments.approvals, &proposal, current)?;
+            let digest = proposal.compute_digest();
+            let approvals = read_approvals(&arguments.approvals, |approval| {
+                Ok(approval.verify(current, &digest)?)
+            })?;
             change = ValidatorChange::assemble_membership(proposal, approvals);
         }
         let next = change
@@ -82,6 +85,9 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
         transition.finalization.header.height,
         &transition.next_validators,
     );
+    if was_final {
+        check_authority(&client, &change, height).await?;
+    }
     let (epoch, count) = (validators.epoch(), validators.validator_count());
     let report = json!({ "height": height, "epoch": epoch, "validator_set": validators.digest(), "was_final": was_final });
     arguments.output.print_result(&report, || {
@@ -136,20 +142,20 @@ fn read_change(path: &Path) -> Result<ValidatorChange> {
     change.with_context(|| format!("{} is neither an update nor a proposal", path.display()))
 }
 
-fn read_approvals(
-    paths: &[PathBuf],
-    proposal: &MembershipProposal,
-    current: &ValidatorSet,
-) -> Result<Vec<Approval>> {
-    let proposal_digest = proposal.compute_digest();
-    let read_approval = |path: &PathBuf| {
-        let approval: Approval = read_json_document(path)?;
-        approval
-            .verify(current, &proposal_digest)
-            .with_context(|| format!("{} is invalid", path.display()))?;
-        Ok(approval)
-    };
-    paths.iter().map(read_approval).collect()
+/// A validator set does not show the authority, so another proposal can have produced the same set.
+async fn check_authority(client: &Client, change: &ValidatorChange, height: Height) -> Result<()> {
+    if let ValidatorChange::Membership { proposal, .. } = change
+        && let Some(expected) = &proposal.authority
+    {
+        client.raise_min_height(height);
+        let actual = client.get_authority(None).await?;
+        ensure!(
+            actual.threshold == expected.threshold() && actual.keys == expected.keys(),
+            "membership_revision {} ended at height {height}, and the authority is not the proposed one: another proposal executed, or the authority has changed since",
+            proposal.membership_revision
+        );
+    }
+    Ok(())
 }
 
 /// Returns the transition of `chain` whose validator set is the result of `change`.

@@ -1,13 +1,14 @@
 //! What `verify` prints. Reports are built from verified values only.
 
 use anyhow::Result;
-use saltmarsh_api::OperationJson;
 use saltmarsh_api::report::{BalanceReport, ProofReport, ReceiptReport};
 use saltmarsh_types::{Digest, Epoch, Evidence, Validator, ValidatorId, View};
 use serde::Serialize;
 
 use super::requirements::{Requirements, get_payment};
-use crate::output::{format_outcome, format_route, format_signer, format_timestamp, print_field};
+use crate::output::{
+    describe_operation, format_outcome, format_route, format_signer, format_timestamp, print_field,
+};
 
 /// A valid proof, and what it means for the user.
 #[derive(Serialize)]
@@ -92,31 +93,7 @@ fn print_receipt(report: &ReceiptReport) -> Result<()> {
             transfer.amount,
             format_route(&transfer.into())
         ),
-        (
-            _,
-            Some(OperationJson::RegisterParticipant {
-                participant, name, ..
-            }),
-        ) => format!("registration of participant {participant}, {name:?}"),
-        (_, Some(OperationJson::RotateParticipantKey { participant, .. })) => {
-            format!("key rotation of participant {participant}")
-        }
-        (
-            _,
-            Some(OperationJson::OpenAccounts {
-                owner,
-                first_account,
-                account_count,
-            }),
-        ) => {
-            format!(
-                "opening of {account_count} accounts from {first_account} for participant {owner}"
-            )
-        }
-        (_, Some(OperationJson::ChangeValidators { .. })) => "validator set change".into(),
-        (_, Some(OperationJson::SetGuardPolicy { is_guard_required })) => {
-            format!("guard policy with is_guard_required {is_guard_required}")
-        }
+        (_, Some(operation)) => describe_operation(operation),
         (None, None) => format!(
             "operation with batch digest {}",
             report

@@ -1,0 +1,139 @@
+//! The authority's keys, and the record that lets each of its proposals execute once.
+
+use std::collections::BTreeMap;
+
+use saltmarsh_types::codec::write_varint;
+use saltmarsh_types::{
+    Authority, AuthorityError, Authorization, Batch, BatchId, DecodeError, Digest, Encode,
+    NetworkId, ProtocolVersion, Reader, impl_struct_codec,
+};
+
+/// Bounds the record to 1 MB. Exceeding it starts a new revision, which needs no earlier entry.
+const MAX_EXECUTED_PROPOSALS: usize = 16_384;
+
+#[derive(Clone, Copy)]
+struct ExecutedProposal {
+    valid_until_ms: u64,
+    batch_id: BatchId,
+}
+
+impl_struct_codec!(ExecutedProposal {
+    valid_until_ms,
+    batch_id
+});
+
+/// The authority after one block.
+#[derive(Clone)]
+pub struct AuthorityState {
+    authority: Authority,
+    revision: u64,
+    /// By proposal digest. It includes every executed, unexpired proposal of `revision`.
+    executed_proposals: BTreeMap<Digest, ExecutedProposal>,
+}
+
+impl AuthorityState {
+    pub(crate) fn new(authority: Authority) -> Self {
+        Self {
+            authority,
+            revision: 0,
+            executed_proposals: BTreeMap::new(),
+        }
+    }
+
+    pub fn authority(&self) -> &Authority {
+        &self.authority
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Returns the ID of the batch that executed a proposal. `None` is conclusive only for an
+    /// unexpired proposal of the current revision.
+    pub fn find_proposal_batch(&self, proposal_digest: &Digest) -> Option<BatchId> {
+        Some(self.executed_proposals.get(proposal_digest)?.batch_id)
+    }
+
+    /// Checks that `authorization` is valid in a child block at `timestamp_ms`, except for its approvals.
+    pub(crate) fn check_authorization(
+        &self,
+        network_id: &NetworkId,
+        authorization: &Authorization,
+        timestamp_ms: u64,
+    ) -> Result<(), AuthorityError> {
+        let context = &authorization.context;
+        if context.network_id != *network_id {
+            return Err(AuthorityError::WrongNetwork {
+                actual: context.network_id,
+                expected: *network_id,
+            });
+        }
+        if self
+            .executed_proposals
+            .contains_key(&authorization.proposal_digest())
+        {
+            return Err(AuthorityError::AlreadyExecuted);
+        }
+        if context.authority_revision != self.revision {
+            return Err(AuthorityError::WrongRevision {
+                actual: context.authority_revision,
+                expected: self.revision,
+            });
+        }
+        if timestamp_ms > context.valid_until_ms {
+            return Err(AuthorityError::Expired {
+                valid_until_ms: context.valid_until_ms,
+                timestamp_ms,
+            });
+        }
+        Ok(())
+    }
+
+    /// The state of protocol versions 1 and 2 has no revision.
+    pub(crate) fn replace_authority(&mut self, authority: Authority, version: ProtocolVersion) {
+        self.authority = authority;
+        self.revision += u64::from(version >= ProtocolVersion::V3);
+    }
+
+    /// Records the proposals in `batches`, and removes those that expired before `parent_timestamp_ms`.
+    pub(crate) fn record_proposals(&mut self, batches: &[Batch], parent_timestamp_ms: u64) {
+        let proposals = &mut self.executed_proposals;
+        proposals.retain(|_, proposal| proposal.valid_until_ms >= parent_timestamp_ms);
+        proposals.extend(batches.iter().filter_map(|batch| {
+            let authorization = batch.authorization()?;
+            let proposal = ExecutedProposal {
+                valid_until_ms: authorization.context.valid_until_ms,
+                batch_id: batch.key().id,
+            };
+            Some((authorization.proposal_digest(), proposal))
+        }));
+        if proposals.len() > MAX_EXECUTED_PROPOSALS {
+            proposals.clear();
+            self.revision += 1;
+        }
+    }
+
+    /// Whether [`Self::new`] reproduces this state.
+    pub(crate) fn is_initial(&self) -> bool {
+        self.revision == 0 && self.executed_proposals.is_empty()
+    }
+
+    /// Appends the revision and the executed proposals.
+    pub(crate) fn encode_record(&self, output: &mut Vec<u8>) {
+        self.revision.encode(output);
+        write_varint(output, self.executed_proposals.len() as u64);
+        for (digest, proposal) in &self.executed_proposals {
+            digest.encode(output);
+            proposal.encode(output);
+        }
+    }
+
+    pub(crate) fn decode_record(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        self.revision = reader.read()?;
+        for _ in 0..reader.read_count("executed proposal count", MAX_EXECUTED_PROPOSALS)? {
+            self.executed_proposals
+                .insert(reader.read()?, reader.read()?);
+        }
+        Ok(())
+    }
+}

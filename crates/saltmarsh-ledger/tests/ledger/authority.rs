@@ -1,0 +1,346 @@
+//! An authority of several keys: approvals, replay and replacement.
+
+use saltmarsh_ledger::BatchError;
+use saltmarsh_types::Outcome::{NotAuthorized, Settled};
+use saltmarsh_types::testing::{TestAuthority, TestConfig, approve_proposal, build_transfer};
+use saltmarsh_types::{
+    Approval, Authority, AuthorityError, Batch, BatchContent, Decode, Digest, Encode,
+    GovernanceError, Height, MembershipProposal, NetworkId, Operation, ParticipantId,
+    ProposalContext, ProtocolVersion, ValidatorId,
+};
+
+use crate::fixture::*;
+use crate::hash_scheme::register_hash_scheme;
+
+fn build_keys(label: &str) -> TestAuthority {
+    TestAuthority::new(register_hash_scheme(), label)
+}
+
+/// Returns a ledger whose single authority key has handed over to two of three keys, at revision 1.
+fn start_quorum(config: &TestConfig) -> (Fixture, TestAuthority) {
+    let (mut fixture, keys) = (Fixture::new(config), build_keys("first"));
+    let batch = fixture.sign_operation(AUTHORITY, Operation::SetAuthority(keys.authority.clone()));
+    assert_eq!(fixture.finalize_batches(&[batch]), [Settled]);
+    (fixture, keys)
+}
+
+fn build_context(fixture: &Fixture) -> ProposalContext {
+    ProposalContext {
+        network_id: *fixture.network.genesis.network_id(),
+        authority_revision: fixture
+            .ledger
+            .get_reader()
+            .get_state()
+            .authority_state()
+            .revision(),
+        valid_until_ms: fixture.now_ms + 3_600_000,
+        nonce: saltmarsh_crypto::hash_bytes(&fixture.allocate_id().to_bytes()),
+    }
+}
+
+fn build_issuance(amount: u64) -> BatchContent {
+    BatchContent::Transfers(vec![build_transfer(ISSUANCE, 0, amount)])
+}
+
+fn approve_issuance(fixture: &Fixture, keys: &TestAuthority) -> Batch {
+    keys.approve_batch(
+        fixture.allocate_id(),
+        build_context(fixture),
+        &build_issuance(5),
+    )
+}
+
+fn approve_operation(fixture: &Fixture, keys: &TestAuthority, operation: Operation) -> Batch {
+    let content = BatchContent::Operation(Box::new(operation));
+    keys.approve_batch(fixture.allocate_id(), build_context(fixture), &content)
+}
+
+fn copy_with_new_id(fixture: &Fixture, batch: &Batch) -> Batch {
+    let mut key = batch.key();
+    key.id = fixture.allocate_id();
+    Batch::from_parts(key, batch.authorization(), batch.content(), &[]).unwrap()
+}
+
+fn build_replacement(fixture: &Fixture, authority: &Authority) -> Batch {
+    let validators = fixture.ledger.get_validator_set();
+    let proposal = MembershipProposal {
+        authority: Some(authority.clone()),
+        ..MembershipProposal::new(validators)
+    };
+    fixture.build_change_batch(&approve_proposal(validators, proposal))
+}
+
+#[test]
+fn only_a_threshold_of_distinct_keys_authorizes_the_approved_content() {
+    let (mut fixture, keys) = start_quorum(&build_config());
+    let (context, content) = (build_context(&fixture), build_issuance(5));
+    let approve = |key_index| keys.sign_approval(&context, &content, key_index);
+    let relabel = |index| Approval {
+        validator: ValidatorId(index),
+        ..approve(0)
+    };
+    for (second_approval, expected) in [
+        (
+            approve(0),
+            AuthorityError::TooFewApprovals {
+                approval_count: 1,
+                threshold: 2,
+            },
+        ),
+        (relabel(1), AuthorityError::InvalidApproval(1)),
+        (relabel(3), AuthorityError::InvalidApproval(3)),
+        (
+            keys.sign_approval(&context, &build_issuance(6), 1),
+            AuthorityError::WrongProposal(1),
+        ),
+    ] {
+        let batch = Batch::assemble_approved(
+            fixture.allocate_id(),
+            context,
+            &content,
+            vec![approve(0), second_approval],
+        )
+        .unwrap();
+        let audit_result = fixture
+            .ledger
+            .get_reader()
+            .get_state()
+            .verify_signature(&batch);
+        assert_eq!(audit_result, Err(expected.clone().into()));
+        assert_eq!(fixture.get_rejection(&[batch]), expected.into());
+    }
+    let valid = keys.approve_batch(fixture.allocate_id(), context, &content);
+    for secret_key in [
+        keys.secret_keys[0].clone(),
+        fixture.network.authority_key.clone(),
+    ] {
+        let signed = Batch::sign(&context.network_id, valid.key(), &content, &secret_key).unwrap();
+        assert_eq!(
+            fixture.get_rejection(&[signed]),
+            AuthorityError::ApprovalsRequired.into()
+        );
+    }
+    let (actual, expected) = (NetworkId(Digest::ZERO), context.network_id);
+    let foreign = keys.approve_batch(
+        valid.key().id,
+        ProposalContext {
+            network_id: actual,
+            ..context
+        },
+        &content,
+    );
+    assert_eq!(
+        fixture.get_rejection(&[foreign]),
+        AuthorityError::WrongNetwork { actual, expected }.into()
+    );
+
+    let (first, last) = (approve(0).to_bytes(), approve(2).to_bytes());
+    let mut encoding = valid.encoding().to_vec();
+    let offset = encoding
+        .windows(36)
+        .position(|bytes| bytes == &last[..36])
+        .unwrap();
+    encoding.splice(offset..offset + last.len(), first);
+    assert!(
+        Batch::from_bytes(encoding)
+            .unwrap_err()
+            .to_string()
+            .contains("strictly ascending")
+    );
+
+    assert_eq!(fixture.finalize_batches(&[valid]), [Settled]);
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE + 5);
+}
+
+#[test]
+fn authority_has_distinct_keys_a_reachable_threshold_and_one_encoding() {
+    let keys = build_keys("first").authority.keys().to_vec();
+    for (threshold, indexes, expected) in [
+        (2, &[0, 1, 0][..], "keys 0 and 2 are equal"),
+        (0, &[0, 1], "threshold is 0"),
+        (3, &[0, 1], "threshold is 3"),
+        (0, &[], "has 0 keys"),
+        (1, &[0], "a single key"),
+    ] {
+        let mut encoding = vec![0, threshold, indexes.len() as u8];
+        encoding.extend(indexes.iter().flat_map(|&index| keys[index].to_bytes()));
+        let error = Authority::from_bytes(encoding).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn proposal_executes_once_in_any_order_across_a_snapshot_and_until_it_expires() {
+    let (mut fixture, keys) = start_quorum(&build_checkpoint_config(2, 2));
+    let [first, second, unused] = [(); 3].map(|()| approve_issuance(&fixture, &keys));
+    let repeated = BatchError::from(AuthorityError::AlreadyExecuted);
+    let copies = [second.clone(), copy_with_new_id(&fixture, &second)];
+    assert_eq!(fixture.get_rejection(&copies), repeated);
+    assert_eq!(
+        fixture.finalize_batches(&[second, first.clone()]),
+        [Settled; 2]
+    );
+
+    let checkpoint = fixture.ledger.take_checkpoint_jobs().remove(0).run();
+    fixture.ledger = fixture.restore_checkpoint(&checkpoint);
+    fixture.now_ms += 3_600_000;
+    assert_eq!(
+        fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]),
+        [Settled]
+    );
+    assert_eq!(
+        fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]),
+        [Settled]
+    );
+    assert_eq!(
+        fixture.get_rejection(&[copy_with_new_id(&fixture, &first)]),
+        repeated
+    );
+    fixture.now_ms += 1;
+    assert!(matches!(
+        fixture.get_rejection(&[copy_with_new_id(&fixture, &unused)]),
+        BatchError::InvalidAuthorization(AuthorityError::Expired { .. })
+    ));
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE + 20);
+}
+
+#[test]
+fn full_record_of_proposals_starts_a_revision_instead_of_permitting_a_replay() {
+    let (mut fixture, keys) = start_quorum(&build_config());
+    let batches = Vec::from_iter((0..16_385).map(|_| approve_issuance(&fixture, &keys)));
+    for chunk in batches.chunks(4000) {
+        assert_eq!(fixture.finalize_batches(chunk).len(), chunk.len());
+    }
+    assert_eq!(
+        fixture.get_rejection(&[copy_with_new_id(&fixture, &batches[0])]),
+        AuthorityError::WrongRevision {
+            actual: 1,
+            expected: 2
+        }
+        .into()
+    );
+}
+
+#[test]
+fn mempool_drops_copies_and_approvals_of_an_earlier_revision() {
+    let (mut fixture, keys) = start_quorum(&build_config());
+    let (mempool, issuance) = (fixture.create_mempool(), approve_issuance(&fixture, &keys));
+    for _ in 0..3 {
+        mempool
+            .submit_batch(&copy_with_new_id(&fixture, &issuance), fixture.now_ms)
+            .unwrap();
+    }
+    let block = fixture.propose_block(&fixture.get_head(), &mempool);
+    assert_eq!(
+        fixture.ledger.finalize_block(&block.digest).outcomes,
+        [Settled]
+    );
+
+    let pending = approve_issuance(&fixture, &keys);
+    mempool.submit_batch(&pending, fixture.now_ms).unwrap();
+    let rotation = fixture
+        .sign_key_rotation(AUTHORITY, AUTHORITY)
+        .operation()
+        .unwrap()
+        .clone();
+    let batches = [rotation, Operation::SetAuthority(keys.authority.clone())]
+        .map(|operation| approve_operation(&fixture, &keys, operation));
+    assert_eq!(fixture.finalize_batches(&batches), [NotAuthorized, Settled]);
+    assert!(
+        fixture
+            .propose_block(&fixture.get_head(), &mempool)
+            .batches
+            .is_empty()
+    );
+    assert_eq!(mempool.get_statistics().batch_count, 0);
+    assert_eq!(
+        fixture.get_rejection(&[pending]),
+        AuthorityError::WrongRevision {
+            actual: 1,
+            expected: 2
+        }
+        .into()
+    );
+}
+
+#[test]
+fn replacement_by_validators_overrides_the_authority_in_the_same_block_and_applies_once() {
+    let (mut fixture, old_keys) = start_quorum(&build_config());
+    let new_keys = build_keys("second");
+    let [replacement, copy] = [(); 2].map(|()| build_replacement(&fixture, &new_keys.authority));
+    let renew = |fixture: &Fixture| {
+        approve_operation(
+            fixture,
+            &old_keys,
+            Operation::SetAuthority(old_keys.authority.clone()),
+        )
+    };
+    assert_eq!(fixture.finalize_batches(&[renew(&fixture)]), [Settled]);
+    assert_eq!(
+        fixture.finalize_batches(&[replacement, renew(&fixture)]),
+        [Settled; 2]
+    );
+    assert_eq!(
+        fixture.get_rejection(&[renew(&fixture)]),
+        AuthorityError::InvalidApproval(0).into()
+    );
+    assert_eq!(
+        fixture.get_rejection(&[copy]),
+        GovernanceError::WrongRevision {
+            actual: 0,
+            expected: 1
+        }
+        .into()
+    );
+    assert_eq!(
+        fixture.finalize_batches(&[approve_issuance(&fixture, &new_keys)]),
+        [Settled]
+    );
+}
+
+#[test]
+fn earlier_protocol_versions_accept_no_new_entry() {
+    let keys = build_keys("first");
+    for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let participant = ParticipantId(0);
+        let signed = [
+            Operation::SetAuthority(keys.authority.clone()),
+            Operation::SetOfflineKey {
+                participant,
+                public_key: keys.authority.keys()[0].clone(),
+            },
+            Operation::SuspendParticipant { participant },
+            Operation::ResumeParticipant {
+                participant,
+                suspension_height: Height(1),
+            },
+        ]
+        .map(|operation| fixture.sign_operation(AUTHORITY, operation));
+        for batch in signed
+            .into_iter()
+            .chain([approve_issuance(&fixture, &keys)])
+        {
+            assert_eq!(
+                fixture.get_rejection(&[batch]),
+                BatchError::ProtocolTooOld(ProtocolVersion::V3)
+            );
+        }
+        assert_eq!(
+            fixture.get_rejection(&[build_replacement(&fixture, &keys.authority)]),
+            GovernanceError::AuthorityTooNew.into()
+        );
+        assert_eq!(
+            fixture.finalize_batches(&[fixture.sign_key_rotation(AUTHORITY, AUTHORITY)]),
+            [Settled]
+        );
+        assert_eq!(
+            build_context(&fixture).authority_revision,
+            0,
+            "a revision would change the state root"
+        );
+    }
+}

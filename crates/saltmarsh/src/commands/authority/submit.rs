@@ -1,0 +1,130 @@
+//! `saltmarsh authority submit`. The ledger executes a proposal once, so repeating it is safe.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use saltmarsh_api::{AuthorityResponse, Execution};
+use saltmarsh_client::{Client, SubmitError};
+use saltmarsh_types::{Authority, Batch, BatchId, BatchKey, ParticipantId};
+use serde_json::json;
+
+use super::proposal::Proposal;
+use crate::commands::governance::read_approvals;
+use crate::connection::ConnectionArguments;
+use crate::output::OutputArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file of `saltmarsh authority propose`
+    proposal: PathBuf,
+    /// The files of `saltmarsh authority approve`
+    #[arg(required = true)]
+    approvals: Vec<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
+    let client = arguments.connection.build_client()?;
+    let proposal = Proposal::read_file(&arguments.proposal, client.genesis())?;
+    let digest = Some(proposal.compute_digest());
+    let current = client.get_authority(digest).await?;
+    let executed_id = match current.proposal_batch_id {
+        Some(id) => id,
+        None => {
+            let batch = build_batch(&client, &proposal, &arguments.approvals, current).await?;
+            let error = match client.submit_batch(&batch).await {
+                Ok(execution) => {
+                    return report_execution(&arguments, batch.key(), &execution, false);
+                }
+                Err(error) => error,
+            };
+            // Another submission of the proposal may have executed first.
+            let latest = client.get_authority(digest).await.ok();
+            latest.and_then(|latest| latest.proposal_batch_id).ok_or(error).context(
+                "the proposal is not confirmed; submitting the same files again is safe, and a new proposal is not",
+            )?
+        }
+    };
+    let (key, execution) = verify_execution(&client, &proposal, executed_id).await?;
+    report_execution(&arguments, key, &execution, true)
+}
+
+async fn build_batch(
+    client: &Client,
+    proposal: &Proposal,
+    approval_files: &[PathBuf],
+    current: AuthorityResponse,
+) -> Result<Batch> {
+    let (context, content, digest) = (
+        proposal.context,
+        proposal.build_content(),
+        proposal.compute_digest(),
+    );
+    let id = client.generate_batch_id().await?;
+    ensure!(
+        id.timestamp_ms() <= context.valid_until_ms,
+        "the proposal has expired. It may have executed earlier, so check its effect before you propose it again"
+    );
+    ensure!(
+        context.authority_revision == current.authority_revision,
+        "the proposal is for authority_revision {}; the current one is {}. Check its effect before you propose it again",
+        context.authority_revision,
+        current.authority_revision
+    );
+    let authority = Authority::new(current.threshold, current.keys)?;
+    let approvals = read_approvals(approval_files, |approval| {
+        Ok(authority.verify_approval(approval, &digest)?)
+    })?;
+    let batch = Batch::assemble_approved(id, context, &content, approvals)?;
+    let authorization = batch
+        .authorization()
+        .expect("the batch was assembled from approvals");
+    authority.verify_authorization(authorization, &content)?;
+    Ok(batch)
+}
+
+/// Returns the proven execution of batch `id`, which one validator has named for `proposal`.
+async fn verify_execution(
+    client: &Client,
+    proposal: &Proposal,
+    id: BatchId,
+) -> Result<(BatchKey, Execution)> {
+    let key = BatchKey {
+        id,
+        participant: ParticipantId::AUTHORITY,
+    };
+    let execution = client.wait_for_batch(key).await?;
+    let expected = Batch::assemble(key, &proposal.build_content(), |_| Default::default())?;
+    ensure!(
+        execution.digest == expected.digest(),
+        "a validator named batch {id} for the proposal, but it has other content; try another --validator"
+    );
+    Ok((key, execution))
+}
+
+fn report_execution(
+    arguments: &Arguments,
+    key: BatchKey,
+    execution: &Execution,
+    was_final: bool,
+) -> Result<()> {
+    let (outcome, height) = (execution.outcomes[0], execution.height);
+    if !outcome.is_settled() {
+        return Err(SubmitError::OperationRejected { key, outcome }.into());
+    }
+    let report = json!({ "batch_id": key.id, "height": height, "was_final": was_final });
+    arguments.output.print_result(&report, || {
+        let status = if was_final {
+            "had already settled"
+        } else {
+            "settled"
+        };
+        print_line!(
+            "The proposal {status} at height {height}, in batch {} of the authority",
+            key.id
+        )
+    })
+}

@@ -1,0 +1,160 @@
+//! The authority's quorum and suspensions, while participant 0 pays.
+
+use crate::load::Load;
+use crate::network::Network;
+use crate::{start_network, wait_until_auditable};
+
+/// Proposes `action` as `NAME.json`, approves it with `keys`, and returns the command that submits it.
+pub fn approve_action(network: &Network, name: &str, action: &str, keys: &[&str]) -> String {
+    let workspace = &network.workspace;
+    let height = &workspace.run_json("transfer --from 0 --to 1 --amount 1")["height"];
+    workspace.run_command(&format!(
+        "authority propose {action} -o {name}.json --min-height {height}"
+    ));
+    let approvals = keys.iter().map(|key| {
+        workspace.run_command(&format!(
+            "authority approve {name}.json --authority-key {key}.key -o {name}-{key}.json"
+        ));
+        format!(" {name}-{key}.json")
+    });
+    format!(
+        "authority submit --min-height {height} {name}.json{}",
+        String::from_iter(approvals)
+    )
+}
+
+#[test]
+fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
+    const QUORUM: &[&str] = &["authority-0", "authority-2"];
+    let mut network = start_network(16);
+    let load = Load::start(&network, 1000);
+    let workspace = &network.workspace;
+    for name in ["bank", "offline", "next-0", "next-1"] {
+        workspace.run_command(&format!("key generate --output {name}.key"));
+    }
+    let config = String::from_utf8(workspace.read_file("client.toml")).unwrap();
+    let identity = "participant = 0\nkey_file = 'payer.key'";
+    workspace.write_file(
+        "bank.toml",
+        config.replace(identity, "participant = 2\nkey_file = 'bank.key'"),
+    );
+    workspace.write_file(
+        "single.toml",
+        config.replace(identity, "key_file = 'authority-0.key'"),
+    );
+    let execute = |name, action| {
+        workspace.run_json(&approve_action(&network, name, action, QUORUM))["height"].clone()
+    };
+
+    workspace.assert_failure(
+        "open-accounts --owner 0 --config single.toml",
+        "need approvals",
+    );
+    execute("register", "register --name Bank --public-key bank.key.pub");
+    execute("open", "open-accounts --owner 2");
+    let issue = approve_action(
+        &network,
+        "issue",
+        "issue --account 1001 --amount 1250",
+        QUORUM,
+    );
+    assert!(
+        workspace
+            .run_command("authority show issue.json")
+            .contains("12.50 EUR issued to account 1001")
+    );
+    workspace.assert_failure(
+        &issue.replace("authority-2", "authority-0"),
+        "approval_count 1 is below",
+    );
+    workspace.assert_failure(
+        &issue.replace("issue-authority-2", "open-authority-2"),
+        "open-authority-2.json is invalid",
+    );
+    workspace.assert_failure(
+        "authority approve issue.json --authority-key bank.key",
+        "not one of the authority's keys",
+    );
+    let results = std::thread::scope(|scope| {
+        [(); 3]
+            .map(|()| scope.spawn(|| workspace.run_json(&issue)))
+            .map(|thread| thread.join().unwrap())
+    });
+    assert!(
+        results
+            .iter()
+            .all(|result| result["batch_id"] == results[0]["batch_id"])
+    );
+    assert_eq!(
+        results
+            .iter()
+            .filter(|result| result["was_final"] == false)
+            .count(),
+        1
+    );
+
+    workspace
+        .run_command("participant set-offline-key --public-key offline.key.pub --config bank.toml");
+    workspace.run_expecting(
+        "participant set-offline-key --public-key next-0.key.pub --config bank.toml",
+        3,
+    );
+    let suspension =
+        workspace.run_json("participant suspend --offline-key offline.key --config bank.toml");
+    let resume = approve_action(&network, "resume", "resume --participant 2", QUORUM);
+    let pay = "transfer --from 1001 --to 1 --amount 250 --config bank.toml";
+    for index in 0..4 {
+        network.wait_for_validator_height(index, &suspension["height"]);
+    }
+    workspace.assert_failure(pay, "participant 2 is suspended");
+    for (result, signer, expected) in [
+        (&suspension, "offline:2", "suspension of participant 2"),
+        (
+            &results[0],
+            "authority",
+            "1250 minor units issued to account 1001",
+        ),
+    ] {
+        let id = result["batch_id"].as_str().unwrap();
+        workspace.run_command(&format!(
+            "proof batch {id} --participant {signer} --output {id}.proof"
+        ));
+        let report = workspace.run_command(&format!("verify {id}.proof --genesis genesis.json"));
+        assert!(report.contains(expected), "{report}");
+    }
+    workspace.run_command(&resume);
+    workspace.run_command(pay);
+
+    let outdated = approve_action(
+        &network,
+        "outdated",
+        "issue --account 1001 --amount 1",
+        QUORUM,
+    );
+    let height = network.change_membership(
+        "--authority-threshold 2 --authority-keys next-0.key.pub next-1.key.pub",
+    );
+    for index in 0..4 {
+        network.wait_for_validator_height(index, &height.into());
+    }
+    workspace.assert_failure(&outdated, "authority_revision 0; the current one is 1");
+    assert_eq!(workspace.run_json(&issue)["was_final"], true);
+    workspace.run_command(&approve_action(
+        &network,
+        "redeem",
+        "redeem --account 1001 --amount 400",
+        &["next-0", "next-1"],
+    ));
+
+    network.add_validator("");
+    assert_eq!(
+        network.workspace.run_json("balance 1001 --validator 4")["balance"],
+        "600"
+    );
+    assert_eq!(
+        network.workspace.run_json("authority keys --validator 4")["authority_revision"],
+        1
+    );
+    load.finish();
+    wait_until_auditable(&network, 0, 2);
+}
