@@ -1,13 +1,17 @@
 #!/usr/bin/env bash
-# Runs the commands of docs/operations.md on four validators, each with its own loopback address.
+# Runs the commands of docs/operations.md, authority.md and incidents.md on four validators, each
+# with its own loopback address.
 #
 # Usage: tools/check_operations.sh SALTMARSH_PROGRAM
-# Needs curl and openssl.
+# Needs curl, openssl, libfaketime, and the example that `cargo build -p saltmarsh --examples` writes
+# beside the program.
 set -euo pipefail
 shopt -s inherit_errexit
 
 PATH=$(dirname "$(realpath "$1")"):$PATH
-guide_file=$(realpath "$(dirname "$0")/../docs/operations.md")
+example_directory=$(dirname "$(realpath "$1")")/examples
+guide_files=("$(realpath "$(dirname "$0")/../docs")"/{operations,authority,incidents}.md)
+tools_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 address_prefix=127.$((RANDOM % 250 + 1)).$((RANDOM % 250))
 transfer_count=0
@@ -24,9 +28,17 @@ systemctl() {
         flock --timeout 60 process.lock true
     fi
     if [[ $1 =~ start|enable ]]; then
-        flock --no-fork process.lock saltmarsh node --config node.toml >> node.log 2>&1 &
+        local environment=()
+        [[ ! -f clock-offset ]] || environment=("LD_PRELOAD=/usr/\$LIB/faketime/libfaketimeMT.so.1"
+            DONT_FAKE_MONOTONIC=1 "FAKETIME=$(< clock-offset)")
+        flock --no-fork process.lock env "${environment[@]}" saltmarsh node --config node.toml >> node.log 2>&1 &
         echo $! > node.pid
     fi
+}
+
+# Corrects the clock of the validator in the current directory, from its next start.
+chronyc() {
+    rm clock-offset
 }
 
 remove_network() {
@@ -46,12 +58,12 @@ run_block() {
         /^## / { is_in_section = $0 == heading }
         /^```$/ { is_in_block = 0 }
         is_in_block
-        is_in_section && /^```sh$/ && ++count == number { is_in_block = 1 }' "$guide_file")
+        is_in_section && /^```sh$/ && ++count == number { is_in_block = 1 }' "${guide_files[@]}")
     [[ -n $commands ]]
     for index in "${@:3}"; do (
         echo "--- $1, block $2, validator $index"
         cd "bank-$index"
-        export NAME=bank-$index ADDRESS=$address_prefix.1$index URL=https://$address_prefix.1$index:7401
+        export ID=$index NAME=bank-$index ADDRESS=$address_prefix.1$index URL=https://$address_prefix.1$index:7401
         eval "$commands"
     ) done
 }
@@ -85,7 +97,8 @@ create_network() {
     local index address
     generate_certificate -subj /CN=test-ca -addext basicConstraints=critical,CA:TRUE -keyout ca.key -out ca.pem
     openssl rand -hex 32 | tr -d '\n' > operator.token
-    for index in 0 1 2; do saltmarsh key generate --output authority-$index.key; done
+    for index in 0 1 2 3; do saltmarsh key generate --output authority-$index.key; done
+    saltmarsh key generate --output south.key
     saltmarsh key generate --output participant.key
     printf 'genesis_file = "genesis.json"\nca_file = "ca.pem"\nparticipant = 0\nkey_file = "participant.key"\n' > client.toml
     for index in 0 1 2 3; do
@@ -111,15 +124,23 @@ network_name = "example"
 timestamp = 2026-01-01T00:00:00Z
 currency = "EUR"
 currency_scale = 2
-authority = { threshold = 2, public_key_files = ["authority-0.key.pub", "authority-1.key.pub", "authority-2.key.pub"] }
+authority_public_key_file = "authority-0.key.pub"
 parameters = { block_interval_ms = 100, checkpoint_interval_blocks = 16, checkpoint_delay_blocks = 4 }
 
 [[participants]]
 name = "North"
 public_key_file = "participant.key.pub"
 accounts = [{ account_count = 2, initial_balance = 1000 }]
+
+[[participants]]
+name = "South"
+public_key_file = "south.key.pub"
+accounts = [{ account_count = 1, initial_balance = 0 }]
 END
-    saltmarsh genesis assemble bank-*/descriptor.json
+    saltmarsh genesis assemble bank-*/descriptor.json --allow-single-key-authority
+    # The genesis of release 0.2.0, so that there is a protocol to upgrade.
+    sed -i '/"network_id"/d; s/"protocol_version": [0-9]*/"protocol_version": 2/' genesis.json
+    sed 's/^participant = 0/participant = 1/; s/participant.key/south.key/' client.toml > south.toml
     for index in 0 1 2 3; do cp genesis.json bank-$index; done
 }
 
@@ -144,9 +165,13 @@ agree_on_restart_block() {
     return 1
 }
 
+# shellcheck source=tools/operations/incidents.sh
+source "$tools_directory/operations/incidents.sh"
+
 create_network > /dev/null
 run_block 'Several machines' 2 0 1 2 3
 check_network
+check_protocol_upgrade
 
 run_block 'Rolling upgrades' 1 0 1 2 3
 check_network
@@ -170,5 +195,12 @@ agree_on_restart_block
 run_block 'Losing more than f disks' 3 0 1 2 3
 run_block 'Losing more than f disks' 4 0 1 2 3
 check_network
+
+check_authority
+check_participant_keys
+check_validator_keys
+check_wrong_clock
+check_fork
+check_double_signing
 BACKUP=$work_directory/second-backup run_block 'Backup and restore' 1 0
 echo "Every procedure passed."

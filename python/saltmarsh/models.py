@@ -126,6 +126,8 @@ class ParticipantRecord:
     public_key: str
     accounts: list[AccountRange]
     finalized_height: int
+    offline_key: str | None = None
+    suspension_height: int | None = None
 
 
 @dataclass(slots=True)

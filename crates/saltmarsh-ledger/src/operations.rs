@@ -9,7 +9,7 @@ use saltmarsh_types::{
 };
 
 use crate::SuspensionState;
-use crate::registry::Registry;
+use crate::registry::{Registry, can_suspend};
 use crate::state::BlockState;
 
 /// The bounds on the memory that opening accounts can take.
@@ -107,9 +107,7 @@ impl Registry {
                     }
                 });
             }
-            Operation::SuspendParticipant { participant }
-                if is_authority || signer.get_offline_key_owner() == Some(*participant) =>
-            {
+            Operation::SuspendParticipant { participant } if can_suspend(signer, *participant) => {
                 return self.update_suspension_state(*participant, |state| {
                     state.suspension_height = Some(parent.header.height.next());
                     Outcome::Settled

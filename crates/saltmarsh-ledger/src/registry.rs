@@ -6,8 +6,8 @@ use rpds::RedBlackTreeMapSync;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    AccountId, Authority, DecodeError, Encode, Height, MAX_PARTICIPANTS, Participant,
-    ParticipantId, Reader, impl_struct_codec,
+    AccountId, Authority, Batch, DecodeError, Encode, Height, MAX_PARTICIPANTS, Operation,
+    Participant, ParticipantId, Reader, impl_struct_codec,
 };
 
 use crate::AuthorityState;
@@ -136,6 +136,16 @@ impl Registry {
         state.is_some_and(|state| state.suspension_height.is_some())
     }
 
+    /// Returns the active participant that executing `batch` would suspend.
+    pub fn find_suspension_target(&self, batch: &Batch) -> Option<ParticipantId> {
+        let &Operation::SuspendParticipant { participant } = batch.operation()? else {
+            return None;
+        };
+        let is_active =
+            self.get_participant(participant).is_some() && !self.is_suspended(participant);
+        (is_active && can_suspend(batch.key().participant, participant)).then_some(participant)
+    }
+
     /// Whether it has state that [`Self::new`] does not reproduce, which needs protocol version 3.
     pub fn has_extension(&self) -> bool {
         !self.authority.is_initial() || !self.suspensions.is_empty()
@@ -157,4 +167,8 @@ impl Registry {
         }
         Ok(())
     }
+}
+
+pub(crate) fn can_suspend(signer: ParticipantId, participant: ParticipantId) -> bool {
+    signer == ParticipantId::AUTHORITY || signer.get_offline_key_owner() == Some(participant)
 }

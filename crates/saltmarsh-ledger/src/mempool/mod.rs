@@ -244,7 +244,7 @@ impl Mempool {
         view: View,
         timestamp_ms: u64,
         max_payload_bytes: usize,
-        add_batch: impl FnMut(&VerifiedBatch) -> bool,
+        mut add_batch: impl FnMut(&VerifiedBatch) -> bool,
     ) {
         let mut pool = self.pool.lock();
         pool.update_chain(ledger, &parent.digest);
@@ -261,6 +261,16 @@ impl Mempool {
                 .parameters()
                 .get_validity_range(&candidate.batch().key().id)
                 .contains(&timestamp_ms)
+        });
+        // A stolen key's batches must not delay its suspension. Only one per participant has priority.
+        let mut suspended = foldhash::HashSet::default();
+        candidates.retain(|candidate| {
+            let target = parent.registry.find_suspension_target(candidate.batch());
+            !target.is_some_and(|target| {
+                !suspended.contains(&target)
+                    && add_batch(&candidate.verified)
+                    && suspended.insert(target)
+            })
         });
         let candidate_count = candidates
             .iter()

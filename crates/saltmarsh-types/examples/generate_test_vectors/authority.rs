@@ -117,13 +117,14 @@ pub fn write_vectors(writer: &mut Writer) {
             Batch::sign(&network_id, key, &content, secret_key).expect("the content is valid")
         };
         chain.append_block(vec![batch], vec![outcome]);
-        writer.add_bytes(
-            name,
-            &prove_batch(&chain, height).to_bytes(),
-            &anchor,
-            VALID,
-        );
+        writer.add_proof(name, &prove_batch(&chain, height), VALID);
     }
+    writer.add_bytes(
+        "genesis-with-several-keys",
+        &prove_batch(&chain, 1).to_bytes(),
+        &anchor,
+        VALID,
+    );
 
     let approved = &chain.blocks[1].batches[0];
     let file = writer.write_file("signed/approved.batch", approved.encoding());

@@ -39,20 +39,20 @@ fn every_vector_has_its_recorded_verdict() {
     check_verdicts("", (155, 115));
     check_verdicts("version-2", (15, 7));
     check_verdicts("version-3", (8, 1));
-    check_verdicts("authority", (7, 1));
+    check_verdicts("authority", (9, 1));
     check_verdicts("falcon-1024", (6, 4));
 }
 
 #[test]
 fn recorded_changes_produce_the_recorded_sets() {
-    for prefix in ["", "version-2/"] {
+    for (prefix, change_count) in [("", 3), ("version-2/", 3), ("authority/", 1)] {
         let genesis: Genesis = load_json(&format!("{prefix}anchors/genesis.json"));
         let load_set = |path| {
             load_json::<ValidatorSet>(&format!("{prefix}{path}"))
                 .inherit_parameters(genesis.validator_set())
         };
         let changes = load_json::<Manifest>(&format!("{prefix}manifest.json")).changes;
-        assert_eq!(changes.len(), 3);
+        assert_eq!(changes.len(), change_count);
         for vector in changes {
             let bytes = read_file(get_directory(), &format!("{prefix}{}", vector.file));
             let change = ValidatorChange::from_bytes(bytes).unwrap();
@@ -97,11 +97,19 @@ fn check_batches(prefix: &str, expected_count: usize) {
     assert_eq!(batches.len(), expected_count);
     for vector in batches {
         let batch: Batch = read_binary(&get_directory().join(prefix), &vector.file).unwrap();
+        assert_eq!(batch.digest(), vector.digest);
+        if let Some(authorization) = batch.authorization() {
+            let authority = &genesis.fields().authority;
+            assert_eq!(
+                authority.verify_authorization(authorization, batch.content()),
+                Ok(())
+            );
+            continue;
+        }
         let public_key = match batch.key().participant {
             ParticipantId::AUTHORITY => genesis.fields().authority.get_single_key().unwrap(),
             ParticipantId(index) => &genesis.fields().participants[index as usize].public_key,
         };
-        assert_eq!(batch.digest(), vector.digest);
         assert!(public_key.verify(
             &batch.get_signing_message(genesis.network_id()),
             batch.signature()

@@ -32,7 +32,7 @@ fn gives_the_expected_verdict_on_every_test_vector() {
     check_test_vectors("test-vectors", 155);
     check_test_vectors("test-vectors/version-2", 15);
     check_test_vectors("test-vectors/version-3", 8);
-    check_test_vectors("test-vectors/authority", 7);
+    check_test_vectors("test-vectors/authority", 9);
     check_test_vectors("test-vectors/falcon-1024", 6);
 }
 

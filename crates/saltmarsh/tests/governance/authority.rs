@@ -5,7 +5,7 @@ use crate::network::Network;
 use crate::{start_network, wait_until_auditable};
 
 /// Proposes `action` as `NAME.json`, approves it with `keys`, and returns the command that submits it.
-pub fn approve_action(network: &Network, name: &str, action: &str, keys: &[&str]) -> String {
+fn approve_action(network: &Network, name: &str, action: &str, keys: &[&str]) -> String {
     let workspace = &network.workspace;
     let height = &workspace.run_json("transfer --from 0 --to 1 --amount 1")["height"];
     workspace.run_command(&format!(
@@ -146,15 +146,20 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
         &["next-0", "next-1"],
     ));
 
+    // With validator 3 stopped, every block needs the vote of a validator that started without state.
     network.add_validator("");
-    assert_eq!(
-        network.workspace.run_json("balance 1001 --validator 4")["balance"],
-        "600"
+    network.cluster.kill_validator(3);
+    let redeem = approve_action(
+        &network,
+        "last",
+        "redeem --account 1001 --amount 1",
+        &["next-0", "next-1"],
     );
-    assert_eq!(
-        network.workspace.run_json("authority keys --validator 4")["authority_revision"],
-        1
-    );
+    let height = &network.workspace.run_json(&redeem)["height"];
+    let account = network
+        .workspace
+        .run_json(&format!("balance 1001 --min-height {height}"));
+    assert_eq!(account["balance"], "599");
     load.finish();
     wait_until_auditable(&network, 0, 2);
 }

@@ -9,7 +9,6 @@ use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Client;
 use saltmarsh_types::{
     DescriptorContext, GovernanceError, Height, Transition, TransitionChain, ValidatorChange,
-    ValidatorSet,
 };
 use serde_json::{Value, json};
 

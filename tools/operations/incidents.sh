@@ -1,0 +1,163 @@
+# shellcheck shell=bash
+# Causes each incident of docs/incidents.md, follows its procedure and checks the result.
+# tools/check_operations.sh sources this file.
+
+export PARTICIPANT=1 ACCOUNT=2 SIGNER_ID=3 FORK_COPY=forked-data
+
+# Usage: assert_output PATTERN COMMAND...
+# The command may fail.
+assert_output() {
+    local output
+    output=$("${@:2}" 2>&1) || true
+    [[ $output =~ $1 ]] || { echo "expected '$1' from '${*:2}', got: $output" >&2 && return 1; }
+}
+
+run_as_south() {
+    SALTMARSH_CONFIG=$PWD/south.toml "$@"
+}
+
+# Usage: execute_proposal HEADING BLOCK_NUMBER PROPOSER_INDEX [AUTHORITY_KEY_INDEX...]
+# Without authority keys, validators 0 to 2 approve.
+execute_proposal() {
+    local SHARED index
+    SHARED=$(mktemp -d -p "$PWD")
+    run_block "$1" "$2" "$3"
+    if (($# > 3)); then
+        for index in "${@:4}"; do KEY=$PWD/authority-$index.key run_block 'Acting by quorum' 2 0; done
+        run_block 'Acting by quorum' 3 0
+    else
+        run_block "The validators' approval" 1 0 1 2
+        run_block "The validators' approval" 2 0
+    fi
+}
+
+# Usage: publish_authority_keys KEY_INDEX...
+publish_authority_keys() {
+    local index
+    rm -rf bank-0/authority-keys
+    mkdir bank-0/authority-keys
+    for index in "$@"; do cp "authority-$index.key.pub" bank-0/authority-keys; done
+}
+
+# Usage: check_issuance EXPECTED_BALANCE AUTHORITY_KEY_INDEX...
+check_issuance() {
+    check_network
+    execute_proposal 'Acting by quorum' 1 0 "${@:2}"
+    check_network
+    assert_output "\"balance\": \"$1\"" saltmarsh balance "$ACCOUNT" --json
+}
+
+check_protocol_upgrade() {
+    VERSION=3 execute_proposal 'A protocol upgrade' 1 0
+    check_network
+    assert_output '"version": 3' run_block 'A protocol upgrade' 2 0
+}
+
+check_authority() {
+    publish_authority_keys 0 1 2
+    execute_proposal 'Changing the keys' 1 0 0
+    check_issuance 500000 0 2
+
+    publish_authority_keys 1 2 3
+    execute_proposal 'A stolen authority key' 1 0 1 2
+    check_issuance 1000000 1 3
+
+    rm authority-*
+    for index in 0 1 2; do saltmarsh key generate --output "authority-$index.key" > /dev/null; done
+    publish_authority_keys 0 1 2
+    execute_proposal 'A stolen authority key' 2 0
+    check_issuance 1500000 0 1
+    assert_output "5000.00 EUR issued to account $ACCOUNT" run_block 'A stolen authority key' 3 0
+}
+
+check_participant_keys() {
+    local payment=(run_as_south saltmarsh transfer --from "$ACCOUNT" --to 0 --amount 7)
+    run_as_south run_block Suspension 1 0
+    # The holder of the stolen key pays, and locks the participant out.
+    "${payment[@]}"
+    saltmarsh key generate --output unauthorized.key
+    run_as_south saltmarsh participant rotate-key --public-key unauthorized.key.pub
+    cp unauthorized.key south.key
+    check_network
+
+    run_as_south run_block 'A stolen participant key' 1 0
+    check_network
+    assert_output 'participant 1 is suspended' "${payment[@]}"
+    execute_proposal 'A stolen participant key' 2 0 0 1
+    assert_output '0.07 EUR from account 2' run_as_south run_block 'A stolen participant key' 3 0
+    execute_proposal 'A stolen participant key' 4 0 0 1
+    execute_proposal 'A stolen offline key' 1 0 0 1
+    check_network
+    execute_proposal 'A stolen participant key' 5 0 0 1
+    check_network
+    assert_output invalid_signature "${payment[@]}"
+    assert_output invalid_signature run_as_south run_block 'A stolen participant key' 1 0
+    cp bank-0/new.key south.key
+    "${payment[@]}"
+}
+
+check_validator_keys() {
+    local old_token
+    run_block 'A stolen voting or transport key' 1 1
+    check_network
+    run_block 'A stolen voting or transport key' 2 1
+    [[ ! -e bank-1/keys/voting-0.key ]]
+
+    execute_proposal 'A stolen administration key' 1 3
+    check_network
+    run_block 'A stolen voting or transport key' 2 3
+    grep --quiet --fixed-strings --file bank-3/new-administration.key.pub bank-3/validators.json
+
+    old_token=$(< operator.token)
+    for index in 0 1 2 3; do
+        cp operator.token "bank-$index/stolen.token"
+        run_block 'A stolen access token or TLS key' 1 "$index"
+        sed -i "/^validator = $index/ { n; s|operator.token|bank-$index/new.token|; }" client.toml south.toml
+    done
+    for index in 0 1 2 3; do
+        wait_until assert_output unauthenticated curl --silent --oauth2-bearer "$old_token" \
+            "https://${address_prefix:?}.1$index:7401/v1/status" 2> /dev/null
+    done
+    check_network
+}
+
+check_wrong_clock() {
+    (cd bank-2 && echo +1h > clock-offset && systemctl restart)
+    wait_until assert_output clock_skew run_block 'A wrong clock' 1 2 2> /dev/null
+    run_block 'A wrong clock' 2 2
+    check_network
+}
+
+# Validators 0 to 2 return to an old copy of their disks, and finalize a chain that validator 3 lacks.
+check_fork() {
+    local index height
+    for index in 0 1 2; do (cd "bank-$index" && systemctl stop && cp -a data old-data); done
+    run_block 'Several machines' 2 0 1 2
+    check_network
+    for index in 0 1 2 3; do (cd "bank-$index" && systemctl stop); done
+    for index in 0 1 2; do (cd "bank-$index" && rm -r data && mv old-data data && systemctl start); done
+    transfer_count=$((transfer_count - 1))
+    saltmarsh transfer --from 0 --to 0 --amount 1 > /dev/null
+    (cd bank-3 && systemctl start && { timeout 120 tail --pid "$!" -f /dev/null; wait "$!" || (($? == 76)); } && rm node.pid)
+
+    height=$(run_block 'A forked chain' 1 3 | awk '/^  "height"/ { print $2 + 0 }')
+    for index in 0 1 2; do
+        HEIGHT=$height run_block 'A forked chain' 2 "$index" | grep --only-matching --extended-regexp '[0-9a-f]{64}' > digests
+        grep --after-context 1 '"other"' bank-3/data/fork-evidence.json | grep --quiet --file digests
+    done
+    run_block 'A forked chain' 3 3
+    check_network
+}
+
+check_double_signing() {
+    saltmarsh export validators
+    (cd bank-0 && systemctl stop)
+    "${example_directory:?}/record_double_vote" validators.json bank-3/keys bank-0/data
+    (cd bank-0 && systemctl start)
+    check_network
+    assert_output bank-3 run_block 'Double signing' 1 0
+    run_block 'Double signing' 2 3
+    execute_proposal 'Double signing' 3 0
+    saltmarsh export validators --min-height "$(saltmarsh transfer --from 0 --to 1 --amount 1 --json | awk '/^  "height"/ { print $2 + 0 }')"
+    [[ $(< validators.json) != *bank-3* ]]
+}
