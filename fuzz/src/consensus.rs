@@ -186,8 +186,6 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             term: Term(2),
             ticket: Some(Ticket([2; 16])),
         }),
-        Body::Probe(view),
-        Body::ProbeResponse(view),
     ]);
     let responses = list_delayed(&[
         Body::Signatures(certify_vote(validators, finalize, peers)),

@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{ValidatorIndex, ValidatorSet};
 
 use crate::{Status, Term};
 
@@ -25,8 +25,6 @@ struct Peer {
     status_received_at: Duration,
     /// The term in which it was last sent the lottery state on the current connection.
     lottery_state_term: Option<Term>,
-    /// The view of its latest answered probe.
-    probed_view: View,
     round_trip: Option<Duration>,
     suspended_until: Duration,
     last_suspension: Duration,
@@ -66,12 +64,6 @@ impl PeerTable {
         let peer = &mut self.peers[peer.as_usize()];
         peer.status_received_at = now;
         peer.status.replace(status)
-    }
-
-    /// Returns whether this is the first probe of `peer` for `view` or a later one.
-    pub fn record_probe(&mut self, peer: ValidatorIndex, view: View) -> bool {
-        let probed_view = &mut self.peers[peer.as_usize()].probed_view;
-        mem::replace(probed_view, view.max(*probed_view)) < view
     }
 
     /// Returns the previous value.

@@ -36,6 +36,7 @@ pub(crate) struct ConsensusStatus {
     pub view: Option<View>,
     pub counters: Counters,
     pub wal_size_bytes: u64,
+    pub view_timeout: Option<Duration>,
     pub term: Option<u64>,
     /// The leader of `term`, with its first view.
     pub leader: Option<UpcomingLeader>,

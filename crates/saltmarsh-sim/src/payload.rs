@@ -108,7 +108,6 @@ fn describe_body(body: &Body) -> String {
         Body::Commitments(message) => {
             format!("period={} count={}", message.period.0, message.echoes.len())
         }
-        Body::Probe(view) | Body::ProbeResponse(view) => view.to_string(),
         Body::CertificateRequest { vote, held_signers } => {
             format!("{} held={}", describe_vote(vote), held_signers.len())
         }

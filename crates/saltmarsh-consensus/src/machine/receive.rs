@@ -18,6 +18,7 @@ impl Consensus {
     pub fn handle_disconnected(&mut self, peer: ValidatorIndex) {
         self.peers.clear_status(peer);
         self.subscriptions.reset_peer(peer);
+        self.pacemaker.backoff.reset_peer(peer);
     }
 
     /// Handles a message from the authenticated connection of `sender`, a member of the set.
@@ -41,13 +42,6 @@ impl Consensus {
                     .handle_commitments(now.monotonic, term, sender, &commitments)
             }
             Body::LotteryRequest => return self.send_lottery_state(sender),
-            Body::Probe(view) => return self.answer_probe(sender, view),
-            Body::ProbeResponse(view) => {
-                return self
-                    .pacemaker
-                    .backoff
-                    .record_probe_response(now.monotonic, sender, view);
-            }
             Body::ShardSubscription(is_subscribed) => {
                 if self.subscriptions.record_request(sender, is_subscribed) {
                     self.retransmit_on_demand(sender, &message.status);

@@ -23,7 +23,7 @@ impl Consensus {
         if !self.requests.poll_scan(&mut self.clock) {
             return;
         }
-        self.requests.backoff_factor = self.pacemaker.backoff.get_factor();
+        self.requests.set_timeout(self.get_timeouts().view_timeout);
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {

@@ -1,12 +1,12 @@
 //! The schedule of requests for missing items, and the choice of their sources (C3).
 //!
-//! The intervals grow with the backoff (L7), so a slow network is asked less. No peer can change them.
+//! The intervals grow with the backoff (L7), so a slow network is asked less.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_types::{Bitmap, Digest, ValidatorIndex, View, VoteKind};
+use saltmarsh_types::{Bitmap, Digest, Parameters, ValidatorIndex, View, VoteKind};
 
 use super::quota::RequestQuota;
 use crate::Offense;
@@ -67,8 +67,8 @@ struct Source {
 pub(crate) struct RepairRequests {
     own_index: ValidatorIndex,
     next_scan_at: Duration,
-    /// T as a multiple of its default.
-    pub backoff_factor: u32,
+    /// T as a multiple of its default, and at least 1.
+    backoff_factor: f64,
     items: BTreeMap<Item, Attempts>,
     sources: Vec<Source>,
     sent_quotas: Vec<RequestQuota>,
@@ -82,13 +82,18 @@ impl RepairRequests {
         Self {
             own_index,
             next_scan_at: Duration::ZERO,
-            backoff_factor: 1,
+            backoff_factor: 1.0,
             items: BTreeMap::new(),
             sources: vec![Source::default(); validator_count],
             sent_quotas: vec![RequestQuota::for_sender(validator_count); validator_count],
             received_quotas: vec![RequestQuota::for_receiver(validator_count); validator_count],
             has_progressed: false,
         }
+    }
+
+    pub fn set_timeout(&mut self, view_timeout: Duration) {
+        let default_timeout = Duration::from_millis(Parameters::default().view_timeout_ms);
+        self.backoff_factor = view_timeout.div_duration_f64(default_timeout).max(1.0);
     }
 
     /// Whether the missing items should be listed and passed to [`Self::select_due_items`].
@@ -113,7 +118,7 @@ impl RepairRequests {
                 next_at: if is_revealed {
                     now
                 } else {
-                    now + GRACE_PERIOD * self.backoff_factor
+                    now + GRACE_PERIOD.mul_f64(self.backoff_factor)
                 },
                 asked_peers: Bitmap::default(),
             });
@@ -156,13 +161,12 @@ impl RepairRequests {
         });
         holders.truncate(1 << attempts.count.min(MAX_FANOUT_DOUBLINGS));
         attempts.count += u32::from(!holders.is_empty());
-        attempts.next_at = now
-            + self.backoff_factor
-                * match item {
-                    _ if attempts.count > MAX_FANOUT_DOUBLINGS => MAX_RETRY_INTERVAL,
-                    Item::Shards(..) | Item::Block(..) => BLOCK_RETRY_INTERVAL,
-                    _ => RETRY_INTERVAL,
-                };
+        let interval = match item {
+            _ if attempts.count > MAX_FANOUT_DOUBLINGS => MAX_RETRY_INTERVAL,
+            Item::Shards(..) | Item::Block(..) => BLOCK_RETRY_INTERVAL,
+            _ => RETRY_INTERVAL,
+        };
+        attempts.next_at = now + interval.mul_f64(self.backoff_factor);
         clock.schedule_step(attempts.next_at);
         for (peer, _) in &holders {
             attempts.asked_peers.insert(*peer);

@@ -63,7 +63,7 @@ pub struct Fixture {
     pub peers: Vec<ValidatorIndex>,
     /// The status that peers attach to their messages.
     pub peer_status: Status,
-    /// Whether connected peers repeat their latest status, answer probes and abstain from each
+    /// Whether connected peers repeat their latest status and abstain from each
     /// lottery. The rotation then selects every leader.
     pub are_peers_responsive: bool,
     /// Signatures are randomized, but a peer repeats the one that it has journaled.
@@ -193,8 +193,11 @@ impl Fixture {
             for (&peer, &status) in &self.latest_statuses {
                 if self.are_peers_responsive && peers[peer.as_usize()].is_connected {
                     for body in responses.iter().cloned() {
-                        self.consensus
-                            .handle_message(self.now, peer, Message { status, body });
+                        self.consensus.handle_message(
+                            self.now,
+                            peer,
+                            self.build_message(status, body),
+                        );
                     }
                 }
             }
@@ -205,7 +208,6 @@ impl Fixture {
                 .filter(|_| self.are_peers_responsive)
                 .filter_map(|(_, message)| match message.body {
                     Body::LotteryEntry(entry) => Some(build_abstention(entry.term)),
-                    Body::Probe(view) => Some(Body::ProbeResponse(view)),
                     _ => None,
                 })
                 .collect();
@@ -374,9 +376,15 @@ impl Fixture {
         self.deliver_from_all(self.build_answer());
     }
 
+    /// Returns a message that is sent at the present time.
+    fn build_message(&self, mut status: Status, body: Body) -> Message {
+        status.sent_at_ms = self.now.monotonic.as_millis() as u32;
+        Message { status, body }
+    }
+
     /// Delivers `body` through the codec, and runs a step.
     pub fn deliver_message(&mut self, sender: ValidatorIndex, status: Status, body: Body) {
-        let message = Message::from_bytes(Message { status, body }.to_bytes()).unwrap();
+        let message = Message::from_bytes(self.build_message(status, body).to_bytes()).unwrap();
         self.latest_statuses.insert(sender, status);
         self.consensus.handle_message(self.now, sender, message);
         self.run_step();
@@ -531,13 +539,7 @@ impl Fixture {
 
     /// Delivers `body`, and returns whether the validator keeps the buffer of its message allocated.
     pub fn retains_buffer_of(&mut self, sender: ValidatorIndex, body: Body) -> bool {
-        let buffer = Bytes::from(
-            Message {
-                status: self.peer_status,
-                body,
-            }
-            .to_bytes(),
-        );
+        let buffer = Bytes::from(self.build_message(self.peer_status, body).to_bytes());
         self.consensus.handle_message(
             self.now,
             sender,

@@ -1,17 +1,13 @@
-//! From a suspicion to a nullify vote (V5, L3, L4), and the backoff (L7).
+//! From a suspicion to a nullify vote (V5, L3, L4).
 
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
 use saltmarsh_types::testing::TestConfig;
 
-use crate::fixture::{Fixture, build_nullify_vote, build_status, get_view};
+use crate::fixture::{Fixture, build_nullify_vote, build_status};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
-
-fn get_timeout_ms(fixture: &Fixture) -> u128 {
-    fixture.consensus.get_timeouts().view_timeout.as_millis()
-}
 
 #[test]
 fn suspicion_is_broadcast_at_once_and_restricts_no_vote() {
@@ -112,7 +108,6 @@ fn leader_is_not_live_after_the_status_interval_and_a_quarter_of_t() {
     fixture.are_peers_responsive = false;
     fixture.deliver_quorum(build_nullify_vote(1));
     fixture.deliver_abstentions(Term(2));
-    fixture.deliver_from_all(Body::ProbeResponse(get_view(2, 0)));
     fixture.deliver_proposal(&fixture.build_block(&fixture.genesis, 2, b""));
     for (delay_ms, expected) in [(700, None), (1, Some(FailureCause::LeaderNotLive))] {
         fixture.advance_time(delay_ms * MILLISECOND);
@@ -127,8 +122,8 @@ fn leader_whose_every_step_proposes_still_times_out() {
     config.parameters.block_interval_ms = 100;
     let mut fixture = Fixture::start_with_config(&config, 2);
     fixture.finalize_first_term();
-    for _ in 0..6 {
-        fixture.now.monotonic += 140 * MILLISECOND;
+    for _ in 0..2 {
+        fixture.now.monotonic += 500 * MILLISECOND;
         fixture.are_peers_responsive = false;
         fixture.effects.messages.clear();
         fixture.run_step();
@@ -137,56 +132,6 @@ fn leader_whose_every_step_proposes_still_times_out() {
     assert_eq!(
         fixture.consensus.get_suspicion(),
         Some(FailureCause::FinalizationTimeout)
-    );
-}
-
-#[test]
-fn failed_term_raises_the_timeout_only_if_no_quorum_answers_the_probe_in_time() {
-    for (responder_count, expected_ms) in [(3, 1350), (4, 600)] {
-        let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
-        fixture.are_peers_responsive = false;
-        fixture.deliver_quorum(build_nullify_vote(2));
-        for (index, peer) in fixture.peers.clone().into_iter().enumerate() {
-            let view = get_view(if index < responder_count { 3 } else { 2 }, 0);
-            fixture.deliver_body(peer, Body::ProbeResponse(view));
-        }
-        fixture.advance_time(1000 * MILLISECOND);
-        assert_eq!(get_timeout_ms(&fixture), expected_ms);
-    }
-}
-
-#[test]
-fn twelve_failed_terms_raise_the_timeout_despite_timely_probes_which_lower_it_once_blocks_are_final()
- {
-    let mut fixture = Fixture::start_leader(31, 0);
-    let timeouts_ms: Vec<_> = (1..=17)
-        .map(|term| {
-            fixture.deliver_quorum(build_nullify_vote(term));
-            get_timeout_ms(&fixture)
-        })
-        .collect();
-    assert_eq!(timeouts_ms[10..], [600, 900, 1350, 2025, 3037, 4000, 4000]);
-    let mut timeouts_ms = Vec::new();
-    for block in fixture.build_chain(&fixture.genesis, 18, 20) {
-        fixture.deliver_final_block(&block);
-        timeouts_ms.push(get_timeout_ms(&fixture));
-        fixture.advance_time(400 * MILLISECOND);
-    }
-    timeouts_ms.dedup();
-    assert_eq!(timeouts_ms, [4000, 1000, 600]);
-}
-
-#[test]
-fn each_peer_gets_one_probe_response_per_near_view() {
-    let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
-    let peer = fixture.peers[0];
-    fixture.take_unicasts();
-    for term in [2, 2, 1, 1000, 3] {
-        fixture.deliver_body(peer, Body::Probe(get_view(term, 0)));
-    }
-    assert_eq!(
-        fixture.take_unicasts(),
-        [2, 3].map(|term| (peer, Body::ProbeResponse(get_view(term, 0))))
     );
 }
 
@@ -206,15 +151,5 @@ fn leader_with_more_than_f_plus_one_accusers_loses_the_allowance_for_a_pause() {
             fixture.consensus.get_suspicion(),
             Some(FailureCause::FinalizationTimeout)
         );
-    }
-}
-
-#[test]
-fn own_step_that_is_later_than_a_leader_may_be_raises_the_timeout() {
-    for (delay_ms, expected_ms) in [(150, 600), (151, 900)] {
-        let (mut fixture, _) = Fixture::start_in_second_term(4, 0);
-        fixture.now.monotonic = fixture.consensus.get_deadline() + delay_ms * MILLISECOND;
-        fixture.run_step();
-        assert_eq!(get_timeout_ms(&fixture), expected_ms);
     }
 }

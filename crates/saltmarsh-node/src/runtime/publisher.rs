@@ -188,10 +188,11 @@ impl<'a> Publisher<'a> {
         output: &StepOutput,
         status: &mut ConsensusStatus,
     ) {
-        (status.term, status.leader) = (None, None);
+        (status.term, status.leader, status.view_timeout) = (None, None, None);
         if let Some(consensus) = validator.get_consensus() {
             let Leadership { term, leader } = consensus.get_leadership();
             status.term = Some(term.0);
+            status.view_timeout = Some(consensus.get_timeouts().view_timeout);
             status.leader = leader.map(|index| UpcomingLeader {
                 view: consensus.layout().get_first_view(term),
                 validator: validator.validators().members()[index.as_usize()].id,

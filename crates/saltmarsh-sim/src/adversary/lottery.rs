@@ -85,10 +85,10 @@ impl Adversary {
     }
 
     /// Answers an honest validator's lottery entry with the faulty validators' entries for that term
-    /// or a later one, so that its timers start before those of its peers, and with needless probes.
+    /// or a later one, so that its timers start before those of its peers.
     pub(super) fn answer_lottery_entry(&mut self, cluster: &mut Cluster, sent: &SentMessage) {
         let Some(Message {
-            status: Status { epoch, view, .. },
+            status: Status { epoch, .. },
             body: Body::LotteryEntry(entry),
         }) = sent.payload.message
         else {
@@ -101,13 +101,8 @@ impl Adversary {
         for node in self.list_members(cluster, epoch) {
             let tickets = self.select_tickets(cluster, node, sent.sender, epoch);
             let ticket = tickets.map(|tickets| tickets.derive_ticket(term));
-            for body in [
-                Body::LotteryEntry(LotteryEntry { term, ticket }),
-                Body::Probe(view),
-                Body::ProbeResponse(view),
-            ] {
-                self.send_body(cluster, node, sent.sender, epoch, body);
-            }
+            let body = Body::LotteryEntry(LotteryEntry { term, ticket });
+            self.send_body(cluster, node, sent.sender, epoch, body);
         }
     }
 }
