@@ -115,6 +115,14 @@ impl PeerTable {
         })
     }
 
+    /// Returns the median of all validators' delays, which lies between two honest ones (L7).
+    pub fn compute_median_delay(&self, own_delay_ms: u16) -> Duration {
+        let mut delays_ms = vec![own_delay_ms];
+        delays_ms.extend(self.list_statuses().map(|(_, status)| status.delay_ms));
+        delays_ms.resize(self.peers.len(), 0);
+        Duration::from_millis((*delays_ms.select_nth_unstable(self.peers.len() / 2).1).into())
+    }
+
     /// Whether a quorum has advertised its round trip, which takes some seconds after a start.
     pub fn knows_distances(&self) -> bool {
         let claims = self

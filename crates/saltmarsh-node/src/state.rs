@@ -50,6 +50,7 @@ pub(crate) struct ConsensusStatus {
 impl Default for ConsensusStatus {
     fn default() -> Self {
         Self {
+            view_timeout: None,
             activity: Activity::Recovering,
             view: None,
             counters: Counters::default(),

@@ -18,7 +18,6 @@ impl Consensus {
     pub fn handle_disconnected(&mut self, peer: ValidatorIndex) {
         self.peers.clear_status(peer);
         self.subscriptions.reset_peer(peer);
-        self.pacemaker.backoff.reset_peer(peer);
     }
 
     /// Handles a message from the authenticated connection of `sender`, a member of the set.

@@ -193,11 +193,8 @@ impl Fixture {
             for (&peer, &status) in &self.latest_statuses {
                 if self.are_peers_responsive && peers[peer.as_usize()].is_connected {
                     for body in responses.iter().cloned() {
-                        self.consensus.handle_message(
-                            self.now,
-                            peer,
-                            self.build_message(status, body),
-                        );
+                        self.consensus
+                            .handle_message(self.now, peer, Message { status, body });
                     }
                 }
             }
@@ -376,15 +373,9 @@ impl Fixture {
         self.deliver_from_all(self.build_answer());
     }
 
-    /// Returns a message that is sent at the present time.
-    fn build_message(&self, mut status: Status, body: Body) -> Message {
-        status.sent_at_ms = self.now.monotonic.as_millis() as u32;
-        Message { status, body }
-    }
-
     /// Delivers `body` through the codec, and runs a step.
     pub fn deliver_message(&mut self, sender: ValidatorIndex, status: Status, body: Body) {
-        let message = Message::from_bytes(self.build_message(status, body).to_bytes()).unwrap();
+        let message = Message::from_bytes(Message { status, body }.to_bytes()).unwrap();
         self.latest_statuses.insert(sender, status);
         self.consensus.handle_message(self.now, sender, message);
         self.run_step();
@@ -539,7 +530,13 @@ impl Fixture {
 
     /// Delivers `body`, and returns whether the validator keeps the buffer of its message allocated.
     pub fn retains_buffer_of(&mut self, sender: ValidatorIndex, body: Body) -> bool {
-        let buffer = Bytes::from(self.build_message(self.peer_status, body).to_bytes());
+        let buffer = Bytes::from(
+            Message {
+                status: self.peer_status,
+                body,
+            }
+            .to_bytes(),
+        );
         self.consensus.handle_message(
             self.now,
             sender,
