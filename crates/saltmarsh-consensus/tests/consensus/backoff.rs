@@ -34,9 +34,14 @@ fn faulty_peers_can_neither_raise_the_timeout_nor_hide_slow_honest_ones() {
 }
 
 #[test]
-fn late_step_is_advertised_for_some_seconds_but_alone_raises_no_timeout() {
+fn repeated_lateness_is_advertised_for_some_seconds_but_alone_raises_no_timeout() {
     let mut fixture = Fixture::start_voter();
-    fixture.now.monotonic = fixture.consensus.get_deadline() + Duration::from_millis(300);
+    for lateness_ms in [400, 300] {
+        assert_eq!(fixture.consensus.get_status().delay_ms, 0);
+        fixture.now.monotonic =
+            fixture.consensus.get_deadline() + Duration::from_millis(lateness_ms);
+        fixture.run_step();
+    }
     for (duration_s, expected_ms) in [(0, 300), (2, 300), (6, 0)] {
         fixture.advance_time(Duration::from_secs(duration_s));
         assert_eq!(fixture.consensus.get_status().delay_ms, expected_ms);
