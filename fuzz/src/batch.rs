@@ -65,6 +65,13 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
             name: "bank".to_owned(),
             public_key: public_key.clone(),
         },
+        Operation::SetOfflineKey {
+            participant: ParticipantId(1),
+            public_key: public_key.clone(),
+        },
+        Operation::SuspendParticipant {
+            participant: ParticipantId(1),
+        },
         Operation::RotateParticipantKey {
             participant: ParticipantId(1),
             public_key,
@@ -95,5 +102,6 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     batches
         .map(|batch| batch.to_bytes())
         .chain(payloads)
+        .chain([include_bytes!("../../test-vectors/authority/signed/approved.batch").to_vec()])
         .collect()
 }

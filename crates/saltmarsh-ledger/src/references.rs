@@ -11,8 +11,8 @@ use foldhash::HashSet;
 use rpds::RedBlackTreeMapSync;
 use saltmarsh_types::codec::{write_list, write_varint};
 use saltmarsh_types::{
-    DecodeError, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, MAX_PARTICIPANTS, MAX_TRANSFERS,
-    Outcome, ParticipantId, Reader, Reference, Transfer, impl_struct_codec,
+    Batch, DecodeError, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, MAX_PARTICIPANTS,
+    MAX_TRANSFERS, Outcome, ParticipantId, Reader, Reference, impl_struct_codec,
 };
 
 /// The summary of one signer's reference log.
@@ -167,17 +167,18 @@ impl<'a> GuardExecutor<'a> {
     /// which gets the transfer's index.
     pub fn execute_batch(
         &mut self,
-        signer: ParticipantId,
-        guard: Option<Guard>,
-        transfers: &[Transfer],
+        batch: &Batch,
         outcomes: &mut Vec<Outcome>,
         mut execute_transfer: impl FnMut(usize) -> Outcome,
     ) {
-        let parent = self.parent;
+        let (parent, signer, transfers) = (self.parent, batch.key().participant, batch.transfers());
         let (is_guard_required, current) = self.get_change(signer);
-        let unchecked_segments = match guard {
+        let unchecked_segments = match batch.content().guard() {
             Some(guard) => parent.list_segments(signer, guard).map(Some),
-            None if *is_guard_required => Err(Outcome::GuardRequired),
+            // A proposal cannot have a guard, and executes once without one.
+            None if *is_guard_required && batch.authorization().is_none() => {
+                Err(Outcome::GuardRequired)
+            }
             None => Ok(None),
         };
         let unchecked_segments = match unchecked_segments {

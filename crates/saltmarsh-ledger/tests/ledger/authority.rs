@@ -344,3 +344,20 @@ fn earlier_protocol_versions_accept_no_new_entry() {
         );
     }
 }
+
+#[test]
+fn guard_policy_of_a_replaced_key_does_not_block_the_next_authority() {
+    let (mut fixture, keys) = (Fixture::default(), build_keys("first"));
+    let policy = Operation::SetGuardPolicy {
+        is_guard_required: true,
+    };
+    let batches = [
+        build_replacement(&fixture, &keys.authority),
+        fixture.sign_operation(AUTHORITY, policy),
+    ];
+    assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
+    assert_eq!(
+        fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]),
+        [Settled]
+    );
+}

@@ -85,6 +85,22 @@ fn names_the_invalid_file() {
             "payer.key",
             "is also that of participant \"Payer\"",
         ),
+        (
+            "threshold = 2",
+            "threshold = 1",
+            "--allow-single-key-authority",
+        ),
+        ("threshold = 2", "threshold = 4", "threshold is 4"),
+        (
+            "authority-2.key",
+            "authority-0.key",
+            "have the same authority key",
+        ),
+        (
+            "authority-2.key",
+            "payer.key",
+            "is also that of the authority",
+        ),
         ("1_000_000_000", "12.50", "initial_balance"),
         ("00:00:00Z", "00:00:00", "a time with an offset"),
         ("batch_ttl_ms", "batch_ttl", "unknown field"),

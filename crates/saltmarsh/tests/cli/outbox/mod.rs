@@ -4,6 +4,7 @@ mod kills;
 mod omission;
 mod payments;
 mod records;
+mod suspension;
 
 use std::collections::BTreeMap;
 use std::fs;
