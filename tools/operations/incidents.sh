@@ -19,7 +19,8 @@ run_as_south() {
 # Usage: execute_proposal HEADING BLOCK_NUMBER PROPOSER_INDEX [AUTHORITY_KEY_INDEX...]
 # Without authority keys, validators 0 to 2 approve.
 execute_proposal() {
-    local SHARED index
+    local index
+    local -x SHARED
     SHARED=$(mktemp -d -p "$PWD")
     run_block "$1" "$2" "$3"
     if (($# > 3)); then
