@@ -1,6 +1,7 @@
 //! The command line. `run` composes the same parts as `generate`, `host`, `load` and `check`.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -36,6 +37,9 @@ pub enum Command {
         /// Use the standard links table: four regions, and 100 Mbit/s per validator.
         #[arg(long)]
         wan: bool,
+        /// Pin each load generator to this many cores [default: no pinning].
+        #[arg(long, value_name = "COUNT")]
+        generator_cores: Option<NonZeroUsize>,
         #[command(flatten)]
         options: CommonOptions,
         #[command(flatten)]
@@ -59,7 +63,7 @@ pub enum Command {
         #[arg(long, default_value_t = 30)]
         linger_s: u32,
     },
-    /// Submit the batches whose ingress validator is on the given machines.
+    /// Run the participants whose first ingress validator is on the given machines.
     Load(PartOptions),
     /// Merge and check history files, and write the report.
     Check {
@@ -164,6 +168,7 @@ impl Command {
             Self::Run {
                 workload,
                 wan,
+                generator_cores,
                 mut options,
                 data,
             } => {
@@ -172,7 +177,7 @@ impl Command {
                         .overrides
                         .insert(0, Links::build_standard_override());
                 }
-                return run_workload(&workload, &options, &data);
+                return run_workload(&workload, &options, &data, generator_cores);
             }
             Self::Check { network, histories } => {
                 Report::remove_files(&network.options.output_directory)?;
@@ -244,6 +249,7 @@ fn run_workload(
     workload_file: &Path,
     options: &CommonOptions,
     data: &DataOptions,
+    generator_core_count: Option<NonZeroUsize>,
 ) -> Result<ExitCode> {
     prepare_process()?;
     let output_directory = &options.output_directory;
@@ -266,7 +272,8 @@ fn run_workload(
     )?;
     host.wait_until_ready(STARTUP_TIMEOUT)?;
 
-    let mut generators = GeneratorProcess::start_all(&network, output_directory)?;
+    let mut generators =
+        GeneratorProcess::start_all(&network, output_directory, generator_core_count)?;
     let mut start_delay = START_MARGIN;
     for generator in &mut generators {
         start_delay += generator.wait_until_connected()?;

@@ -10,6 +10,7 @@ use saltmarsh_api::files::{FileError, read_secret_file, replace_file, write_secr
 use saltmarsh_node::{AccessScope, AccessTokens, ApiConfig, NodeConfig};
 use saltmarsh_types::ParticipantId;
 
+use crate::endpoints::Endpoints;
 use crate::error::{DevnetError, Result};
 use crate::layout::{KEY_DIRECTORY_NAME, NetworkLayout, format_participant_name};
 
@@ -35,15 +36,16 @@ impl CertificateAuthority {
         Ok(Self(issuer))
     }
 
-    /// Writes a key and a certificate chain for `host` under `validator_directory`, and sets their
+    /// Writes a key and a certificate chain for `endpoints` under `validator_directory`, and sets their
     /// relative paths in `config`.
     pub fn issue_certificate(
         &self,
-        host: &str,
+        endpoints: &Endpoints,
         validator_directory: &Path,
         config: &mut ApiConfig,
     ) -> Result<()> {
-        let (key, chain) = self.sign_certificate(host).map_err(|error| {
+        let host = &endpoints.api_host;
+        let (key, chain) = self.sign_certificate(endpoints).map_err(|error| {
             DevnetError::Config(format!(
                 "cannot issue a certificate for api_host {host:?}: {error}"
             ))
@@ -64,9 +66,12 @@ impl CertificateAuthority {
         )?)
     }
 
-    fn sign_certificate(&self, host: &str) -> Result<(KeyPair, String), rcgen::Error> {
+    fn sign_certificate(&self, endpoints: &Endpoints) -> Result<(KeyPair, String), rcgen::Error> {
         let key = KeyPair::generate()?;
-        let mut parameters = CertificateParams::new([host, LOCAL_SERVER_NAME].map(str::to_owned))?;
+        let host = endpoints.api_host.as_str();
+        let mut names = vec![host.to_owned(), LOCAL_SERVER_NAME.to_owned()];
+        names.extend_from_slice(&endpoints.api_aliases);
+        let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, host);
         parameters.use_authority_key_identifier_extension = true;
         let chain = parameters.signed_by(&key, &self.0)?.pem() + &self.0.pem();

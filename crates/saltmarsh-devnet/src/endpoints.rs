@@ -20,6 +20,8 @@ pub struct Endpoints {
     pub peer_listen_address: SocketAddr,
     /// The name or IP address that clients connect to, at the port of `api_listen_address`.
     pub api_host: String,
+    /// Further names or IP addresses for the API's certificate. With any, loopback gets TLS too.
+    pub api_aliases: Vec<String>,
     /// Any address but loopback gets TLS and access tokens.
     pub api_listen_address: SocketAddr,
 }
@@ -38,12 +40,13 @@ impl Endpoints {
             peer_address: format_address(host, peer_port),
             peer_listen_address: (listen_ip, peer_port).into(),
             api_host: host.to_owned(),
+            api_aliases: Vec::new(),
             api_listen_address: (listen_ip, api_port).into(),
         }
     }
 
     pub fn requires_tls(&self) -> bool {
-        !self.api_listen_address.ip().is_loopback()
+        !self.api_listen_address.ip().is_loopback() || !self.api_aliases.is_empty()
     }
 
     pub fn get_api_url(&self) -> String {

@@ -248,7 +248,7 @@ fn generate_validator(
     config.api.listen_address = endpoints.api_listen_address;
     if let Some(issuer) = issuer {
         let directory = layout.get_validator_directory(index);
-        issuer.issue_certificate(&endpoints.api_host, &directory, &mut config.api)?;
+        issuer.issue_certificate(endpoints, &directory, &mut config.api)?;
     }
     if issuer.is_some() || spec.has_loopback_tokens {
         config.api.access_tokens_file = Some(relative_layout.get_access_tokens_file());

@@ -3,8 +3,7 @@
 //! Every socket is bound to an address with [`LOCAL_PREFIX`], and reaches another host through an
 //! address with a remote prefix, which is routed to the emulator. The emulator exchanges the two
 //! prefixes of a packet. That makes the destination local and the source remote, so the reply
-//! takes the same path, and it changes no checksum. All addresses are in 127.0.0.0/8, so the API
-//! has the same settings as in a run without links.
+//! takes the same path, and it changes no checksum. All addresses are in 127.0.0.0/8.
 
 use std::net::Ipv4Addr;
 
@@ -83,6 +82,15 @@ pub fn get_endpoints(validator: usize) -> Endpoints {
     }
 }
 
+/// Like [`get_endpoints`], with TLS for the clients of `region_count` regions.
+pub fn get_tls_endpoints(validator: usize, region_count: usize) -> Endpoints {
+    let addresses = (0..region_count).map(|region| get_api_address(region, validator));
+    Endpoints {
+        api_aliases: addresses.map(|address| address.to_string()).collect(),
+        ..get_endpoints(validator)
+    }
+}
+
 pub fn get_client_api_url(region: usize, validator: usize) -> String {
-    format!("http://{}:{API_PORT}", get_api_address(region, validator))
+    format!("https://{}:{API_PORT}", get_api_address(region, validator))
 }

@@ -62,7 +62,8 @@ struct Session {
 }
 
 impl<'a> LoadGenerator<'a> {
-    /// The generator sends the requests whose first destination is among `validators`.
+    /// The generator sends the reads of `validators`, and the batches of the participants whose
+    /// first batch names one of them.
     pub fn new(network: &'a Network, validators: BTreeSet<usize>) -> Result<Self> {
         let signer = Arc::new(BatchSigner::new(network, validators)?);
         let runtime = tokio::runtime::Builder::new_multi_thread()

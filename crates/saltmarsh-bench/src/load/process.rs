@@ -2,6 +2,7 @@
 //! limit on open files, and none delays the emulator's threads through a shared memory map.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 use super::LoadGenerator;
@@ -21,6 +23,9 @@ const MAX_PROCESS_COUNT: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct GeneratorOptions {
+    /// The cores to run on [default: all].
+    #[arg(long = "core")]
+    cores: Vec<usize>,
     network_directory: PathBuf,
     output_directory: PathBuf,
     /// The ingress validators.
@@ -35,6 +40,11 @@ enum GeneratorEvent {
 }
 
 pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
+    if !options.cores.is_empty() {
+        let mut cores = CpuSet::new();
+        options.cores.iter().for_each(|&core| cores.set(core));
+        sched_setaffinity(None, &cores)?;
+    }
     let network = Network::open(&options.network_directory, None, &[])?;
     let load = LoadGenerator::new(&network, options.validators.iter().copied().collect())?;
     load.connect_clients();
@@ -66,7 +76,17 @@ pub struct GeneratorProcess {
 }
 
 impl GeneratorProcess {
-    pub fn start_all(network: &Network, output_directory: &Path) -> Result<Vec<Self>> {
+    /// Pins each process to `core_count` cores, which overlap only if the machine has too few.
+    pub fn start_all(
+        network: &Network,
+        output_directory: &Path,
+        core_count: Option<NonZeroUsize>,
+    ) -> Result<Vec<Self>> {
+        let allowed_cores = sched_getaffinity(None)?;
+        let mut core_arguments = (0..CpuSet::MAX_CPU)
+            .filter(|&core| allowed_cores.is_set(core))
+            .map(|core| format!("--core={core}"))
+            .cycle();
         let mut groups: BTreeMap<usize, BTreeSet<usize>> = BTreeMap::new();
         for validator in 0..network.workload.network.validators {
             let index = network.workload.get_region(validator) % MAX_PROCESS_COUNT;
@@ -78,7 +98,13 @@ impl GeneratorProcess {
                 events: Box::new(receive_messages(socket.try_clone()?)),
                 socket,
                 child: Command::new("/proc/self/exe")
-                    .args(["generator", "--"])
+                    .arg("generator")
+                    .args(
+                        core_arguments
+                            .by_ref()
+                            .take(core_count.map_or(0, usize::from)),
+                    )
+                    .arg("--")
                     .args([network.layout.directory(), output_directory])
                     .args(validators.iter().map(usize::to_string))
                     .stdin(OwnedFd::from(child_socket))

@@ -1,12 +1,12 @@
 //! Signs batches ahead of their scheduled times, on background threads with bounded queues.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::sync_channel;
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use saltmarsh_crypto::{SecretKey, Signature};
-use saltmarsh_types::{Batch, NetworkId};
+use saltmarsh_types::{Batch, NetworkId, ParticipantId};
 
 use crate::network::Network;
 use crate::traffic::{BatchPlan, Traffic};
@@ -20,8 +20,11 @@ const ESTIMATE_MARGIN: f64 = 1.3;
 
 pub struct BatchSigner {
     pub traffic: Traffic,
-    /// The ingress validators whose batches this signer produces.
+    /// This signer produces the batches of the participants whose home validator is one of these.
     pub validators: BTreeSet<usize>,
+    /// The ingress validator of each participant's first batch. All generators derive the same map,
+    /// so each participant has one client in the whole network.
+    pub home_validators: BTreeMap<ParticipantId, usize>,
     network_id: NetworkId,
     /// Indexed by participant.
     keys: Vec<SecretKey>,
@@ -33,8 +36,15 @@ impl BatchSigner {
     pub fn new(network: &Network, validators: BTreeSet<usize>) -> anyhow::Result<Self> {
         let batch_bytes =
             BYTES_PER_BATCH + BYTES_PER_TRANSFER * network.workload.traffic.batch_size.mean;
+        let (traffic, mut home_validators) = (network.create_traffic(), BTreeMap::new());
+        for plan in traffic.list_plans() {
+            home_validators
+                .entry(traffic.get_signer(&plan))
+                .or_insert(plan.ingress);
+        }
         Ok(Self {
-            traffic: network.create_traffic(),
+            traffic,
+            home_validators,
             validators,
             network_id: *network.genesis.network_id(),
             keys: network.read_participant_keys()?,
@@ -88,9 +98,10 @@ impl BatchSigner {
     }
 
     pub fn list_plans(&self) -> impl Iterator<Item = BatchPlan> {
-        self.traffic
-            .list_plans()
-            .filter(|plan| self.validators.contains(&plan.ingress))
+        self.traffic.list_plans().filter(|plan| {
+            let home_validator = self.home_validators[&self.traffic.get_signer(plan)];
+            self.validators.contains(&home_validator)
+        })
     }
 
     fn sign_batch(&self, plan: &BatchPlan, start_unix_ms: u64) -> Batch {

@@ -107,8 +107,7 @@ impl Session {
                 .then_some(ValidatorId(first_validator as u32)),
             timeout: Some(remaining_time.min(ClientOptions::default().submit_timeout)),
         };
-        let region = self.workload.get_region(plan.ingress);
-        let client = self.clients.get_submitter(region, batch.key().participant);
+        let client = self.clients.get_submitter(batch.key().participant);
         let submission = async {
             (
                 client.submit_batch_with(&batch, options).await,

@@ -16,7 +16,7 @@ use saltmarsh_node::{NodeConfig, read_json};
 use saltmarsh_types::{Genesis, ParticipantId, ProtocolVersion, ValidatorId};
 
 use crate::clock::{RunClock, get_unix_ms};
-use crate::emulator::{get_client_api_url, get_endpoints, get_source_address};
+use crate::emulator::{get_client_api_url, get_source_address, get_tls_endpoints};
 use crate::files::copy_directory;
 use crate::history::{Recorder, Role, Start};
 use crate::traffic::Traffic;
@@ -76,10 +76,11 @@ impl Network {
             .saturating_mul(parameters.block_interval_ms);
         let endpoints = match placement {
             Some(placement) => Some(placement.list_endpoints(settings.validators)?),
-            None if workload.links.is_some() => {
-                Some((0..settings.validators).map(get_endpoints).collect())
-            }
-            None => None,
+            None => workload.links.as_ref().map(|links| {
+                (0..settings.validators)
+                    .map(|validator| get_tls_endpoints(validator, links.region_count()))
+                    .collect()
+            }),
         };
         let generated = generate_network(&NetworkSpec {
             endpoints,

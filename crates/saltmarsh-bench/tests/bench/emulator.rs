@@ -44,7 +44,7 @@ fn connect_peers(sender: usize, receiver: usize) -> [TcpStream; 2] {
 fn connect_client(region: usize, validator: usize) -> [TcpStream; 2] {
     let listener = TcpListener::bind(get_endpoints(validator).api_listen_address).unwrap();
     let url = get_client_api_url(region, validator);
-    let stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let stream = TcpStream::connect(url.trim_start_matches("https://")).unwrap();
     [stream, listener.accept().unwrap().0]
 }
 
