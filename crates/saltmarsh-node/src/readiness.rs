@@ -71,9 +71,17 @@ impl NodeState {
         }
     }
 
-    /// Returns the reason for refusing submissions, until a validator that has started or fallen
-    /// behind is within one block of its peers. It could not acknowledge them promptly.
-    pub fn describe_lag(&self) -> Option<String> {
+    /// Returns the reason for refusing submissions, until a validator that has started first reaches
+    /// its peers. If it falls behind later, it still forwards batches, as it does during a stall.
+    pub fn describe_startup_lag(&self) -> Option<String> {
+        match self.has_rejoined.load(Ordering::Relaxed) {
+            true => None,
+            false => self.describe_lag(),
+        }
+    }
+
+    /// Describes a validator that has started or fallen behind, until it is within one block of its peers.
+    fn describe_lag(&self) -> Option<String> {
         if self.has_reached_peers.load(Ordering::Relaxed) {
             return None;
         }
@@ -89,6 +97,7 @@ impl NodeState {
         let behind_count = peer_height?.0.saturating_sub(state.height().0);
         if behind_count <= 1 {
             self.has_reached_peers.store(true, Ordering::Relaxed);
+            self.has_rejoined.store(true, Ordering::Relaxed);
             return None;
         }
         Some(format!("catching up: {behind_count} blocks behind"))

@@ -95,6 +95,8 @@ pub(crate) struct NodeState {
     pub catch_up: Mutex<Option<CatchUpProgress>>,
     /// Whether the validator has reached its peers' height since its start and its last catch-up.
     pub has_reached_peers: AtomicBool,
+    /// Whether it has reached that height at any time since its start.
+    pub has_rejoined: AtomicBool,
     /// `None` while the engine is not serving. Receivers are also notified at shutdown, and when
     /// [`Services::has_connected_quorum`] changes.
     pub snapshot: watch::Sender<Option<Arc<ChainSnapshot>>>,

@@ -207,7 +207,7 @@ fn admit_batch(node: &NodeState, batch: &Batch) -> ApiResult<bool> {
     }
     if let Some(reason) = node
         .describe_low_disk_space()
-        .or_else(|| node.describe_lag())
+        .or_else(|| node.describe_startup_lag())
     {
         return Err(ApiError::new(ErrorCode::NotReady, reason));
     }
