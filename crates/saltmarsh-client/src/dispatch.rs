@@ -84,7 +84,8 @@ impl Dispatch {
 
     fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut State, Time) -> T) -> T {
         let mut state = self.state.lock();
-        let output = update(&mut state, self.created_at.elapsed());
+        let now = self.created_at.elapsed();
+        let output = update(&mut state, now);
         let mut checked_validators = Vec::new();
         while let Some(action) = state.dispatcher.poll_action() {
             match action {
@@ -96,9 +97,9 @@ impl Dispatch {
             }
         }
         if let Some(deadline) = state.dispatcher.get_deadline()
-            && deadline < state.timer_deadline
+            && deadline.max(now) < state.timer_deadline
         {
-            state.timer_deadline = deadline;
+            state.timer_deadline = deadline.max(now);
             self.deadline_change.notify_one();
         }
         drop(state);
@@ -218,6 +219,9 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
     while let Some(dispatch) = dispatch.upgrade() {
         let (deadline, members) = dispatch.update_state(|state, now| {
             let dispatcher = &mut state.dispatcher;
+            if let Some(delay) = now.checked_sub(state.timer_deadline) {
+                dispatcher.record_timer_delay(delay);
+            }
             if dispatcher.get_deadline().is_some_and(|time| time <= now) {
                 dispatcher.handle_timeout(now);
             }
@@ -225,8 +229,9 @@ async fn run_timer(dispatch: Weak<Dispatch>, deadline_change: Arc<Notify>) {
                 idle_check_at = now + CONNECTION_IDLE_TIMEOUT;
                 dispatcher.list_members(now)
             });
-            state.timer_deadline =
-                idle_check_at.min(dispatcher.get_deadline().unwrap_or(Time::MAX));
+            state.timer_deadline = idle_check_at
+                .min(dispatcher.get_deadline().unwrap_or(Time::MAX))
+                .max(now);
             (dispatch.created_at + state.timer_deadline, members)
         });
         if let Some(members) = members {

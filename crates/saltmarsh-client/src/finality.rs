@@ -168,7 +168,15 @@ impl Client {
             );
         }
         // The future is boxed, because it is large and most requests never create it.
-        let download = async { Box::pin(self.download_finalization(height, response)).await };
+        let download = async {
+            if response.attachment.is_some() {
+                // The attached certificate may be waiting for this client's own scheduler (C6).
+                let dispatch = &self.shared.dispatch;
+                tokio::time::sleep(dispatch.update(|dispatcher, _| dispatcher.get_local_delay()))
+                    .await;
+            }
+            Box::pin(self.download_finalization(height, response)).await
+        };
         slot.wait_for_finalization(response.validator, response.attachment.is_some(), download)
             .await
     }

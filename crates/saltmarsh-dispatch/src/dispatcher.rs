@@ -23,6 +23,8 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Added to the block interval: the time to reach a leader and finalize a block across continents,
 /// with a third of the validators down. No validator can lengthen the finality timeout.
 const FINALITY_ALLOWANCE: Duration = Duration::from_millis(400);
+/// A request and its response wait about this many times for the client's scheduler.
+const SCHEDULER_WAIT_COUNT: u32 = 8;
 /// Timeouts allow for a rate of 1 MB/s.
 const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_micros(1);
 /// Beyond this, the oldest hedge of a submission is cancelled.
@@ -30,6 +32,8 @@ const MAX_OPEN_HEDGES: usize = 7;
 /// The delay after a submission was declined twice. It doubles with each further time.
 const MIN_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_BACKOFF: Duration = Duration::from_millis(3200);
+/// A backlog is sent at this multiple of the rate at which it accumulated.
+const BACKLOG_RATE_FACTOR: f64 = 1.25;
 /// Health checks continue for this long after a read.
 const READ_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
@@ -71,6 +75,8 @@ pub struct Dispatcher {
     protection_limiter: TokenBucket,
     suspicion_limiter: TokenBucket,
     reads_active_until: Time,
+    /// The highest recent delay of the client's timer.
+    timer_delay: Duration,
     actions: VecDeque<Action>,
 }
 
@@ -96,6 +102,7 @@ impl Dispatcher {
             protection_limiter: TokenBucket::new(PROTECTION_LIMIT),
             suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
             reads_active_until: Time::ZERO,
+            timer_delay: Duration::ZERO,
             actions: VecDeque::new(),
         }
     }
@@ -169,6 +176,7 @@ impl Dispatcher {
         if let Some(validator) = request.first_validator
             && self.get_primary() != Some(validator)
             // The client may be late because it lacks CPU time, and a handshake would take more.
+            && self.get_local_delay() < ACCEPTANCE_TIMEOUT
             && self.late.is_empty()
             && self.validators.admit_named_validator(now, validator)
         {
@@ -215,6 +223,17 @@ impl Dispatcher {
             self.hedge_late_submission(now);
         }
         self.update_validators(now, |_| {});
+    }
+
+    /// C6. Records that the client's timer ran `delay` after its deadline.
+    pub fn record_timer_delay(&mut self, delay: Duration) {
+        // A suspended process has one long delay, which says nothing about later requests.
+        self.timer_delay = delay.min(FINALITY_ALLOWANCE).max(self.timer_delay / 2);
+    }
+
+    /// Returns how much the client's own lack of CPU time may delay a request.
+    pub fn get_local_delay(&self) -> Duration {
+        self.timer_delay * SCHEDULER_WAIT_COUNT
     }
 
     /// Records the time that `validator` took for a request which it answers without waiting.
@@ -330,7 +349,7 @@ impl Dispatcher {
     }
 
     fn get_finality_timeout(&self) -> Duration {
-        self.config.block_interval + FINALITY_ALLOWANCE
+        self.config.block_interval + FINALITY_ALLOWANCE + self.get_local_delay()
     }
 
     fn set_timer(&mut self, id: SubmissionId, time: Time, timer: Timer) {
@@ -352,9 +371,31 @@ impl Dispatcher {
 
     fn start_all_main_attempts(&mut self, now: Time) {
         if self.get_primary().is_some() {
+            self.pace_backlog(now);
             for id in Vec::from_iter(self.submissions.keys().copied()) {
                 self.start_main_attempts(now, id);
             }
+        }
+    }
+
+    /// C7. No batch waits longer than the oldest one has, so pacing does not make batches expire.
+    fn pace_backlog(&mut self, now: Time) {
+        let finality_timeout = self.get_finality_timeout();
+        let backlog = self.submissions.iter().filter(|(_, submission)| {
+            submission.batch_size_bytes.is_some()
+                && submission.first_sent_at.is_none()
+                && submission.timer.is_none()
+                && submission.started_at + finality_timeout < now
+        });
+        let backlog = Vec::from_iter(backlog.map(|(&id, submission)| (id, submission.started_at)));
+        let mut send_at = now;
+        for (&(_, previous_started_at), &(id, started_at)) in
+            backlog.iter().zip(backlog.iter().skip(1))
+        {
+            send_at += (started_at - previous_started_at)
+                .min(finality_timeout)
+                .div_f64(BACKLOG_RATE_FACTOR);
+            self.set_timer(id, send_at, Timer::Backoff);
         }
     }
 
@@ -407,7 +448,8 @@ impl Dispatcher {
         self.monitored.remove(&id);
         let round_trip = self.get_round_trip(validator).unwrap_or(Duration::MAX);
         // A faulty validator can inflate its round trip.
-        let timeout = ACCEPTANCE_TIMEOUT + round_trip.min(ACCEPTANCE_TIMEOUT);
+        let timeout =
+            ACCEPTANCE_TIMEOUT + round_trip.min(ACCEPTANCE_TIMEOUT) + self.get_local_delay();
         self.set_timer(id, now + transmission_time + timeout, Timer::Acceptance);
     }
 

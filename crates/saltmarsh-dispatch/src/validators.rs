@@ -15,6 +15,9 @@ use crate::{Failure, Time};
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(25);
 /// The search ends with this many near validators: the primary, a backup and its successor.
 const NEAR_VALIDATOR_COUNT: usize = 3;
+/// It also ends with this many measurements: no validator may be near, or the client's own delay may
+/// inflate them all. With a quarter of the validators near, 1 client in 1,000 then knows none.
+const MAX_MEASURED_COUNT: usize = 24;
 /// Backups that are drawn from all validators, because a whole region can be faulty.
 const RANDOM_BACKUP_COUNT: usize = 2;
 const CHECKS_PER_ROUND: usize = 4;
@@ -395,12 +398,17 @@ impl ValidatorTable {
     fn find_possibly_near_validator(&self, now: Time) -> Option<ValidatorId> {
         let is_near =
             |entry: &&Entry| entry.is_healthy(now) && entry.get_distance() <= NEAR_ROUND_TRIP;
-        let is_searching = self.entries.values().filter(is_near).count() < NEAR_VALIDATOR_COUNT;
+        let is_measured = |entry: &&Entry| {
+            entry.is_checking
+                || (entry.round_trip.is_some()
+                    && entry.was_checked_within(now, ROUND_TRIP_LIFETIME))
+        };
+        let is_searching = self.entries.values().filter(is_near).count() < NEAR_VALIDATOR_COUNT
+            && self.entries.values().filter(is_measured).count() < MAX_MEASURED_COUNT;
         self.find_best(|validator, entry| {
-            let is_measured =
-                entry.round_trip.is_some() && entry.was_checked_within(now, ROUND_TRIP_LIFETIME);
             let is_nearer = self.is_nearer_than_primary(now, entry);
-            let is_due = is_nearer || (is_searching && !is_measured && entry.is_healthy(now));
+            let is_due =
+                is_nearer || (is_searching && !is_measured(&entry) && entry.is_healthy(now));
             (is_due && !entry.is_checking && Some(validator) != self.primary)
                 .then_some((!is_nearer, entry.checked_at))
         })
