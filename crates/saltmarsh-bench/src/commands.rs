@@ -17,7 +17,9 @@ use crate::emulator::enter_network_namespace;
 use crate::history::History;
 use crate::host::Host;
 use crate::interrupt::{check_interrupt, is_interrupted, register_interrupt_handler};
-use crate::load::{GeneratorOptions, GeneratorProcess, LoadGenerator, run_generator};
+use crate::load::{
+    GeneratorOptions, GeneratorProcess, LoadGenerator, reserve_generator_cores, run_generator,
+};
 use crate::network::{Network, Placement, WORKLOAD_FILE_NAME};
 use crate::report::Report;
 use crate::validator::{ValidatorOptions, run_validator};
@@ -37,7 +39,7 @@ pub enum Command {
         /// Use the standard links table: four regions, and 100 Mbit/s per validator.
         #[arg(long)]
         wan: bool,
-        /// Pin each load generator to this many cores [default: no pinning].
+        /// Give each load generator this many cores of its own [default: all processes share all cores].
         #[arg(long, value_name = "COUNT")]
         generator_cores: Option<NonZeroUsize>,
         #[command(flatten)]
@@ -261,6 +263,10 @@ fn run_workload(
     let data_directory = data.create_directory(options)?;
     let network = Network::generate(workload, data_directory.path(), None)?;
     let validators = network.list_validators_on(&[])?;
+    let generator_cores = match generator_core_count {
+        Some(core_count) => reserve_generator_cores(&network.workload, core_count)?,
+        None => Vec::new(),
+    };
     let mut host = Host::start(&network, validators, output_directory)?;
     // With these two files, the output directory is a `network_directory` for `check`.
     network
@@ -272,8 +278,7 @@ fn run_workload(
     )?;
     host.wait_until_ready(STARTUP_TIMEOUT)?;
 
-    let mut generators =
-        GeneratorProcess::start_all(&network, output_directory, generator_core_count)?;
+    let mut generators = GeneratorProcess::start_all(&network, output_directory, &generator_cores)?;
     let mut start_delay = START_MARGIN;
     for generator in &mut generators {
         start_delay += generator.wait_until_connected()?;

@@ -21,7 +21,7 @@ use saltmarsh_types::ValidatorId;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
-pub use process::{GeneratorOptions, GeneratorProcess, run_generator};
+pub use process::{GeneratorOptions, GeneratorProcess, reserve_generator_cores, run_generator};
 
 use self::clients::Clients;
 use self::reads::ReadTargets;

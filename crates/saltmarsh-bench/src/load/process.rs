@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use crate::channel::{open_supervisor_socket, receive_messages, send_message};
 use crate::clock::RunClock;
 use crate::interrupt::request_interrupt;
 use crate::network::Network;
+use crate::workload::Workload;
 
 const MAX_PROCESS_COUNT: usize = 8;
 
@@ -39,11 +40,36 @@ enum GeneratorEvent {
     Finished { history_file: PathBuf },
 }
 
+fn count_processes(workload: &Workload) -> usize {
+    workload.get_region_count().min(MAX_PROCESS_COUNT)
+}
+
+fn set_affinity(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+/// Returns `core_count` cores per generator, and confines this thread and its later children to the rest.
+pub fn reserve_generator_cores(
+    workload: &Workload,
+    core_count: NonZeroUsize,
+) -> Result<Vec<usize>> {
+    let affinity = sched_getaffinity(None)?;
+    let mut cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core)));
+    let reserved_count = core_count.get().saturating_mul(count_processes(workload));
+    ensure!(
+        reserved_count < cores.len(),
+        "--generator-cores {core_count} reserves {reserved_count} cores, but only {} are available",
+        cores.len()
+    );
+    set_affinity(&cores.split_off(reserved_count))?;
+    Ok(cores)
+}
+
 pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
     if !options.cores.is_empty() {
-        let mut cores = CpuSet::new();
-        options.cores.iter().for_each(|&core| cores.set(core));
-        sched_setaffinity(None, &cores)?;
+        set_affinity(&options.cores)?;
     }
     let network = Network::open(&options.network_directory, None, &[])?;
     let load = LoadGenerator::new(&network, options.validators.iter().copied().collect())?;
@@ -76,17 +102,14 @@ pub struct GeneratorProcess {
 }
 
 impl GeneratorProcess {
-    /// Pins each process to `core_count` cores, which overlap only if the machine has too few.
+    /// Divides `cores` among the processes. If it is empty, they are not pinned.
     pub fn start_all(
         network: &Network,
         output_directory: &Path,
-        core_count: Option<NonZeroUsize>,
+        cores: &[usize],
     ) -> Result<Vec<Self>> {
-        let allowed_cores = sched_getaffinity(None)?;
-        let mut core_arguments = (0..CpuSet::MAX_CPU)
-            .filter(|&core| allowed_cores.is_set(core))
-            .map(|core| format!("--core={core}"))
-            .cycle();
+        let mut core_groups =
+            cores.chunks((cores.len() / count_processes(&network.workload)).max(1));
         let mut groups: BTreeMap<usize, BTreeSet<usize>> = BTreeMap::new();
         for validator in 0..network.workload.network.validators {
             let index = network.workload.get_region(validator) % MAX_PROCESS_COUNT;
@@ -100,9 +123,11 @@ impl GeneratorProcess {
                 child: Command::new("/proc/self/exe")
                     .arg("generator")
                     .args(
-                        core_arguments
-                            .by_ref()
-                            .take(core_count.map_or(0, usize::from)),
+                        core_groups
+                            .next()
+                            .into_iter()
+                            .flatten()
+                            .map(|core| format!("--core={core}")),
                     )
                     .arg("--")
                     .args([network.layout.directory(), output_directory])

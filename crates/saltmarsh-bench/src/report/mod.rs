@@ -35,6 +35,7 @@ pub struct Report {
     pub warnings: Vec<String>,
     pub transfers: TransferCounts,
     pub refusal_count: usize,
+    pub honest_refusal_count: usize,
     pub transfers_per_s: f64,
     pub blocks_per_s: f64,
     pub ack_latency_ms: Latency,
@@ -144,12 +145,16 @@ impl Report {
         for attempt in attempts.clone() {
             *failed_attempts.entry(attempt.error.clone()).or_default() += 1;
         }
+        let refusals = attempts.filter(|attempt| attempt.is_refusal);
         Self {
             passed: violations.is_empty(),
             violations,
             warnings: list_warnings(analysis, &samples),
             transfers: count_transfers(&samples),
-            refusal_count: attempts.filter(|attempt| attempt.is_refusal).count(),
+            refusal_count: refusals.clone().count(),
+            honest_refusal_count: refusals
+                .filter(|attempt| analysis.is_honest(attempt.validator))
+                .count(),
             transfers_per_s: compute_rate(timely_samples.map(|sample| sample.transfer_count).sum()),
             blocks_per_s: compute_rate(
                 analysis
