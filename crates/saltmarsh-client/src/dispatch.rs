@@ -73,6 +73,7 @@ impl Dispatch {
                 .map(|endpoint| endpoint.validator)
                 .collect(),
             block_interval: Duration::from_millis(validators.parameters().block_interval_ms),
+            batch_ttl: Duration::from_millis(validators.parameters().batch_ttl_ms),
             are_validators_trusted: self.trusts_one_validator,
         });
     }

@@ -1,5 +1,6 @@
 //! The state of all submissions of one client, its events, and the main attempts.
 
+mod backlog;
 mod redundancy;
 
 use std::cmp::Reverse;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use saltmarsh_types::{RateLimit, TokenBucket, ValidatorId};
+use saltmarsh_types::{Height, RateLimit, TokenBucket, ValidatorId};
 
 use crate::detector::{ACKNOWLEDGEMENT_SPREAD, FaultDetector};
 use crate::submission::{Attempt, Role, Submission, Timer};
@@ -32,8 +33,6 @@ const MAX_OPEN_HEDGES: usize = 7;
 /// The delay after a submission was declined twice. It doubles with each further time.
 const MIN_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_BACKOFF: Duration = Duration::from_millis(3200);
-/// A backlog is sent at this multiple of the rate at which it accumulated.
-const BACKLOG_RATE_FACTOR: f64 = 1.25;
 /// Health checks continue for this long after a read.
 const READ_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
@@ -77,6 +76,10 @@ pub struct Dispatcher {
     reads_active_until: Time,
     /// The highest recent delay of the client's timer.
     timer_delay: Duration,
+    /// The time and the finalized height of the latest acceptance.
+    latest_height: Option<(Time, Height)>,
+    /// Its value at the start of pacing, until the next acceptance.
+    height_before_outage: Option<(Time, Height)>,
     actions: VecDeque<Action>,
 }
 
@@ -103,6 +106,8 @@ impl Dispatcher {
             suspicion_limiter: TokenBucket::new(SUSPICION_LIMIT),
             reads_active_until: Time::ZERO,
             timer_delay: Duration::ZERO,
+            latest_height: None,
+            height_before_outage: None,
             actions: VecDeque::new(),
         }
     }
@@ -268,6 +273,7 @@ impl Dispatcher {
     }
 
     pub fn handle_acceptance(&mut self, now: Time, id: AttemptId, acceptance: Acceptance) {
+        self.record_finalized_height(now, acceptance.finalized_height);
         let Some(submission) = self.submissions.get_mut(&id.submission) else {
             return;
         };
@@ -375,27 +381,6 @@ impl Dispatcher {
             for id in Vec::from_iter(self.submissions.keys().copied()) {
                 self.start_main_attempts(now, id);
             }
-        }
-    }
-
-    /// C7. No batch waits longer than the oldest one has, so pacing does not make batches expire.
-    fn pace_backlog(&mut self, now: Time) {
-        let finality_timeout = self.get_finality_timeout();
-        let backlog = self.submissions.iter().filter(|(_, submission)| {
-            submission.batch_size_bytes.is_some()
-                && submission.first_sent_at.is_none()
-                && submission.timer.is_none()
-                && submission.started_at + finality_timeout < now
-        });
-        let backlog = Vec::from_iter(backlog.map(|(&id, submission)| (id, submission.started_at)));
-        let mut send_at = now;
-        for (&(_, previous_started_at), &(id, started_at)) in
-            backlog.iter().zip(backlog.iter().skip(1))
-        {
-            send_at += (started_at - previous_started_at)
-                .min(finality_timeout)
-                .div_f64(BACKLOG_RATE_FACTOR);
-            self.set_timer(id, send_at, Timer::Backoff);
         }
     }
 

@@ -12,6 +12,8 @@ pub struct NetworkConfig {
     /// The validators that the client can contact.
     pub validators: Vec<ValidatorId>,
     pub block_interval: Duration,
+    /// The network's `batch_ttl_ms`.
+    pub batch_ttl: Duration,
     /// Whether the client assumes that they are honest, and so copies no batch.
     pub are_validators_trusted: bool,
 }

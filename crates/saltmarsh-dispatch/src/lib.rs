@@ -12,6 +12,10 @@
 //!   health check, which gets its pending batches.
 //! - **C5** For some minutes after a suspicion, new batches are hedged at once, because the next
 //!   primary may be faulty too. This pauses while a batch is very late, as it is in an overload.
+//! - **C6** The client's own scheduling delay extends all timeouts, so a client that lacks CPU time
+//!   does not answer it with more requests and connections.
+//! - **C7** Batches that became late during an outage of the whole network are sent at the rate at which
+//!   they were submitted, so that new batches do not queue behind them.
 //!
 //! Copies, hedges, suspicions and health checks are rate-limited per client, so a backlog does not
 //! multiply them. `journal/client-dispatch.md` has the measurements.

@@ -13,6 +13,7 @@ const ROUND_TRIPS_MS: [u64; 4] = [2, 60, 80, 160];
 const FINALITY_DELAY_MS: u64 = 400;
 /// The target under attack.
 const MAX_LATENCY_MS: u64 = 3000;
+const BATCH_TTL_MS: u64 = 60_000;
 const SEED_COUNT: u8 = 40;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -30,6 +31,10 @@ struct Fixture {
     time_ms: u64,
     faults: BTreeMap<ValidatorId, Fault>,
     is_stalled: bool,
+    /// Added to every round trip, as by a client that lacks CPU time.
+    local_delay_ms: u64,
+    /// Whether response heads report height 0, which shows no progress of the chain.
+    is_height_frozen: bool,
     /// With the time of their response heads.
     requests: Vec<(u64, Action)>,
     waiters: BTreeSet<AttemptId>,
@@ -54,17 +59,30 @@ fn get_round_trip_ms(validator: ValidatorId) -> u64 {
 impl Fixture {
     /// Returns a client that has submitted for a while, and then been idle.
     fn start(seed: u8) -> Self {
+        let mut fixture = Self::new(seed);
+        fixture.submit_batches(10, 500);
+        fixture.advance_time(10_000);
+        fixture.latencies_ms.clear();
+        fixture.checked_validators.clear();
+        fixture.batch_request_count = 0;
+        fixture
+    }
+
+    fn new(seed: u8) -> Self {
         let mut dispatcher = Dispatcher::new([seed; 32]);
         dispatcher.set_config(NetworkConfig {
             validators: (0..VALIDATOR_COUNT).map(ValidatorId).collect(),
             block_interval: Duration::from_millis(400),
+            batch_ttl: Duration::from_millis(BATCH_TTL_MS),
             are_validators_trusted: false,
         });
-        let mut fixture = Self {
+        Self {
             dispatcher,
             time_ms: 0,
             faults: BTreeMap::new(),
             is_stalled: false,
+            local_delay_ms: 0,
+            is_height_frozen: false,
             requests: Vec::new(),
             waiters: BTreeSet::new(),
             finality_times_ms: BTreeMap::new(),
@@ -72,13 +90,7 @@ impl Fixture {
             latencies_ms: Vec::new(),
             batch_request_count: 0,
             checked_validators: Vec::new(),
-        };
-        fixture.submit_batches(10, 500);
-        fixture.advance_time(10_000);
-        fixture.latencies_ms.clear();
-        fixture.checked_validators.clear();
-        fixture.batch_request_count = 0;
-        fixture
+        }
     }
 
     fn get_time(&self) -> Time {
@@ -118,7 +130,7 @@ impl Fixture {
                     Action::Cancel(_) => {}
                 }
                 self.requests.push((
-                    self.time_ms + get_round_trip_ms(get_validator(action)),
+                    self.time_ms + self.local_delay_ms + get_round_trip_ms(get_validator(action)),
                     action,
                 ));
             }
@@ -136,6 +148,8 @@ impl Fixture {
                 .get_deadline()
                 .is_some_and(|deadline| deadline <= now)
             {
+                let timer_delay = Duration::from_millis(self.local_delay_ms / 4);
+                self.dispatcher.record_timer_delay(timer_delay);
                 self.dispatcher.handle_timeout(now);
                 assert!(
                     self.dispatcher
@@ -158,7 +172,7 @@ impl Fixture {
             (Action::CheckHealth(_), _) => {
                 dispatcher.record_round_trip(
                     validator,
-                    Duration::from_millis(get_round_trip_ms(validator)),
+                    Duration::from_millis(self.local_delay_ms + get_round_trip_ms(validator)),
                 );
                 dispatcher.handle_health(now, validator, Some(true));
             }
@@ -175,7 +189,11 @@ impl Fixture {
                         .entry(id.submission)
                         .or_insert(self.time_ms + FINALITY_DELAY_MS);
                 }
-                let finalized_height = Height(if self.is_stalled { 0 } else { self.time_ms });
+                let finalized_height = Height(if self.is_stalled || self.is_height_frozen {
+                    0
+                } else {
+                    self.time_ms
+                });
                 dispatcher.handle_acceptance(
                     now,
                     id,
@@ -353,4 +371,51 @@ fn named_validators_open_at_most_four_connections_at_once_and_reuse_them() {
     }
     assert_eq!(recipients.len(), 8);
     assert_eq!(recipients[..4], recipients[4..]);
+}
+
+#[test]
+fn client_that_lacks_cpu_time_ends_its_search_and_hedges_nothing() {
+    let mut fixture = Fixture::new(0);
+    fixture.local_delay_ms = 1000;
+    fixture.submit_batches(100, 100);
+    assert!(
+        fixture.checked_validators.len() <= 48,
+        "{}",
+        fixture.checked_validators.len()
+    );
+    fixture.checked_validators.clear();
+    fixture.batch_request_count = 0;
+    fixture.submit_batches(200, 100);
+    fixture.drain_batches();
+    assert_eq!(fixture.checked_validators, []);
+    // Two copies per second (C2).
+    assert!(
+        fixture.batch_request_count <= 200 + 2 * 21,
+        "{}",
+        fixture.batch_request_count
+    );
+}
+
+#[test]
+fn backlog_is_paced_behind_new_batches_but_not_beyond_half_of_the_ttl() {
+    for (outage_ms, expected_held_count) in [(10_000, 80..=90), (50_000, 280..=300)] {
+        let mut fixture = Fixture::start(0);
+        fixture.faults = (0..VALIDATOR_COUNT)
+            .map(|id| (ValidatorId(id), Fault::Down))
+            .collect();
+        fixture.submit_batches(outage_ms / 100, 100);
+        fixture.faults.clear();
+        fixture.is_height_frozen = true;
+        let resumed_at_ms = fixture.time_ms;
+        fixture.submit_batches(1, 1000);
+        let pending = &fixture.start_times_ms;
+        assert!(pending.values().all(|&time_ms| time_ms < resumed_at_ms));
+        assert!(
+            expected_held_count.contains(&pending.len()),
+            "{}",
+            pending.len()
+        );
+        fixture.advance_time(BATCH_TTL_MS / 2);
+        assert!(fixture.drain_batches() <= outage_ms as u64 + 1000);
+    }
 }

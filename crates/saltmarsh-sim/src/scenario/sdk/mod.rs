@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use saltmarsh_dispatch::{
     Action, Answer, AttemptId, Dispatcher, Failure, NetworkConfig, SubmissionId, SubmissionRequest,
 };
-use saltmarsh_types::{Batch, BatchKey, ValidatorId};
+use saltmarsh_types::{Batch, BatchKey, Parameters, ValidatorId};
 
 pub use self::server::IngressFault;
 use self::server::{ApiServers, Request, Response};
@@ -128,6 +128,7 @@ impl SdkClients {
                     .map(ValidatorId)
                     .collect(),
                 block_interval: Duration::from_millis(scenario.block_interval_ms),
+                batch_ttl: Duration::from_millis(Parameters::default().batch_ttl_ms),
                 are_validators_trusted: false,
             });
             Client {
