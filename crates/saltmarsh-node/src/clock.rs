@@ -75,6 +75,10 @@ fn read_uptime() -> Duration {
     uptime.expect("Linux has CLOCK_BOOTTIME").into()
 }
 
+pub(crate) fn read_monotonic_clock() -> Duration {
+    MONOTONIC_ORIGIN.elapsed()
+}
+
 /// Reads the monotonic clock and the Unix time.
 pub fn read_clocks() -> Now {
     let (uptime, wall_time) = (read_uptime(), SystemTime::now());
@@ -83,7 +87,7 @@ pub fn read_clocks() -> Now {
         .unwrap_or_default()
         .as_millis() as u64;
     Now {
-        monotonic: MONOTONIC_ORIGIN.elapsed(),
+        monotonic: read_monotonic_clock(),
         unix_ms: STEP_FILTER.lock().filter_reading(uptime, wall_ms),
     }
 }
