@@ -103,6 +103,9 @@ impl Lane {
         // The pacer writes the queues of a paced lane.
         let max_write_bytes = self.pacer.as_ref().map_or(usize::MAX, |_| 0);
         for event in &self.readiness {
+            self.prefetch_connection(PeerId(event.token().0 as u32));
+        }
+        for event in &self.readiness {
             if event.token() == WAKER_TOKEN {
                 is_woken = true;
                 continue;

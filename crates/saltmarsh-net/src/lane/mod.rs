@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::Poll;
+use saltmarsh_crypto::prefetch::prefetch_value;
 use saltmarsh_types::TokenBucket;
 
 pub use self::control::PeerDetails;
@@ -155,6 +156,9 @@ impl Lane {
     /// Calls `send_messages`, and then writes what it sent to each peer in one piece, in the order of
     /// [`Self::get_peers_by_distance`].
     pub fn send_together(&mut self, send_messages: impl FnOnce(&mut Self)) {
+        for connection in self.connections.values() {
+            prefetch_value(&**connection);
+        }
         self.is_corked = true;
         send_messages(self);
         self.is_corked = false;
@@ -176,6 +180,12 @@ impl Lane {
 
     pub fn is_connected(&self, peer: PeerId) -> bool {
         self.connections.contains_key(&peer)
+    }
+
+    fn prefetch_connection(&self, peer: PeerId) {
+        if let Some(connection) = self.connections.get(&peer) {
+            prefetch_value(&**connection);
+        }
     }
 
     fn refresh_key_statuses(&mut self) {
