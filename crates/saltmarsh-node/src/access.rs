@@ -1,13 +1,12 @@
 //! Access tokens of the HTTP API. `api.access_tokens_file` has only their SHA-256 digests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use saltmarsh_api::files::{read_secret_file, read_toml, write_secret_file, write_toml};
-use saltmarsh_crypto::{Digest, Zeroizing, generate_seed, hash_bytes};
+use saltmarsh_crypto::{Digest, Zeroizing, generate_seed, hash_bytes, hash_parts};
 use saltmarsh_types::ParticipantId;
 use serde::{Deserialize, Serialize};
-use subtle::{ConditionallySelectable, ConstantTimeEq};
 
 use crate::error::{NodeError, Result};
 
@@ -107,17 +106,34 @@ impl AccessTokens {
         });
     }
 
-    /// Returns the scope of the token whose SHA-256 digest is `digest`. The comparisons take the
-    /// same time for every `digest`.
-    pub fn find_scope(&self, digest: &Digest) -> Option<AccessScope> {
-        let words = split_digest(digest);
-        let mut matching_index = u32::MAX;
-        for (index, entry) in (0..).zip(&self.entries) {
-            matching_index.conditional_assign(&index, split_digest(&entry.sha256).ct_eq(&words));
+    pub(crate) fn build_index(&self) -> TokenIndex {
+        let mut index = TokenIndex {
+            salt: generate_seed(),
+            scopes: HashMap::new(),
+        };
+        for entry in &self.entries {
+            index
+                .scopes
+                .insert(index.derive_key(&entry.sha256), entry.scope);
         }
-        self.entries
-            .get(matching_index as usize)
-            .map(|entry| entry.scope)
+        index
+    }
+}
+
+/// The scopes by token. Its keys have a secret salt, so the time of a lookup reveals no stored digest.
+pub(crate) struct TokenIndex {
+    salt: [u8; 32],
+    scopes: HashMap<Digest, AccessScope>,
+}
+
+impl TokenIndex {
+    /// Returns the scope of the token whose SHA-256 digest is `digest`.
+    pub fn find_scope(&self, digest: &Digest) -> Option<AccessScope> {
+        self.scopes.get(&self.derive_key(digest)).copied()
+    }
+
+    fn derive_key(&self, digest: &Digest) -> Digest {
+        hash_parts(&[&self.salt, digest.as_bytes()])
     }
 }
 
@@ -134,9 +150,4 @@ pub(crate) fn check_regular_file(path: &Path) -> Result<()> {
         )),
         false => Ok(()),
     }
-}
-
-fn split_digest(digest: &Digest) -> [u128; 2] {
-    let (halves, _) = digest.as_bytes().as_chunks();
-    [halves[0], halves[1]].map(u128::from_le_bytes)
 }

@@ -8,7 +8,7 @@ use saltmarsh_crypto::Digest;
 use saltmarsh_types::{RateLimit, TokenBucket};
 
 use super::owner::Owner;
-use crate::access::{AccessScope, AccessTokens};
+use crate::access::{AccessScope, AccessTokens, TokenIndex};
 use crate::api::error::{ApiError, ApiResult};
 use crate::clock::read_clocks;
 use crate::config::ApiConfig;
@@ -25,7 +25,7 @@ pub enum Credential {
 
 pub struct Authenticator {
     /// `None` while the token file is invalid.
-    tokens: RwLock<Option<AccessTokens>>,
+    tokens: RwLock<Option<TokenIndex>>,
     /// Set without `api.access_tokens_file`, in which case the API listens only on loopback.
     has_anonymous_monitoring: bool,
     /// One entry per valid credential that was used.
@@ -45,7 +45,7 @@ impl Authenticator {
 
     /// After an error no token is valid, because the failed edit may have been a revocation.
     pub fn replace_tokens(&self, loaded_tokens: Result<AccessTokens>) -> Result<()> {
-        *self.tokens.write() = loaded_tokens.as_ref().ok().cloned();
+        *self.tokens.write() = loaded_tokens.as_ref().ok().map(AccessTokens::build_index);
         self.limiters.lock().clear();
         loaded_tokens.map(drop)
     }
