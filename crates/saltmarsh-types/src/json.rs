@@ -35,6 +35,13 @@ pub fn parse_scheme(name: &str) -> Result<Scheme, DecodeError> {
     })
 }
 
+/// Unlike `hex::encode`, this does not append one character at a time.
+fn encode_hex(bytes: &bytes::Bytes) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("digits has twice the length of bytes");
+    String::from_utf8(digits).expect("hexadecimal digits are ASCII")
+}
+
 fn parse_amount(text: &str) -> Result<u64, DecodeError> {
     text.parse()
         .ok()
@@ -71,7 +78,7 @@ define_string_form! {
 }
 define_string_form! {
     /// A byte string as hexadecimal digits.
-    hex_bytes: bytes::Bytes, hex::encode, |text| hex::decode(text).map(bytes::Bytes::from)
+    hex_bytes: bytes::Bytes, super::encode_hex, |text| hex::decode(text).map(bytes::Bytes::from)
 }
 define_string_form! {
     /// A public key in the form of [`format_public_key`].
@@ -106,7 +113,7 @@ define_optional_string_form! {
 }
 define_optional_string_form! {
     /// An optional byte string as hexadecimal digits or `null`.
-    optional_hex_bytes: bytes::Bytes, hex::encode, |text| hex::decode(text).map(bytes::Bytes::from)
+    optional_hex_bytes: bytes::Bytes, super::encode_hex, |text| hex::decode(text).map(bytes::Bytes::from)
 }
 define_optional_string_form! {
     /// An optional public key in the form of [`format_public_key`], or `null`.
