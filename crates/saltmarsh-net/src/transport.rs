@@ -150,6 +150,15 @@ impl Transport {
             .collect()
     }
 
+    /// Returns [`PeerDetails::clock_offset_ms`] of each peer that has one.
+    pub fn list_clock_offsets_ms(&self) -> Vec<(PeerId, i64)> {
+        let monitors = self.shared.peer_monitors.lock();
+        monitors
+            .iter()
+            .filter_map(|(&peer, monitor)| Some((peer, monitor.details.clock_offset_ms?)))
+            .collect()
+    }
+
     /// Returns the peers that recently refused this process, because another running process with
     /// its ID is connected to them. A faulty peer can claim that at any time.
     pub fn list_duplicate_reporters(&self) -> Vec<PeerId> {

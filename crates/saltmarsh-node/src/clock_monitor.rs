@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use saltmarsh_api::RecentBlock;
+use saltmarsh_types::ValidatorId;
 
 use crate::clock::{get_pending_step_ms, get_unix_time_ms};
-use crate::participation::list_participation;
 use crate::state::NodeState;
 
 /// The first blocks after a stall are old too, so block time must lag for this long.
@@ -38,12 +38,10 @@ impl ClockMonitor {
 fn describe_clock_skew(node: &NodeState) -> Option<String> {
     let state = node.services.ledger.get_state();
     let max_skew_ms = state.genesis().parameters().max_clock_skew_ms;
-    let mut peers = list_participation(node, state.validator_set());
-    peers.retain(|member| member.id != node.own_id);
-    let offsets_ms = peers
-        .iter()
-        .filter_map(|peer| peer.clock_offset_ms)
-        .collect();
+    let mut peers = node.transport.list_clock_offsets_ms();
+    let validators = state.validator_set();
+    peers.retain(|(peer, _)| validators.find_index(ValidatorId(peer.0)).is_some());
+    let offsets_ms = peers.iter().map(|&(_, offset_ms)| offset_ms).collect();
     if let Some(offset_ms) = find_median_offset(offsets_ms, state.validator_set().max_faulty())
         && offset_ms.unsigned_abs() > max_skew_ms
     {
@@ -60,15 +58,10 @@ fn describe_clock_skew(node: &NodeState) -> Option<String> {
         "block time is {} this validator's clock, beyond max_clock_skew_ms {max_skew_ms}",
         format_offset(lead_ms)
     );
-    let skewed_peers = peers.iter().filter_map(|peer| {
-        let offset_ms = peer
-            .clock_offset_ms
-            .filter(|offset_ms| offset_ms.unsigned_abs() > max_skew_ms)?;
-        Some(format!(
-            "; the clock of validator {} is {} it",
-            peer.id,
-            format_offset(offset_ms)
-        ))
+    peers.retain(|(_, offset_ms)| offset_ms.unsigned_abs() > max_skew_ms);
+    let skewed_peers = peers.into_iter().map(|(peer, offset_ms)| {
+        let offset = format_offset(offset_ms);
+        format!("; the clock of validator {peer} is {offset} it")
     });
     reason.extend(skewed_peers.take(MAX_NAMED_PEERS));
     Some(reason)
