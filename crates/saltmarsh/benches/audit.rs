@@ -12,6 +12,7 @@ mod workspace;
 use std::time::Instant;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
 use saltmarsh_types::testing::{TestConfig, build_batch_id, build_transfer};
 use saltmarsh_types::{ParticipantId, Transfer};
 
@@ -31,7 +32,7 @@ fn main() {
     let mut random = StdRng::seed_from_u64(0);
     let owned_count = account_count / PARTICIPANT_COUNT;
     for _ in 0..block_count {
-        let mut batches = Vec::new();
+        let mut contents = Vec::new();
         for sequence in 0..batch_count {
             let signer = random.random_range(0..PARTICIPANT_COUNT);
             let transfers = (0..4000 / batch_count).map(|_| Transfer {
@@ -43,17 +44,18 @@ fn main() {
                 )
             });
             let id = build_batch_id(writer.get_next_timestamp_ms(), sequence.into());
-            batches.push(writer.network.sign_transfers(
-                ParticipantId(signer),
-                id,
-                transfers.collect(),
-            ));
+            contents.push((ParticipantId(signer), id, transfers.collect()));
         }
+        let network = &writer.network;
+        let batches: Vec<_> = contents
+            .into_par_iter()
+            .map(|(signer, id, transfers)| network.sign_transfers(signer, id, transfers))
+            .collect();
         let block = writer.build_block(&batches);
         writer.append_block(block);
     }
     drop(writer);
-    for thread_count in [1, 6].repeat(3) {
+    for thread_count in [1, 8].repeat(3) {
         let started_at = Instant::now();
         let report = workspace.run_json(&format!("audit data --threads {thread_count}"));
         let elapsed_s = started_at.elapsed().as_secs_f64();

@@ -38,10 +38,20 @@ fn finds_and_proves_settled_and_rejected_transfers() {
     network
         .run_command("transfer --file rows.csv")
         .assert_result(0, "");
-    for command in ["find E2E-0001", "feed --reference E2E-0001"] {
+    for command in [
+        "find E2E-0001 --proof text.bin",
+        "feed --reference E2E-0001",
+    ] {
         let output = network.run_command(command);
         output.assert_result(0, "to account 301");
         assert!(!output.stdout.contains("account 300"));
+    }
+    for (reference, expected_code) in [("E2E-0001", 0), ("E2E-0002", 3)] {
+        let command =
+            format!("verify text.bin --genesis genesis.json --expect-reference {reference}");
+        network
+            .run_command(&command)
+            .assert_result(expected_code, "");
     }
 }
 

@@ -3,6 +3,7 @@
 use saltmarsh_api::report::ReceiptReport;
 use saltmarsh_types::{AccountId, Reference, Transfer};
 
+use crate::commands::transfer::parse_reference_argument;
 use crate::parsers::parse_amount;
 
 #[derive(clap::Args, Default)]
@@ -23,8 +24,8 @@ pub struct Requirements {
     /// That transfer has this amount, such as 1250 for 12.50
     #[arg(long, value_parser = parse_amount, value_name = "MINOR_UNITS")]
     expect_amount: Option<u64>,
-    /// That transfer has this reference
-    #[arg(long, value_name = "UUID")]
+    /// That transfer has this UUID or text reference
+    #[arg(long, value_name = "REFERENCE", value_parser = parse_reference_argument)]
     expect_reference: Option<Reference>,
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{Outcome, Reference, Scheme, Transfer};
@@ -109,6 +110,19 @@ async fn two_workers_sign_expired_payments_again_and_pay_them_once() {
         .wait_until_ready(crate::support::TIMEOUT)
         .unwrap();
     assert_paid_once(&network, 10).await;
+}
+
+#[tokio::test]
+async fn close_stores_the_payments_that_still_wait_for_their_batch() {
+    let network = Network::generate(1, |_| {});
+    let outbox = open_outbox(&network, "host").await;
+    let payments = [0, 1, 2].map(build_payment);
+    for payment in payments {
+        assert_eq!(outbox.send_payment(payment).now_or_never(), None);
+    }
+    outbox.close().await.unwrap();
+    let resumed = open_outbox(&network, "host").await.take_resumed_payments();
+    assert!(resumed.iter().map(|(payment, _)| payment).eq(&payments));
 }
 
 #[tokio::test]
