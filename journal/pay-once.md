@@ -54,12 +54,13 @@ the same row as the count. A test replaces each page in turn with its older vers
 
 `cargo test -p saltmarsh --test cli 200_kills -- --ignored`: two processes paid the same 100,000 references through
 200 SIGKILLs, 175 of them followed by deleted, truncated or restored files. The feed had each reference once, both
-hosts had the feed's receipts, and the chain rejected 63,262 duplicates. It took 282 s.
+hosts had the feed's receipts, and the chain rejected 63,262 duplicates. It took 282 s. With grouped queue rows it
+passed again, with 60,102 duplicates in 269 s.
 
 ## Latency
 
 The goal is at most 10 ms more p99 than ready-made batches, at 50,000 individual payments/s. The rate is sustained.
-The latency goal was missed on the shared 32-core machine. When it was idle, p99 was 71, 88 and 91 ms, against 62.
+The first version missed the latency goal on the shared 32-core machine. When it was idle, p99 was 71, 88 and 91 ms, against 62.
 
 | State | Load average | p99 with the outbox, ms | Without, ms |
 |---|---|---|---|
@@ -77,7 +78,28 @@ against 0.4 for the baseline.
 At 10,000 payments/s and a load average of 52 to 83, p99 was 83 ms, 20 s and 74 ms, against 2.3 s, 65 ms and 64 ms.
 Both outliers spent most of their CPU time in the kernel, and were not traced.
 
+### Groups, and the oldest result first
+
+A trace on a quiet machine gave these medians and p99s: batching 3.0 and 4.0 ms, lookup 0.8 and 2.6, signing 0.7 and 1.7,
+reporting 1.3 and 3.5. So the stages cost 6 ms, and the rest of the earlier miss was contention. The table has p99 in ms,
+from alternating runs of 8 to 20 s. "Quiet" is at most 30 runnable threads; "oversubscribed" is 42 to 195.
+
+| Change | Before | After | Without an outbox |
+|---|---|---|---|
+| One queue row, message and lock acquisition per group instead of per payment; quiet. It saves a fifth of the CPU time. Kept. | 69.1, 74.0 | 71.3, 67.7 | 68.7 (disturbed), 60.7 |
+| The same, oversubscribed | | 99.5, 102.6, 92.9 | 77.6, 72.1, 70.0 |
+| The same, at real-time priority. Kernel time rose to 10 to 16 s in 12 s, which was not traced. | | 212, 68.1, 189 | 60.6, 60.2, 59.8 |
+| A page cache of 32 MB for the record, and fair unlocking after a flush; quiet. Equal CPU time. Removed. | 71.3, 67.7 | 89.2, 70.3 | |
+| Python at 10,000/s: groups, and 32 results per callback, oldest first; quiet. Kept. | 77.7, 73.4, 70.3 | 66.6, 66.1, 75.1 | 64.7, 59.8, 60.0 |
+| Python: receipts are built natively. No clear gain; kept, because it removes a second conversion. | 66.6, 66.1, 75.1 | 68.1, 66.0, 67.0 | |
+
+The slowest payments are those that just missed a block. Python converted a block's 500 results before it resumed
+any caller, so they also waited for all the others.
+
 ## Open
+
+Each flush rewrites nearly every bucket of the record. With three million payments in it, on the validators' own disk, p99 was
+119 ms, against 79 with the record in memory (one run each, the first on a busier machine). Sorted runs would bound those writes.
 
 Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
 blocks by signer would remove the scan.

@@ -24,6 +24,8 @@ One validator, 100,004,001 transfers with random references in 25,081 blocks, on
 - The load ran at about 400,000 transfers/s, and the throttled indexer fell a fifth of the history behind. The first
   hundred searches afterwards had a median of 138 ms and a maximum of 6.7 s; the next hundred, 6.8 and 18 ms.
 - The indexer worked for 69 s in total, including syncs and time without a core: 0.7 µs per reference.
-- With the index and the blocks evicted from the page cache before each search, the median was 52 ms, which misses the
-  goal. The reads are serial; reading the files in parallel was not tried.
+- With all files evicted from the page cache before each search, the median was 52 ms and the maximum 200 ms. We blamed
+  the serial reads, but it was the machine: the same code on a quieter one had medians of 10 to 17 ms and a maximum of 24 ms in
+  six runs. A seventh, at idle priority beside other work, had 11 and 107 ms. Only about 35 reads of a search reach the disk.
+- Most system calls, about 2,300, locate the batch for its proof, from the start of its validity. That grows with the block rate, which was 100/s.
 - New blocks are not indexed during a merge. A merge of full blocks to level 3 was not measured.

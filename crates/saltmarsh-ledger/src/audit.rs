@@ -2,7 +2,7 @@
 
 use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
 
-use crate::admission::{resolve_signing_key, verify_possession_proof};
+use crate::admission::{resolve_signing_key, verify_possession_proof, verify_signatures};
 use crate::builder::{complete_header, start_header};
 use crate::ledger::compare_headers;
 use crate::{BatchError, FinalizedState, InvalidBlock};
@@ -10,6 +10,7 @@ use crate::{BatchError, FinalizedState, InvalidBlock};
 impl FinalizedState {
     /// Checks the header and the batch signatures of `block`, whose replay on this state succeeded
     /// and produced `next_validator_set`. Replay and this check together equal validation.
+    /// `uses_batch_verifier` replaces [`Self::verify_signature`] with the validators' verifier.
     ///
     /// # Panics
     /// Panics unless [`crate::Ledger::set_state_root`] has set the root that the header needs.
@@ -17,6 +18,7 @@ impl FinalizedState {
         &self,
         block: &ExecutedBlock,
         next_validator_set: &ValidatorSet,
+        uses_batch_verifier: bool,
     ) -> Result<(), InvalidBlock> {
         let ExecutedBlock {
             header,
@@ -35,10 +37,18 @@ impl FinalizedState {
             next_validator_set,
         );
         compare_headers(header, &expected)?;
-        for batch in batches {
+        let results: Vec<_> = if uses_batch_verifier {
+            let results = verify_signatures(&self.state, batches, |_| Ok(()));
+            results.into_iter().map(|result| result.map(drop)).collect()
+        } else {
+            batches
+                .iter()
+                .map(|batch| self.verify_signature(batch))
+                .collect()
+        };
+        for (batch, result) in batches.iter().zip(results) {
             let key = batch.key();
-            self.verify_signature(batch)
-                .map_err(|cause| InvalidBlock::InvalidBatch { key, cause })?;
+            result.map_err(|cause| InvalidBlock::InvalidBatch { key, cause })?;
         }
         Ok(())
     }

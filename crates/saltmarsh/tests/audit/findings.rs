@@ -259,6 +259,7 @@ fn reports_certified_blocks_that_violate_the_rules() {
         block.header.receipts_root = block.build_receipts_tree().root();
         certify_block(&writer, block);
         drop(writer);
+        assert_findings(&workspace, "--batch-verifier", &[("invalid", 12, 12)]);
         let report = assert_findings(&workspace, "", &[("invalid", 12, 12)]);
         assert!(
             report["findings"][0]["description"]

@@ -67,6 +67,11 @@ pub struct Arguments {
     /// Threads that verify signatures, receipts and state roots [default: the cores, at most 8]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    /// Verify batch signatures with the validators' faster code instead of the signature library. A
+    /// defect of that code then goes unnoticed, so use it only if small batches make an audit too slow
+    // See `journal/audit.md`.
+    #[arg(long)]
+    batch_verifier: bool,
     #[command(flatten)]
     output: OutputArguments,
     #[command(subcommand)]
@@ -217,7 +222,13 @@ fn run_audit(
     let thread_count = arguments
         .threads
         .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), usize::from);
-    let checkpoint = replay::check_blocks(&history, ledger, thread_count, &mut report)?;
+    let checkpoint = replay::check_blocks(
+        &history,
+        ledger,
+        thread_count,
+        arguments.batch_verifier,
+        &mut report,
+    )?;
     report.finish();
     if let Some(state) = state.filter(|_| report.passed) {
         state.save_result(&report, &chain, checkpoint)?;

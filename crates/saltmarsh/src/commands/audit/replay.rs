@@ -27,6 +27,7 @@ pub(super) fn check_blocks(
     history: &History,
     ledger: Ledger,
     thread_count: usize,
+    uses_batch_verifier: bool,
     report: &mut Report,
 ) -> Result<Option<Checkpoint>> {
     let mut certified_ranges = report.certified_ranges.clone();
@@ -50,6 +51,7 @@ pub(super) fn check_blocks(
             certified_ranges: &certified_ranges,
             results,
             sender,
+            uses_batch_verifier,
         }
         .replay_ranges(ledger)
     })?;
@@ -98,6 +100,7 @@ struct Replay<'a, 'report> {
     certified_ranges: &'a RangeSet<u64>,
     results: &'a Mutex<Results<'report>>,
     sender: SyncSender<Task>,
+    uses_batch_verifier: bool,
 }
 
 impl Replay<'_, '_> {
@@ -171,6 +174,7 @@ impl Replay<'_, '_> {
                             ReplayResult::Executed {
                                 parent,
                                 next_validator_set,
+                                uses_batch_verifier: self.uses_batch_verifier,
                             },
                             Some(ledger),
                         )

@@ -17,6 +17,7 @@ pub enum ReplayResult {
     Executed {
         parent: Arc<FinalizedState>,
         next_validator_set: ValidatorSet,
+        uses_batch_verifier: bool,
     },
 }
 
@@ -81,7 +82,8 @@ fn check_block(block: &ExecutedBlock, replay: ReplayResult, results: &Mutex<Resu
         ReplayResult::Executed {
             parent,
             next_validator_set,
-        } => Some(parent.verify_child(block, &next_validator_set)),
+            uses_batch_verifier,
+        } => Some(parent.verify_child(block, &next_validator_set, uses_batch_verifier)),
     };
     // Validity implies integrity. Only a block that is intact can show a fault of the validators.
     let integrity = match validity {
