@@ -68,6 +68,8 @@ pub struct Dispatcher {
     /// The time of the first hedge since a hedged batch last executed.
     hedging_since: Option<Time>,
     protected_until: Time,
+    /// The validator that last dropped or withheld a recent batch, and when.
+    last_suspect: Option<(ValidatorId, Time)>,
     detector: FaultDetector,
     copy_limiter: TokenBucket,
     hedge_limiter: TokenBucket,
@@ -99,6 +101,7 @@ impl Dispatcher {
             next_hedge_at: Time::ZERO,
             hedging_since: None,
             protected_until: Time::ZERO,
+            last_suspect: None,
             detector: FaultDetector::default(),
             copy_limiter: TokenBucket::new(COPY_LIMIT),
             hedge_limiter: TokenBucket::new(HEDGE_LIMIT),

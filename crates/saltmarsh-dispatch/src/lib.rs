@@ -10,8 +10,8 @@
 //!   batches in a row need their hedge.
 //! - **C4** A primary that fails or is suspected is replaced by the first validator to pass a
 //!   health check, which gets its pending batches.
-//! - **C5** For some minutes after a suspicion, new batches are hedged at once, because the next
-//!   primary may be faulty too. This pauses while a batch is very late, as it is in an overload.
+//! - **C5** For some minutes after a second suspicion, new batches are hedged at once, because the
+//!   whole region may be faulty. This pauses while a batch is very late, as it is in an overload.
 //! - **C6** The client's own scheduling delay extends all timeouts, so a client that lacks CPU time
 //!   does not answer it with more requests and connections.
 //! - **C7** Batches that became late during an outage of the whole network are sent at the rate at which

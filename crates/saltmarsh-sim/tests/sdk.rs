@@ -28,16 +28,6 @@ fn opens_no_connection_and_sends_fewer_than_two_requests_per_batch_without_fault
 
 #[test]
 fn p99_stays_within_one_second_when_a_third_of_the_ingress_validators_turn_faulty() {
-    assert_ingress_faults_are_tolerated(3.0);
-}
-
-#[test]
-#[ignore = "open defect: an ingress fault causes more than 2 requests per batch"]
-fn ingress_faults_cause_fewer_than_two_requests_per_batch() {
-    assert_ingress_faults_are_tolerated(2.0);
-}
-
-fn assert_ingress_faults_are_tolerated(max_requests_per_batch: f64) {
     for fault in IngressFault::value_variants() {
         let value = fault.to_possible_value().unwrap();
         let arguments = format!("none --duration-s 120 --ingress-fault {}", value.get_name());
@@ -51,29 +41,15 @@ fn assert_ingress_faults_are_tolerated(max_requests_per_batch: f64) {
             report.load.max <= Duration::from_secs(3),
             "{fault:?}: {report}"
         );
-        assert!(
-            sdk.get_requests_per_batch() < max_requests_per_batch,
-            "{fault:?}: {report}"
-        );
+        assert!(sdk.get_requests_per_batch() < 2.0, "{fault:?}: {report}");
     }
 }
 
 #[test]
-#[ignore = "open defect: recovery takes 8 to 9 s at 100 Mbit/s"]
 fn new_batches_are_prompt_five_seconds_after_a_total_outage() {
-    assert_recovery_within_five_seconds(100);
-}
-
-#[test]
-fn new_batches_are_prompt_five_seconds_after_a_total_outage_on_gigabit_links() {
-    assert_recovery_within_five_seconds(1000);
-}
-
-/// The backlog is 12 MB, which each validator sends three times as shards.
-fn assert_recovery_within_five_seconds(link_mbit_s: u32) {
-    let (report, sdk) = run_scenario(&format!(
-        "none --duration-s 40 --outage-s 15 --transfers-per-s 5000 --batch-size 5 --link-mbit-s {link_mbit_s}",
-    ));
+    let (report, sdk) = run_scenario(
+        "none --duration-s 40 --outage-s 15 --transfers-per-s 5000 --batch-size 5 --link-mbit-s 100",
+    );
     let after_outage = report.timeline.iter().skip(20);
     let seconds: Vec<_> = after_outage
         .skip_while(|second| second.block_count == 0)

@@ -251,7 +251,12 @@ impl Dispatcher {
 
     /// C5.
     fn start_protection(&mut self, now: Time, suspect: ValidatorId) {
-        self.protected_until = now + PROTECTION_DURATION;
+        if let Some((previous, suspected_at)) = self.last_suspect.replace((suspect, now))
+            && previous != suspect
+            && now < suspected_at + PROTECTION_DURATION
+        {
+            self.protected_until = now + PROTECTION_DURATION;
+        }
         let affected = self.submissions.iter().filter(|(_, submission)| {
             let main = submission.find_main_attempt();
             main.is_some_and(|main| main.id.validator == suspect) && self.is_recent(now, submission)
