@@ -80,8 +80,8 @@ pub struct Dispatcher {
     timer_delay: Duration,
     /// The time and the finalized height of the latest acceptance.
     latest_height: Option<(Time, Height)>,
-    /// Its value at the start of pacing, until the next acceptance.
-    height_before_outage: Option<(Time, Height)>,
+    /// Its value at the start of pacing and the newest batch of that backlog, until the next acceptance.
+    height_before_outage: Option<((Time, Height), SubmissionId)>,
     actions: VecDeque<Action>,
 }
 

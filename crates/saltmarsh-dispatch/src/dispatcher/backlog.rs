@@ -17,8 +17,8 @@ impl Dispatcher {
                 && submission.started_at + finality_timeout < now
         });
         let backlog = Vec::from_iter(backlog.map(|(&id, submission)| (id, submission.started_at)));
-        if !backlog.is_empty() {
-            self.height_before_outage = self.latest_height;
+        if let Some(&(last_id, _)) = backlog.last() {
+            self.height_before_outage = self.latest_height.zip(Some(last_id));
         }
         let mut send_at = now;
         for (&(_, previous_started_at), &(id, started_at)) in
@@ -33,14 +33,15 @@ impl Dispatcher {
     /// Ends the pacing if `height` shows that the chain continued, so other clients have no backlog.
     pub(super) fn record_finalized_height(&mut self, now: Time, height: Height) {
         self.latest_height = Some((now, height));
-        let Some((recorded_at, previous_height)) = self.height_before_outage.take() else {
+        let Some(((recorded_at, previous_height), last_id)) = self.height_before_outage.take()
+        else {
             return;
         };
         let min_block_count = (now - recorded_at).div_duration_f64(self.get_finality_timeout());
         if height.0.saturating_sub(previous_height.0) as f64 >= min_block_count {
             let unsent = self
                 .submissions
-                .iter()
+                .range(..=last_id)
                 .filter(|(_, submission)| submission.first_sent_at.is_none());
             for id in Vec::from_iter(unsent.map(|(&id, _)| id)) {
                 self.set_timer(id, now, Timer::Backoff);
