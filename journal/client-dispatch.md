@@ -97,12 +97,66 @@ around a 15 s outage.
 With a faulty leader at the onset and faulty ingress, p99 was 691 to 805 ms in four attacks. At 50 ms blocks it was 322 ms
 for `drop` and 452 for `withhold`. At 1,500 batches/s without faults, a batch costs 1.33 requests.
 
+## Saturated generators
+
+On real machines, one generator saturated at about 700 handshakes/s in one of three runs, and one with 2,000 participants grew
+to 6 GB. Loopback runs had no TLS. Three causes were found in the code, not in a trace of those machines:
+
+- Only emulated runs gave a participant a home region. On real machines each generator had a client for every participant, and
+  so received a block's certificate up to four times per participant. A participant now has one client.
+- The search ended only with three round trips below 25 ms, and a round trip includes the client's own scheduling delay. So a busy
+  client checked all 151 validators, four per second: 800 handshakes/s for 200 clients. The search now ends after 24 measurements.
+- Timeouts ignored that delay, and each hedge adds requests, certificates and two handshakes. C6 extends them.
+
+`mass_return` for 32 s with 61 validators, of which 18 return, with emulated delay, TLS and `--generator-cores 2`; one run each.
+The leader's region differs between runs, and moves p99 by about 150 ms.
+
+| Version | Clients | p99, ms | Worst second | Busiest generator, cores | Its RSS, MB | Connections/s in the first 10 s |
+|---|---|---|---|---|---|---|
+| Before | 800 | 694 | 1,019 | 0.45 | 364 | 343 |
+| Bounded search and C6 | 800 | 878 | 1,430 | 0.46 | 369 | 294 |
+| Also one client per participant | 200 | 721 | 807 | 0.35 | 161 | 144 |
+| The same, 2,000 participants | 1,893 | 719 | 802 | 0.53 | 987 | 335 |
+| The same on one core, 7,000 transfers/s | 1,804 | 860 | 918 | 0.33 | 783 | 254 |
+
+With 151 validators that shared the generators' cores, the machine and the emulator were overloaded. With all three changes, p99
+was 41.5 s (200 clients; six terms failed) and 11.6 s (1,913 clients), and three runs with fewer changes did not finish.
+
+## Refusals
+
+In an emulated `suspension_return` with 61 validators, all 118 refusals came from the 20 Byzantine validators, when their suspension
+ended and they caught up, by 88 blocks in the log examined. An emulated `byzantine` with 151 had none in 35 s. So the guess that honest
+validators refuse was not confirmed. They could, because any catch-up restarted the refusal. It now applies only after a start,
+and while imported blocks lack their certificate (P4). The report has `honest_refusal_count`, since a faulty validator can refuse at will.
+
+## The cost of C5
+
+With 200 clients and 250 batches/s, seed 0:
+
+| C5 starts | Requests per batch, 4 of 13 faulty | p99 in ms with a faulty region of 31: `drop`, `withhold` |
+|---|---|---|
+| At the first suspicion | 2.25 to 2.39 | 735, 755 |
+| The same, for 15 s instead of 300 | 1.93 to 1.96 | not run; at 13 validators worse than never (947 against 775) |
+| Never | 1.86 to 1.88 | 1,241, 1,269 |
+| **At the second suspicion** | 1.85 to 1.93 | 730, 883 |
+
+## The backlog after an outage
+
+After 15 s at 1,000 batches/s, the backlog takes 8 s on 100 Mbit/s links. C7 lets new batches pass it. At 1, 1.5 and 2 times the
+original rate, they were below 1 s after 1, 4 and 7 s. The factor 1 needs no constant. Its price is that most of the backlog
+waits about as long as the outage lasted, even on fast links. The run's p99 still fell from 21.7 to 16.7 s, and its requests per batch from 2.7 to 1.4.
+
+Pacing after every outage delayed a client that was alone in having a backlog, so it now ends if the chain has advanced. At first
+that released the whole backlog at each change of the primary, and recovery took more than 13 s.
+
+Without pacing, that outage had 1,392 changes of primary; 2,094 without the reserve of suspicions, and 2,257 without their limit.
+Without the limit of hedges, requests per batch rose only from 2.69 to 2.75. It was kept as the only bound on the rate of hedges.
+
 ## Open
 
 - The maximum is a probability. In 24 runs of the final rules it exceeded 3 s six times, up to 5.0 s. With 151 validators and
   a faulty region, p99 was 874 ms and the maximum 6.2 s.
-- After a simulated 15 s outage, new batches are below 1 s within 3 s at 1,000 Mbit/s, but only after 8 s at 100 Mbit/s. The client
-  sends its whole backlog at once, and new batches queue behind it.
-- A caller that names a different validator for each batch pays a handshake for most of them. On real machines with TLS and
-  2,000 such clients, a 4-core generator grew to 6 GB and never finished. That was not traced. The client now skips the named
-  validator while a batch is late; the gain is not measured.
+- After the simulated outage, seeds 0 to 2 recover within 2 s. Seed 3 takes 6 s, because a second honest term fails.
+- Real machines have not been traced. The rows above are single runs, and `honest_refusal_count` has no test.
+- A caller that names a different validator for each batch still opens up to one connection per 2 s.
+- No test covers submissions to a running validator during its catch-up.
