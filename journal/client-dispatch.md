@@ -109,12 +109,14 @@ to 6 GB. Loopback runs had no TLS. Three causes were found in the code, not in a
 - Timeouts ignored that delay, and each hedge adds requests, certificates and two handshakes. C6 extends them.
 
 `mass_return` for 32 s with 61 validators, of which 18 return, with emulated delay, TLS and `--generator-cores 2`; one run each.
-The leader's region differs between runs, and moves p99 by about 150 ms.
+The old code did not collapse here, so these runs show no gain from the search limit or C6; only a dispatcher test does.
+The leader schedule differs between runs.
 
 | Version | Clients | p99, ms | Worst second | Busiest generator, cores | Its RSS, MB | Connections/s in the first 10 s |
 |---|---|---|---|---|---|---|
 | Before | 800 | 694 | 1,019 | 0.45 | 364 | 343 |
 | Bounded search and C6 | 800 | 878 | 1,430 | 0.46 | 369 | 294 |
+| The same, 2,000 participants | 5,201 | 826 | 1,119 | 0.78 | 2,058 | 485 |
 | Also one client per participant | 200 | 721 | 807 | 0.35 | 161 | 144 |
 | The same, 2,000 participants | 1,893 | 719 | 802 | 0.53 | 987 | 335 |
 | The same on one core, 7,000 transfers/s | 1,804 | 860 | 918 | 0.33 | 783 | 254 |
