@@ -42,4 +42,15 @@ which is 20 times the steady upload work. The directory held 530 MB: one copy.
 | CPU per block, ms | 26.2, 25.5, 29.0 | 33.4, 33.6, 29.5 |
 | Peak RSS, MB | 133, 133, 133 | 172, 175, 170 |
 
-The latency differences are smaller than those between runs. 151 validators and a remote store were not measured.
+The latency differences are smaller than those between runs. A remote store was not measured.
+
+With 151 validators, runs of 55 s start with 1,020 full blocks, so all validators archive one window to one directory during
+the load, which is seven times the steady rate. Nothing is pruned. Other work saturated the machine in some runs of both kinds,
+so they show no cost in latency, but cannot exclude one.
+
+| Alternating, "on" first | Off | On |
+|---|---|---|
+| Acknowledgement p50, ms | 1,362, 523, 337 | 303, 525, 770 |
+| Acknowledgement p99, ms | 7,852, 1,690, 565 | 525, 954, 7,677 |
+| CPU per block, ms | 31.2, 33.4, 31.5 | 28.1, 35.6, 34.8 |
+| Peak RSS, MB | 152, 147, 143 | 159, 162, 166 |

@@ -32,8 +32,16 @@ it gets:
 | 7 | 59 | 227,000 to 238,000 |
 | 8 | 68 to 84 | 60,000 to 196,000 |
 
-Eight free cores give a calculated 330,000 to 420,000/s, so the independent verifier stays. The
-validators' verifier would save about 16 µs per transfer.
+The same history on eight pinned cores at real-time priority, in three runs each:
+
+| Verifier | The other 24 cores | Transfers/s | CPU per transfer, µs |
+|---|---|---|---|
+| The library's | Idle | 383,000, 381,000, 321,000 | 20 to 24 |
+| The library's | Oversubscribed | 272,000, 277,000, 272,000 | 28 |
+| The validators', without LTO | Idle | 488,000, 479,000, 359,000 | 6 to 8 |
+
+Three quarters of the profile are in the library. It meets the goal and is independent, so it stays the default, and
+`--batch-verifier` selects the other. That audit keeps only three cores busy; the sequential replay is probably its limit.
 
 ## Incremental audits
 

@@ -87,6 +87,7 @@ from alternating runs of 8 to 20 s. "Quiet" is at most 30 runnable threads; "ove
 | Change | Before | After | Without an outbox |
 |---|---|---|---|
 | One queue row, message and lock acquisition per group instead of per payment; quiet. It saves a fifth of the CPU time. Kept. | 69.1, 74.0 | 71.3, 67.7 | 68.7 (disturbed), 60.7 |
+| The same, in three further pairs on an idle machine. The goal is met. | | 67.8, 68.2, 70.0 | 59.9, 61.8, 61.8 |
 | The same, oversubscribed | | 99.5, 102.6, 92.9 | 77.6, 72.1, 70.0 |
 | The same, at real-time priority. Kernel time rose to 10 to 16 s in 12 s, which was not traced. | | 212, 68.1, 189 | 60.6, 60.2, 59.8 |
 | A page cache of 32 MB for the record, and fair unlocking after a flush; quiet. Equal CPU time. Removed. | 71.3, 67.7 | 89.2, 70.3 | |

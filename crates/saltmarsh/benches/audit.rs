@@ -55,7 +55,7 @@ fn main() {
         writer.append_block(block);
     }
     drop(writer);
-    for thread_count in [1, 8].repeat(3) {
+    for thread_count in [1, 6, 8].repeat(3) {
         let started_at = Instant::now();
         let report = workspace.run_json(&format!("audit data --threads {thread_count}"));
         let elapsed_s = started_at.elapsed().as_secs_f64();
