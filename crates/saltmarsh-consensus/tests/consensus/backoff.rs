@@ -36,7 +36,7 @@ fn faulty_peers_can_neither_raise_the_timeout_nor_hide_slow_honest_ones() {
 #[test]
 fn repeated_lateness_is_advertised_for_some_seconds_but_alone_raises_no_timeout() {
     let mut fixture = Fixture::start_voter();
-    for lateness_ms in [400, 300] {
+    for lateness_ms in [400, 150] {
         assert_eq!(fixture.consensus.get_status().delay_ms, 0);
         fixture.now.monotonic =
             fixture.consensus.get_deadline() + Duration::from_millis(lateness_ms);
