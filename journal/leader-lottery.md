@@ -66,8 +66,8 @@ only at twice the base timeout, so that one pause does not lower the capacity.
 | A faulty leader can add about 1 s for its whole term. | `slow-censor` above, which was not tuned again for the last rule; `sustained-censor`: 2,202 over 12 s, on an earlier commit | One budget per batch, from arrival to finality |
 | Runs of faulty winners are unbounded, and each costs 0.6 to 0.9 s. The fallback covers neither the first term nor a failure in mid-term. | Simulator, before the fallback: six in a row gave a gap of 5.7 s. | Forward proof of a fault, which saves a hop |
 | A colluding participant's full blocks of tiny transfers multiply the traffic. | `unpaced-blocks`: 12 times; `demand-flood`: 9 times, with three batches unacknowledged | A capacity in transfers per second |
-| A network without spare CPU time still collapses, and may not recover. | Emulated `byzantine` with 64 busy loops for 10 s. On a quiet host, 262466a: 916, 1,178 and 23,694, against 857, 1,637 and 1,797 for aac3101. On a starved host, with a faulty leader: 41 to 53 s for 262466a and 36 to 52 s with the contention rules, four runs each. Beside a parallel build: 70 to 79 s. Not traced; draining a backlog probably starves the validators again. | Drain at a rate that T permits; larger blocks at longer intervals while T is raised |
-| An honest leader was once named for `invalid_block`, and in one run for `equivocation`. | Two of those starved runs; not traced | Check the proposer of an invalid first block, as for equivocation |
+| A network without spare CPU time still collapses, and may not recover. | Emulated `byzantine` with 64 busy loops for 10 s. On a quiet host, 262466a: 916, 1,178 and 23,694, against 857, 1,637 and 1,797 for aac3101. On a starved host, with a faulty leader: 41 to 53 s for 262466a and 36 to 52 s with the contention rules, four runs each. Beside a parallel build: 70 to 79 s. [Traced since](adaptive-timeout.md). | Drain at a rate that T permits; larger blocks at longer intervals while T is raised |
+| An honest leader was once named for `invalid_block`, and in one run for `equivocation`. | Two of those starved runs; not traced | The proposer of an invalid first block is now checked too |
 | Clients that share a saturated machine stay late. | `mass_return` collapsed before any crash in three of six runs, with about 700 handshakes/s at one generator. With the limit on named connections, it did in one of three. Each of 200 clients there also receives every certificate. | Limit health checks and hedges while the client itself is late |
 | The model has no fallback leader, backoff or contested timeout. | | |
 | A leader in Europe costs about 40 ms, and a third of the terms have one. | `reference`: 656 to 722 | More abstentions would give faulty validators over half of the time. |
@@ -76,8 +76,7 @@ only at twice the base timeout, so that one pause does not lower the capacity.
 | Faulty validators can grind tickets for the first period after genesis or a mass restart. | Calculation | Store the echoed commitments |
 | Invalid tickets are hashed again for each forecast of the winner. | Reading | Cache the verdict |
 | Each step counts the accusing peers and the nullifiers two to four times. | Reading; cost not measured | Count once per step |
-| The backoff has three triggers, and the lottery has a special case for height 0 beside `knows_distances`. | Reading | One trigger; no special case |
-| `leader_whose_every_step_proposes_still_times_out` covers only steps of 140 ms. | The test was narrowed | |
+| The lottery has a special case for height 0 beside `knows_distances`. | Reading | No special case |
 
 ## Cost
 

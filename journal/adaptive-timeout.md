@@ -1,0 +1,42 @@
+# A timeout that follows the validators' lateness
+
+## Problem
+
+After 10 s of CPU contention, the network sometimes never recovered (B7). A trace of T, terms and bytes in each second
+showed why. Every new leader had a backlog, sent full blocks, and failed within 2 s: 24 terms failed in the 33 s after the
+contention, 18 of them honest. The probes that set T ran directly after a failure, when the network was idle, and kept the
+median T between 600 and 1,350 ms. With 50 faulty accusers, 26 honest validators with a low T suffice to end a term.
+
+## Attempts
+
+Runs are emulated `byzantine`, 151 validators on one 32-core virtual machine, 55 s, with 64 busy loops from second 20 to 30.
+The versions did not alternate, and the machine became slower: steal time rose from under 2% to 3.5% of the busy time. Many later
+runs are saturated from the attack's onset, before the contention. The rows thus do not rank the versions. The last also has TLS
+for clients. "Drained" is when a second's p99 was first below 1.5 s again, to about 3 s.
+
+| T follows | p99 of each run, s | Drained at second | Why it was replaced |
+|---|---|---|---|
+| Probes | 36.0 | never | |
+| The median peer's longest message delay, measured as in LEDBAT (21dcff6) | 11.4; 13.5 with 256 loops | 39; 42 | A winner that had been paused had a higher T than its voters, closed its lottery late and lost its term. |
+| The median of those values, advertised | 8.6; 2.6 | 42; 33 | Simulator: oversized blocks fill links, so a faulty leader raised T to 4 s. Shrinking the payload window on delay still gave 2.3 s. |
+| The same, steeper, and ignoring time under heavy payload | 9.3; 3.4; 38.0; 7.6 | never in the third | The same attack still reached 4 s. |
+| The median of each validator's longest step lateness (b684fbe) | 2.3; 14.3 | 33; 45 | With 13 validators and four liars, a few single pauses of 400 ms raised T to 3.9 s. |
+| Its second longest (ae7e6b5) | 32.4; 21.5; 11.1 | never; never; 45 | T stayed at 600 ms while finality took over 1 s. One run had a gap of 5.3 s, and failed the liveness check. |
+| **The longest, up to twice the second** | 35.3; 4.5; 10.0 | never; 36; 42 | |
+
+The chosen rule needs no probe messages and no state per peer. It also replaced the ban on pipelining at a doubled T.
+
+## Open defects
+
+- **B7 is still missed.** In the last row, ten of twelve failed honest terms ended for `censorship`, with the earlier service rule,
+  mostly at a T above 2 s. The lateness of the batch thread is not measured, and the relay's delivery slows down as T rises.
+- A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.
+- A new leader pipelines three full blocks at once. In one trace, that doubled the finality from 0.7 to 1.5 s.
+- One proposal that is T / 4 late ends a term, although the handover costs more than the delay. Candidate: a budget of lateness per term.
+- Slow or lossy links raise T only after eight failed terms.
+- Seven validators with `request_flood` draw 100 to 350 KB/s of sync responses from each honest one, again after each suspension.
+- No attack that raises T through CPU load was written, and the model lacks the rule.
+
+## Cost
+
+About 70 core-hours, which brings the total of real machines to about 920.
