@@ -4,13 +4,13 @@
 
 After 10 s of CPU contention, the network sometimes never recovered (B7). A trace of T, terms and bytes in each second
 showed why. Every new leader had a backlog, sent full blocks, and failed within 2 s: 24 terms failed in the 33 s after the
-contention, 18 of them honest. The probes that set T ran directly after a failure, when the network was idle, and kept the
+contention, most of them honest. The probes that set T ran directly after a failure, when the network was idle, and kept the
 median T between 600 and 1,350 ms. With 50 faulty accusers, 26 honest validators with a low T suffice to end a term.
 
 ## Attempts
 
 Runs are emulated `byzantine`, 151 validators on one 32-core virtual machine, 55 s, with 64 busy loops from second 20 to 30.
-The versions did not alternate, and the machine became slower: steal time rose from under 2% to 3.5% of the busy time. Many later
+The versions did not alternate, and the machine became slower: steal time rose from about 2% to 3.5% of the busy time. Many later
 runs are saturated from the attack's onset, before the contention. The rows thus do not rank the versions. The last also has TLS
 for clients. "Drained" is when a second's p99 was first below 1.5 s again, to about 3 s.
 
@@ -26,9 +26,19 @@ for clients. "Drained" is when a second's p99 was first below 1.5 s again, to ab
 
 The chosen rule needs no probe messages and no state per peer. It also replaced the ban on pipelining at a doubled T.
 
+## Alternating comparison
+
+The same workload, with a faulty leader at the onset. The old build had the trace's logging, no link-time optimization and no TLS for
+clients, and the new one also has the [client's changes](client-dispatch.md), so this is not the timeout's gain alone.
+
+| | p99, s | Honest leaders that failed | Back below 1 s |
+|---|---|---|---|
+| e6a3399 | 37.5, 31.2, 29.6 | 7, 11, 8 | never |
+| 8cab61f | 4.6, 1.2, 12.3 | 1, 0, 2 | 6, 3 and 12 s after the contention; the second run later reached 1.15 s |
+
 ## Open defects
 
-- **B7 is still missed.** In the last row, ten of twelve failed honest terms ended for `censorship`, with the earlier service rule,
+- **B7 is still missed.** In the last attempt, most failed honest terms ended for `censorship`, with the earlier service rule,
   mostly at a T above 2 s. The lateness of the batch thread is not measured, and the relay's delivery slows down as T rises.
 - A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.
 - A new leader pipelines three full blocks at once. In one trace, that doubled the finality from 0.7 to 1.5 s.
@@ -39,4 +49,4 @@ The chosen rule needs no probe messages and no state per peer. It also replaced 
 
 ## Cost
 
-About 70 core-hours, which brings the total of real machines to about 920.
+77 core-hours, which brings the total of real machines to 927.
