@@ -26,6 +26,10 @@ for clients. "Drained" is when a second's p99 was first below 1.5 s again, to ab
 
 The chosen rule needs no probe messages and no state per peer. It also replaced the ban on pipelining at a doubled T.
 
+Up to 688a907, T also grew from the eighth failed term, even with finalizations between them. Seed 915 then broke P5: a needed
+voter had a wrong clock, and the six terms before the timestamp fallback (L5) took up to 5 s each. T again grows only after twelve
+terms without a finalization. The runs of 8cab61f below had at most five failed terms under load, and were not repeated.
+
 ## Alternating comparison
 
 The same workload, with a faulty leader at the onset. The old build had the trace's logging, no link-time optimization and no TLS for
@@ -43,7 +47,7 @@ clients, and the new one also has the [client's changes](client-dispatch.md), so
 - A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.
 - A new leader pipelines three full blocks at once. In one trace, that doubled the finality from 0.7 to 1.5 s.
 - One proposal that is T / 4 late ends a term, although the handover costs more than the delay. Candidate: a budget of lateness per term.
-- Slow or lossy links raise T only after eight failed terms.
+- Slow or lossy links raise T only after twelve terms without a finalization.
 - Seven validators with `request_flood` draw 100 to 350 KB/s of sync responses from each honest one, again after each suspension.
 - No attack that raises T through CPU load was written, and the model lacks the rule.
 

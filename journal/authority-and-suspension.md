@@ -34,3 +34,9 @@ The rejected options were examined on paper, not built.
 - The feed lists no operations, so a review after a theft must query each participant.
 - New authority and offline keys have no proof of possession.
 - A whole-batch proof of an approved action shows its content, but not which keys approved it. The block has that.
+
+## Open findings of an independent review
+
+- The relay's `record_key_rotations` ignores a new authority or offline key, so an honest leader may be blamed after one. Found by reading.
+- `balance --validator N` fails for a validator that was added after genesis: the pinned read does not update the validator set.
+- The ledger accepts a threshold of 1 with several keys. The CLI prints a warning.

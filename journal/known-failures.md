@@ -37,7 +37,7 @@ not reproduced upstream. This entry maps each to the tests that would show it he
 | 23 | Catch-up starts no timer | consensus `every_way_of_entering_a_view_starts_its_timer` |
 | 24 | The certificate omits the last vote | consensus `validator_that_receives_no_vote_follows_the_responses_of_another` |
 | 25 | Recovery traffic prevents recovery | sim `egress_stays_constant_through_ten_minutes_of_views_without_finality` |
-| 26 | Backoff resets on the wrong event | sim `timeouts_grow_until_a_delay_above_the_initial_timeout_permits_finality` |
+| 26 | Backoff resets on the wrong event | consensus `twelve_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_are_final`; sim `timeouts_grow_until_a_delay_above_the_initial_timeout_permits_finality` |
 | 27 | Fast skips are unbounded | consensus `disconnected_validator_and_forged_or_copied_tickets_never_win`, `rotation_leads_the_even_terms_after_six_short_ones` |
 | 28 | A stale verdict skips a live leader | consensus `suspicion_outlasts_a_late_proposal_by_t_and_censorship_by_4t`, `suspicions_of_another_term_or_of_a_disconnected_peer_do_not_count` |
 | 29 | A minority excludes an honest leader | consensus `leader_that_missed_a_term_keeps_the_next_despite_a_byzantine_nullify_vote`, `leader_keeps_its_view_when_its_predecessor_withholds_the_proposal` |

@@ -62,7 +62,7 @@ fn distance_counts_as_delay() {
 }
 
 #[test]
-fn eight_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_are_final() {
+fn twelve_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_are_final() {
     let mut fixture = Fixture::start_leader(31, 0);
     let timeouts_ms: Vec<_> = (1..=17)
         .map(|term| {
@@ -70,7 +70,7 @@ fn eight_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_are
             get_timeout_ms(&fixture)
         })
         .collect();
-    assert_eq!(timeouts_ms[6..13], [600, 900, 1350, 2025, 3037, 4000, 4000]);
+    assert_eq!(timeouts_ms[10..], [600, 900, 1350, 2025, 3037, 4000, 4000]);
     let mut timeouts_ms = Vec::new();
     for block in fixture.build_chain(&fixture.genesis, 18, 120) {
         fixture.deliver_final_block(&block);
