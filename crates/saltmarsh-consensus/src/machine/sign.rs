@@ -83,12 +83,19 @@ impl Consensus {
 
     /// Votes to finalize every complete view (V4). Repair can complete a higher view first, and without
     /// a spare vote, a view that one validator skips never gets a finalization.
+    ///
+    /// A term that is to be abandoned gets no such vote, although a finalization may have lifted S2.
+    /// Its leader could otherwise stay ahead of the nullify votes by staggering the finalizations.
     pub(super) fn finalize_complete_views(&mut self) {
         let votes: Vec<_> = self
             .certificates
             .list_notarizations(self.certificates.finalization_view().next())
             .map(|certificate| certificate.vote.view)
             .filter(|&view| self.may_vote(VoteKind::Finalize, view))
+            .filter(|&view| {
+                view < self.layout.get_term_start(self.view())
+                    || self.find_cause_to_abandon().is_none()
+            })
             .filter_map(|view| {
                 Some(Vote::finalize(
                     self.epoch(),

@@ -61,6 +61,22 @@ fn term_is_abandoned_by_a_majority_of_accusers_or_by_more_than_f_nullifiers() {
 }
 
 #[test]
+fn finalization_releases_no_finalize_vote_while_a_majority_accuses_the_leader() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(4, 2);
+    fixture.peer_status.suspects_leader = true;
+    fixture.deliver_from_all(Body::Status);
+    assert_eq!(fixture.own_votes.last(), Some(&build_nullify_vote(2)));
+    for block in &chain {
+        fixture.deliver_notarized_block(block);
+    }
+    fixture.deliver_quorum(chain[0].get_finalize_vote());
+    let mut expected_vote = build_nullify_vote(2);
+    expected_vote.view = expected_vote.view.next();
+    assert_eq!(fixture.own_votes.last(), Some(&expected_vote));
+    assert!(!fixture.own_votes.contains(&chain[1].get_finalize_vote()));
+}
+
+#[test]
 fn suspicions_of_another_term_or_of_a_disconnected_peer_do_not_count() {
     let (mut fixture, _) = Fixture::start_in_second_term(7, 0);
     fixture.consensus.report_censorship(Term(1));
