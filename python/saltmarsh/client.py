@@ -22,6 +22,7 @@ from .models import (
     Proof,
     ProofContents,
     Receipt,
+    Signer,
     Statement,
     Supply,
     ValidatorStatus,
@@ -173,6 +174,13 @@ class Client:
         """Wait until the batch is final or raise `ExpiredError`, without submitting anything."""
         text = self._native.wait_for_batch(participant, str(batch_id))
         return decode_json(Execution, text, participant=participant, batch_id=str(batch_id))
+
+    def suspend_with_offline_key(self, participant: int, offline_key: FilePath | Signer) -> int:
+        """Suspend `participant` from the next block, and return the height of the suspension.
+
+        This needs no signing key. Only the authority can resume the participant.
+        """
+        return self._native.suspend_with_offline_key(participant, offline_key)
 
     def get_batch_status(self, participant: int, batch_id: UUID | str) -> BatchStatus:
         return decode_json(BatchStatus, self._native.get_batch_status(participant, str(batch_id)))

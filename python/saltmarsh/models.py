@@ -129,6 +129,10 @@ class ParticipantRecord:
     offline_key: str | None = None
     suspension_height: int | None = None
 
+    @property
+    def is_suspended(self) -> bool:
+        return self.suspension_height is not None
+
 
 @dataclass(slots=True)
 class Supply:

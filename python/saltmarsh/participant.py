@@ -7,7 +7,7 @@ from uuid import UUID
 from . import _native
 from .client import Client
 from .errors import IncompleteError, SaltmarshError
-from .models import ISSUANCE_ACCOUNT, FilePath, Receipt, Signer, Transfer
+from .models import AUTHORITY, ISSUANCE_ACCOUNT, FilePath, Receipt, Signer, Transfer
 from .offline import Batch
 
 
@@ -98,3 +98,20 @@ class Participant:
     def rotate_key(self, participant: int, public_key: str) -> None:
         """Replace the key of another `participant`. Only the authority may do this."""
         self._native.rotate_key(participant, public_key)
+
+    def set_offline_key(self, public_key: str, *, participant: int | None = None) -> None:
+        """Set the key for `Client.suspend_with_offline_key`.
+
+        A participant may set its own first one. Only the authority may pass another `participant`.
+        """
+        if participant is None and self.id == AUTHORITY:
+            raise ValueError("participant is required, because the authority has no offline key")
+        self._native.set_offline_key(self.id if participant is None else participant, public_key)
+
+    def suspend_participant(self, participant: int) -> int:
+        """Return the height after which `participant` is suspended. Only the authority may call."""
+        return self._native.suspend_participant(participant)
+
+    def resume_participant(self, participant: int, suspension_height: int) -> None:
+        """End the suspension at `suspension_height`, unless a later one exists. Authority only."""
+        self._native.resume_participant(participant, suspension_height)

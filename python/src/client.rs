@@ -20,6 +20,7 @@ use crate::convert::{
 use crate::error::build_config_error;
 use crate::executor::Executor;
 use crate::feed::{Feed, convert_entries};
+use crate::keys::extract_signer;
 
 const MAX_TIMEOUT_S: f64 = 1e9;
 
@@ -174,6 +175,22 @@ impl Client {
         self.executor
             .block_on(py, self.inner.submit_batch(&decode_batch(encoding)?))
             .map(format_json)
+    }
+
+    fn suspend_with_offline_key(
+        &self,
+        participant: u32,
+        offline_key: &Bound<'_, PyAny>,
+    ) -> PyResult<u64> {
+        let participant = ParticipantId(participant);
+        let signer = saltmarsh_client::Participant::new(
+            self.inner.clone(),
+            participant.get_offline_signer(),
+            extract_signer(offline_key)?,
+        );
+        let suspension = signer.suspend_participant(participant);
+        let receipt = self.executor.block_on(offline_key.py(), suspension)?;
+        Ok(receipt.cursor.height.0)
     }
 
     fn get_proof(&self, py: Python<'_>, claims: &str) -> PyResult<ProofFields> {

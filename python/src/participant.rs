@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use saltmarsh_client::api::files::ClientFile;
-use saltmarsh_client::{Outcome, ParticipantId, SubmitError, TransferReceipt};
+use saltmarsh_client::{Height, Outcome, ParticipantId, SubmitError, TransferReceipt};
 
 use crate::client::Client;
 use crate::convert::{extract_transfers, parse_argument, parse_public_key};
@@ -139,5 +139,29 @@ impl Participant {
                     .rotate_key(ParticipantId(participant), &public_key),
             )
             .map(drop)
+    }
+
+    fn set_offline_key(&self, py: Python<'_>, participant: u32, public_key: &str) -> PyResult<()> {
+        let (participant, public_key) = (ParticipantId(participant), parse_public_key(public_key)?);
+        self.executor
+            .block_on(py, self.inner.set_offline_key(participant, &public_key))
+            .map(drop)
+    }
+
+    fn suspend_participant(&self, py: Python<'_>, participant: u32) -> PyResult<u64> {
+        let suspension = self.inner.suspend_participant(ParticipantId(participant));
+        Ok(self.executor.block_on(py, suspension)?.cursor.height.0)
+    }
+
+    fn resume_participant(
+        &self,
+        py: Python<'_>,
+        participant: u32,
+        suspension_height: u64,
+    ) -> PyResult<()> {
+        let resumption = self
+            .inner
+            .resume_participant(ParticipantId(participant), Height(suspension_height));
+        self.executor.block_on(py, resumption).map(drop)
     }
 }

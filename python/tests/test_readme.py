@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 from conftest import TIMEOUT_S, run_devnet
 
-from saltmarsh import Client, Participant, Transfer
+from saltmarsh import Client, Participant, RefusedError, Transfer
 
 README = (Path(__file__).parents[1] / "README.md").read_text(encoding="utf-8")
-FIRST_PAYMENT, PAY_ONCE, RECEIVE = re.findall(r"```python\n(.*?)```", README, re.DOTALL)
+FIRST_PAYMENT, PAY_ONCE, RECEIVE, SUSPEND = re.findall(r"```python\n(.*?)```", README, re.DOTALL)
 
 
 class EntrySavedError(Exception):
@@ -64,3 +64,13 @@ def test_receive_loop_outlasts_an_outage_longer_than_the_read_timeout(tmp_path):
     with run_devnet(directory):
         receiver.join(TIMEOUT_S)
     assert [entry.payee for entry in entries] == [249]
+
+
+def test_suspension_example_stops_payments(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with run_devnet(tmp_path / "devnet") as directory:
+        bank = Participant(directory / "client.toml")
+        variables = {"bank": bank}
+        exec(SUSPEND, variables)
+        with pytest.raises(RefusedError, match="is suspended"):
+            Participant(variables["client"]).send_transfer(Transfer(0, 700, 1))
