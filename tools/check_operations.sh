@@ -23,7 +23,7 @@ cd "$work_directory"
 # Starts or stops the validator of the current directory.
 systemctl() {
     if [[ $1 =~ stop|disable|restart && -f node.pid ]]; then
-        kill "$(< node.pid)"
+        kill "$(< node.pid)" || [[ -f data/fork-evidence.json ]]
         rm node.pid
         flock --timeout 60 process.lock true
     fi
@@ -34,6 +34,10 @@ systemctl() {
         flock --no-fork process.lock env "${environment[@]}" saltmarsh node --config node.toml >> node.log 2>&1 &
         echo $! > node.pid
     fi
+}
+
+curl() {
+    command curl --max-time 10 --retry-max-time 120 "$@"
 }
 
 # Corrects the clock of the validator in the current directory, from its next start.
@@ -200,7 +204,8 @@ check_authority
 check_participant_keys
 check_validator_keys
 check_wrong_clock
-check_fork
+check_fork_with_longer_chain
+check_fork_with_shorter_chain
 check_double_signing
 BACKUP=$work_directory/second-backup run_block 'Backup and restore' 1 0
 echo "Every procedure passed."

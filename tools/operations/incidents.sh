@@ -129,24 +129,81 @@ check_wrong_clock() {
     check_network
 }
 
-# Validators 0 to 2 return to an old copy of their disks, and finalize a chain that validator 3 lacks.
-check_fork() {
-    local index height
-    for index in 0 1 2; do (cd "bank-$index" && systemctl stop && cp -a data old-data); done
-    run_block 'Several machines' 2 0 1 2
-    check_network
-    for index in 0 1 2 3; do (cd "bank-$index" && systemctl stop); done
-    for index in 0 1 2; do (cd "bank-$index" && rm -r data && mv old-data data && systemctl start); done
-    transfer_count=$((transfer_count - 1))
-    saltmarsh transfer --from 0 --to 0 --amount 1 > /dev/null
-    (cd bank-3 && systemctl start && { timeout 120 tail --pid "$!" -f /dev/null; wait "$!" || (($? == 76)); } && rm node.pid)
+read_height() {
+    awk '/^  "height"/ { print $2 + 0 }'
+}
 
-    height=$(run_block 'A forked chain' 1 3 | awk '/^  "height"/ { print $2 + 0 }')
+# Usage: extend_chain HEIGHT
+# Settles a transfer that changes no balance, and succeeds if its block is above HEIGHT.
+extend_chain() {
+    local height
+    height=$(saltmarsh transfer --from 0 --to 0 --amount 1 --json | read_height) || exit
+    ((height > $1))
+}
+
+get_stored_height() {
+    (cd "bank-$1" && saltmarsh audit data --genesis genesis.json --json) | awk '/^  "tip_height"/ { print $2 + 0 }'
+}
+
+# Usage: fork_chain BLOCK_COUNT
+# Stops validator 3, and restarts the network without it from a backup that lacks at least BLOCK_COUNT blocks.
+fork_chain() {
+    local index height
+    local -x SHARED BACKUP DIGEST
+    SHARED=$(mktemp -d -p "$PWD")
+    BACKUP=$SHARED/backup
+    # A backup of a running validator may lack the latest transfers.
+    (cd bank-0 && systemctl stop && saltmarsh validator backup "$BACKUP" && systemctl start)
+    height=$(saltmarsh transfer --from 0 --to 0 --amount 1 --json | read_height)
+    wait_until extend_chain $((height + $1))
+    check_network
+    (cd bank-3 && systemctl stop)
+    erase_disks 0 1 2
+    for index in 0 1 2; do cp -a "$BACKUP/." "bank-$index/data"; done
+    transfer_count=$((transfer_count - 1))
+
+    run_block 'Losing more than f disks' 1 0 1 2
+    DIGEST=$(run_block 'Losing more than f disks' 2 0 | awk '/^Restart block/ { print $3 }')
+    for index in 0 1 2; do (
+        cd "bank-$index" || exit
+        saltmarsh validator recover sign "$SHARED"/*.report --block "$DIGEST" --output-directory "$SHARED" --accept-data-loss
+    ) done
+    run_block 'Losing more than f disks' 4 0 1 2
+}
+
+has_exited() {
+    ! kill -0 "$1" 2> /dev/null
+}
+
+has_fork_evidence() {
+    compgen -G 'bank-*/data/fork-evidence.json' > /dev/null
+}
+
+# The quorum's chain is longer, so validator 3 downloads it and exits.
+check_fork_with_longer_chain() {
+    local index height
+    fork_chain 0
+    height=$(get_stored_height 3)
+    wait_until extend_chain $((height + 1))
+    (cd bank-3 && systemctl start && wait_until has_exited $! && { wait $! || (($? == 76)); } && rm node.pid)
+
+    height=$(run_block 'A forked chain' 1 3 | read_height)
     for index in 0 1 2; do
         HEIGHT=$height run_block 'A forked chain' 2 "$index" | grep --only-matching --extended-regexp '[0-9a-f]{64}' > digests
         grep --after-context 1 '"other"' bank-3/data/fork-evidence.json | grep --quiet --file digests
     done
     run_block 'A forked chain' 3 3
+    check_network
+}
+
+# The quorum's chain is shorter, so its validators usually exit before validator 3 notices.
+check_fork_with_shorter_chain() {
+    fork_chain 40
+    wait_until extend_chain 0
+    (cd bank-3 && systemctl start)
+    wait_until has_fork_evidence
+    FORK_COPY=second-forked-data run_block 'A forked chain' 3 3
+    run_block 'A forked chain' 4 0 1 2
     check_network
 }
 
@@ -159,6 +216,6 @@ check_double_signing() {
     assert_output bank-3 run_block 'Double signing' 1 0
     run_block 'Double signing' 2 3
     execute_proposal 'Double signing' 3 0
-    saltmarsh export validators --min-height "$(saltmarsh transfer --from 0 --to 1 --amount 1 --json | awk '/^  "height"/ { print $2 + 0 }')"
+    saltmarsh export validators --min-height "$(saltmarsh transfer --from 0 --to 1 --amount 1 --json | read_height)"
     [[ $(< validators.json) != *bank-3* ]]
 }

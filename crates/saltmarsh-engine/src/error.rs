@@ -25,7 +25,7 @@ pub enum EngineError {
         "this validator has signed the restart block {digest}, and must not vote before that block is final; run `saltmarsh validator recover finish` with a quorum of votes"
     )]
     UnfinishedRestart { digest: Digest },
-    #[error("{0}; keep the data directory, and follow \"A forked chain\" in docs/operations.md")]
+    #[error("{0}; keep the data directory, and follow \"A forked chain\" in docs/incidents.md")]
     Forked(Box<Fork>),
     #[error("a WAL record with a valid checksum does not decode: {0}")]
     UnreadableRecord(DecodeError),
