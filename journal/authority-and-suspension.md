@@ -26,6 +26,14 @@ The rejected options were examined on paper, not built.
 - A guard policy set by an earlier single key would have rejected every approved issuance, because a proposal has no guard.
   Approved batches are now exempt.
 
+## A procedure check that hung
+
+`tools/check_operations.sh` hung in 5 of 8 parallel runs. We suspected that validator 3 missed the fork. In fact the three rolled-back
+validators had the shorter chain, downloaded validator 3's finalization and exited first, and the script waited for the wrong process.
+The written procedure had no step to restart them. With their chain made longer, 3 of 8 runs failed instead, because two of them found
+their own forgotten votes (R7) and exited with code 78. Both reactions are correct. The check now forks by a restart with data loss, once
+with each chain longer. It passed 22 of 22 runs, 11 of them with three or four networks on two cores, in 68 to 107 s.
+
 ## Open
 
 - The priority of a suspension is not a validity rule. A faulty leader can delay it as long as the service rule tolerates.
@@ -38,5 +46,4 @@ The rejected options were examined on paper, not built.
 ## Open findings of an independent review
 
 - The relay's `record_key_rotations` ignores a new authority or offline key, so an honest leader may be blamed after one. Found by reading.
-- `balance --validator N` fails for a validator that was added after genesis: the pinned read does not update the validator set.
 - The ledger accepts a threshold of 1 with several keys. The CLI prints a warning.

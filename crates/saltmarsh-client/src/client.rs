@@ -77,6 +77,7 @@ impl Client {
 
     /// Returns a handle for inspecting one validator. Each of its reads is a single attempt that
     /// neither uses nor raises [`Self::min_height`]. Its submissions try `validator` first.
+    /// If the client does not know `validator`, a read first calls [`Self::sync_transitions`].
     #[must_use]
     pub fn pin_validator(&self, validator: ValidatorId) -> Self {
         Self {

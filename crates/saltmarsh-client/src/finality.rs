@@ -113,13 +113,7 @@ impl Finality {
 impl Client {
     /// Follows validator set changes up to the latest finalized block, and returns the verified chain.
     pub async fn sync_transitions(&self) -> Result<TransitionChain, ClientError> {
-        if self
-            .get_block(BlockSelector::Latest, false)
-            .await?
-            .header
-            .height
-            > Height(0)
-        {
+        if self.get_finalized_height().await? > Height(0) {
             let query = ReadQuery {
                 min_height: self.get_read_height(),
             };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_dispatch::Failure;
@@ -110,6 +111,10 @@ impl Client {
                     .race_attempts(request, policy, &mut retry, &check_response)
                     .await;
             };
+            if pool.find_endpoint(validator).is_none() {
+                // It may have joined in an epoch that this client has not seen.
+                self.update_validator_set().await?;
+            }
             let endpoint = pool
                 .find_endpoint(validator)
                 .ok_or(ClientError::UnknownValidator(validator))?;
@@ -124,6 +129,12 @@ impl Client {
             .saturating_add(request.service_time);
         let result = tokio::time::timeout(timeout, read).await;
         result.unwrap_or_else(|_| Err(retry.build_timeout_error(timeout)))
+    }
+
+    /// The future is boxed, because it makes reads itself.
+    fn update_validator_set(&self) -> BoxFuture<'static, Result<(), ClientError>> {
+        let client = self.unpin_validator();
+        Box::pin(async move { client.sync_transitions().await.map(drop) })
     }
 
     async fn race_attempts<T, F>(

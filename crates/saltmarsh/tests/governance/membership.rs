@@ -18,6 +18,8 @@ fn adds_an_empty_validator_and_removes_another() {
     network.add_validator("");
     network.change_membership("--remove 0");
     network.wait_until_voting(4, 3);
+    let account = network.workspace.run_json("balance 0 --validator 4");
+    assert_eq!(account["account"], 0);
     // The quorum of validators 1 to 4 now needs the added one.
     network.cluster.kill_validators(&[0, 1]);
     assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 3);

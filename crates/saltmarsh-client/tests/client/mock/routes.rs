@@ -434,7 +434,7 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
     .into_response()
 }
 
-async fn get_finalization(validator: Validator, Path(height): Path<Height>) -> Response {
+async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>) -> Response {
     if matches!(
         validator.get_behavior(),
         Behavior::AnnounceNextBlock
@@ -443,6 +443,10 @@ async fn get_finalization(validator: Validator, Path(height): Path<Height>) -> R
     ) {
         return pending().await;
     }
+    let height = match block {
+        BlockSelector::Height(height) => height,
+        BlockSelector::Latest => validator.ledger.state().get_height(),
+    };
     match validator.encode_finalization(height) {
         Some(encoding) => encoding.into_response(),
         None => {
