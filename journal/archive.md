@@ -19,6 +19,25 @@ Only the chosen column was built.
 | Indexes | Moved to the store with local page hashes | Kept: the disk would still grow with the transfers |
 | Opening balances | One archived snapshot per 16,384 blocks | The account index alone: at least 211 requests per day of age |
 
+## Three requests at any block rate
+
+A search read the fingerprints of every window in the batch's validity of 65 s. At 20 blocks/s that can be three windows,
+and the block is a fourth request.
+
+| Option | Result |
+|---|---|
+| Each object repeats the previous window's fingerprints | Rejected on paper: it only raises the limit to 47 blocks/s, and the interval is a parameter. |
+| The catalog has the lowest and highest ID time of its batches | Rejected on paper: one late batch per window defeats it. |
+| The catalog has the time span of two windows, and itself lists the batches with an ID outside it | Chosen. An ID time is in at most two spans. A test searches three windows for batches that executed up to 2,100 blocks late, with at most 3 requests. |
+
+A catalog that is built before backfill has the header of 1,025 blocks earlier estimates the span, and a window that was archived in
+parts has one catalog per part. Either can cost another request, but not an answer.
+
+## The remaining growth
+
+Headers (317 bytes), the history index (72) and finalizations (68) stay on the disk. Moving them was rejected on paper: finding the first
+height of a batch's validity, its header and its history path would each become a request, which breaks the limit of three.
+
 ## What went wrong
 
 - `rclone serve s3` 1.73 answers range requests without status 206, which the client library rejects.

@@ -22,6 +22,10 @@ const SEALED_END: usize = 3072;
 /// The end of the last segment within complete windows.
 const PRUNE_HEIGHT: Height = Height(3000);
 
+const BLOCK_INTERVAL_MS: u64 = 50;
+/// For each batch of a block, the number of blocks from the time of its ID to its execution.
+const DELAY_BLOCK_COUNTS: [i64; 6] = [1, 0, -200, 1000, 1, 2100];
+
 /// Every third block is empty. The blocks of the second window fill two objects.
 static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
     let (mut blocks, mut frontier) = (
@@ -30,10 +34,7 @@ static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
     );
     for height in 1..=TIP as u64 {
         let parent = blocks.last().unwrap();
-        let key = BatchKey {
-            id: build_batch_id(parent.header.timestamp_ms, height),
-            participant: ParticipantId(0),
-        };
+        let timestamp_ms = parent.header.timestamp_ms + BLOCK_INTERVAL_MS;
         let transfer = Transfer {
             reference: Some(format!("{height:032x}").parse().unwrap()),
             ..build_transfer(0, 1 + height as u32 % 7, height)
@@ -41,9 +42,12 @@ static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
         let signature = vec![0; if height / 1024 == 1 { 2400 } else { 0 }];
         let content = BatchContent::Transfers(vec![transfer]);
         let batches: Vec<_> = (0..if height % 3 == 0 { 0 } else { 6 })
-            .map(|index| BatchKey {
-                participant: ParticipantId(index),
-                ..key
+            .map(|index| {
+                let delay_ms = DELAY_BLOCK_COUNTS[index] * BLOCK_INTERVAL_MS as i64;
+                BatchKey {
+                    id: build_batch_id(timestamp_ms.saturating_add_signed(-delay_ms), height),
+                    participant: ParticipantId(index as u32),
+                }
             })
             .map(|key| Batch::assemble(key, &content, |_| Bytes::from(signature.clone())).unwrap())
             .collect();
@@ -55,6 +59,7 @@ static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
         let header = Header {
             height: Height(height),
             parent: parent.digest,
+            timestamp_ms,
             payload_size: payload.len() as u32,
             payload_digest: hash_bytes(&payload),
             receipt_count: batches.len() as u32,
@@ -243,7 +248,7 @@ fn reads_pruned_blocks_after_a_restart_with_few_requests() {
     assert!(take_request_count() < 50);
 
     let heights = Height(1990)..=Height(2150);
-    for (height, expected_count) in [(2000, 2), (2101, 3)] {
+    for (height, expected_count) in [(2000, 2), (2101, 2)] {
         let key = BLOCKS[height].batches[4].key();
         let found = FoundBatch {
             block: BLOCKS[height].clone(),
@@ -266,6 +271,33 @@ fn reads_pruned_blocks_after_a_restart_with_few_requests() {
         .open_reader()
         .find_batch(BLOCKS[3091].batches[0].key(), Height(2990)..=Height(3095));
     assert!(matches!(lookup.unwrap(), Lookup::Available(Some(_))));
+}
+
+#[test]
+fn searches_any_number_of_windows_for_a_batch_with_at_most_three_requests() {
+    let fixture = Fixture::create_pruned();
+    let mut max_request_count = 0;
+    let mut find_batch = |key, heights| {
+        fixture.objects.request_count.store(0, Relaxed);
+        let lookup = fixture.open_reader().find_batch(key, heights).unwrap();
+        max_request_count = max_request_count.max(fixture.objects.request_count.load(Relaxed));
+        lookup
+    };
+    let boundary_heights = [1022, 1024, 1025, 2047, 2048, 2050];
+    for height in (1..3000).step_by(39).chain(boundary_heights) {
+        let block = &BLOCKS[height];
+        for (batch_index, key) in block.batches.iter().map(Batch::key).enumerate() {
+            let found = FoundBatch {
+                block: block.clone(),
+                batch_index,
+            };
+            let lookup = find_batch(key, Height(0)..=Height(TIP as u64));
+            assert!(lookup == Lookup::Available(Some(found)), "{height}");
+            let lookup = find_batch(key, block.header.height.next()..=Height(TIP as u64));
+            assert!(lookup == Lookup::Available(None), "{height}");
+        }
+    }
+    assert_eq!(max_request_count, 3);
 }
 
 #[test]

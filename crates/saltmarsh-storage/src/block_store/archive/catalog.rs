@@ -1,5 +1,5 @@
 //! A catalog: the local file that locates and authenticates the objects of consecutive heights in
-//! one window. It is derived from their blocks alone, so [`super::ArchiveWriter`] can rebuild it.
+//! one window. It is derived from the chain alone, so [`super::ArchiveWriter`] can rebuild it.
 
 use std::ops::Range;
 
@@ -57,11 +57,26 @@ impl Decode for ObjectEntry {
     }
 }
 
+/// A batch whose ID has a time outside [`Catalog::id_times_ms`].
+pub(super) struct Outlier {
+    pub height: u64,
+    pub fingerprint: u32,
+}
+
+impl_struct_codec!(Outlier {
+    height,
+    fingerprint
+});
+
 pub(super) struct Catalog {
     pub heights: Range<u64>,
     /// Commits to all blocks of `heights`.
     pub last_block_digest: Digest,
     pub objects: Vec<ObjectEntry>,
+    /// A search reads the archived fingerprints only for a batch ID with one of these times. They
+    /// are those of this window and the previous one, so a search reads at most two objects.
+    pub id_times_ms: Range<u64>,
+    pub outliers: Vec<Outlier>,
 }
 
 impl Catalog {
@@ -80,6 +95,9 @@ impl Encode for Catalog {
         self.heights.end.encode(output);
         self.last_block_digest.encode(output);
         write_list(output, &self.objects);
+        self.id_times_ms.start.encode(output);
+        self.id_times_ms.end.encode(output);
+        write_list(output, &self.outliers);
     }
 }
 
@@ -89,6 +107,8 @@ impl Decode for Catalog {
             heights: reader.read()?..reader.read()?,
             last_block_digest: reader.read()?,
             objects: reader.read_list("object count", MAX_BLOCK_COUNT)?,
+            id_times_ms: reader.read()?..reader.read()?,
+            outliers: reader.read_list("outlier count", u32::MAX as usize)?,
         })
     }
 }

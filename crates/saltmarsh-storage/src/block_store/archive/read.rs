@@ -164,6 +164,15 @@ fn find_candidate_heights(
     key: BatchKey,
     heights: &Range<u64>,
 ) -> Result<Vec<u64>> {
+    let fingerprint = compute_fingerprint(key);
+    if !catalog.id_times_ms.contains(&key.id.timestamp_ms()) {
+        let outliers = catalog.outliers.iter();
+        return Ok(outliers
+            .filter(|outlier| outlier.fingerprint.to_be_bytes() == fingerprint)
+            .map(|outlier| outlier.height)
+            .filter(|height| heights.contains(height))
+            .collect());
+    }
     let (mut offsets, mut objects) = (0..0, Vec::new());
     for (object_heights, object) in catalog.list_objects() {
         if object_heights.start < heights.end {
@@ -178,7 +187,6 @@ fn find_candidate_heights(
         get_object_name(&catalog.heights, BATCHES_SUFFIX),
         offsets.end,
     );
-    let fingerprint = compute_fingerprint(key);
     archive.read_range(&name, offsets, end_offset, |mut contents| {
         let mut candidates = Vec::new();
         for (object_heights, object) in objects {

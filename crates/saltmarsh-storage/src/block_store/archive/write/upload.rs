@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{
-    Decode, Digest, Encode, ExecutedBlock, Finalization, Header, Height, Transition,
+    Batch, Decode, Digest, Encode, ExecutedBlock, Finalization, Header, Height, Transition,
     VerifiedFinalization,
 };
 
 use crate::block_store::archive::ArchiveWindow;
-use crate::block_store::archive::catalog::{BlockEntry, Catalog, ObjectEntry};
+use crate::block_store::archive::catalog::{BlockEntry, Catalog, ObjectEntry, Outlier};
 use crate::block_store::archive::window::{
     BATCHES_SUFFIX, BLOCKS_SUFFIX, FINALIZATION_SUFFIX, HEADERS_SUFFIX, TRANSITION_SUFFIX,
     get_object_name,
@@ -19,7 +19,7 @@ use crate::block_store::archive::window::{
 use crate::block_store::commit::get_unit_range;
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::block_store::segment::compute_fingerprint;
-use crate::{BlockStore, Lookup, Result, StorageError};
+use crate::{BlockStore, IndexWindow, Lookup, Result, StorageError};
 
 /// An object ends with the block that makes it this large.
 const MIN_BLOCKS_OBJECT_BYTES: usize = 8 << 20;
@@ -54,6 +54,8 @@ impl Upload {
             heights: heights.clone(),
             last_block_digest: Digest::ZERO,
             objects: Vec::new(),
+            id_times_ms: self.compute_id_times_ms(&heights)?,
+            outliers: Vec::new(),
         };
         let (mut headers, mut fingerprints) = (Vec::new(), Vec::new());
         let mut height = heights.start;
@@ -69,8 +71,16 @@ impl Upload {
                     record_bytes: (size_of::<u32>() + encoding.len()) as u32,
                     batch_count: block.batches.len() as u32,
                 });
-                let batches = block.batches.iter();
-                fingerprints.extend(batches.flat_map(|batch| compute_fingerprint(batch.key())));
+                for key in block.batches.iter().map(Batch::key) {
+                    let fingerprint = compute_fingerprint(key);
+                    fingerprints.extend(fingerprint);
+                    if !catalog.id_times_ms.contains(&key.id.timestamp_ms()) {
+                        catalog.outliers.push(Outlier {
+                            height,
+                            fingerprint: u32::from_be_bytes(fingerprint),
+                        });
+                    }
+                }
                 headers.push(block.header.clone());
                 catalog.last_block_digest = block.digest;
                 height += 1;
@@ -91,6 +101,20 @@ impl Upload {
         self.store_object(&get_object_name(&heights, HEADERS_SUFFIX), encoded_headers)?;
         self.store_certificates(&headers)?;
         Ok(catalog)
+    }
+
+    /// Returns [`Catalog::id_times_ms`]. Searches are correct with any value.
+    fn compute_id_times_ms(&self, heights: &Range<u64>) -> ReadResult<Range<u64>> {
+        let end_ms = self.store.read_header(heights.end - 1)?.timestamp_ms + 1;
+        let Some(height) = heights.start.checked_sub(IndexWindow::BLOCK_COUNT + 1) else {
+            return Ok(0..end_ms);
+        };
+        if let Lookup::Available(header) = self.store.get_header(Height(height))? {
+            return Ok(header.timestamp_ms + 1..end_ms);
+        }
+        // Backfill has not reached that header, so both windows are assumed to be equally long.
+        let first_ms = self.store.read_header(heights.start)?.timestamp_ms;
+        Ok(first_ms.saturating_sub(end_ms.saturating_sub(first_ms))..end_ms)
     }
 
     /// Returns the local block at `height`, or else the archived one if it is authentic.
