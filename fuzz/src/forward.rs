@@ -44,7 +44,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         });
         [
             RelayMessage::Forwarded(block.batches.clone()),
-            RelayMessage::ToRelay(block.batches.clone()),
+            RelayMessage::Shared(block.batches.clone()),
             RelayMessage::Offers(block.batches.iter().map(Offer::from_batch).collect()),
             RelayMessage::Requests(requests.collect()),
         ]

@@ -150,22 +150,3 @@ fn leader_whose_every_step_proposes_still_times_out() {
         Some(FailureCause::FinalizationTimeout)
     );
 }
-
-#[test]
-fn leader_with_more_than_f_plus_one_accusers_loses_the_allowance_for_a_pause() {
-    for (accuser_count, timeout_ms) in [(5, 750), (6, 450)] {
-        let (mut fixture, chain) = Fixture::start_in_second_term(13, 1);
-        fixture.deliver_proposal(&chain[0]);
-        fixture.peer_status.suspects_leader = true;
-        for &voter in &fixture.list_voters(2)[..accuser_count] {
-            fixture.deliver_body(voter, Body::Status);
-        }
-        fixture.advance_time((timeout_ms - 1) * MILLISECOND);
-        assert_eq!(fixture.consensus.get_suspicion(), None);
-        fixture.advance_time(MILLISECOND);
-        assert_eq!(
-            fixture.consensus.get_suspicion(),
-            Some(FailureCause::FinalizationTimeout)
-        );
-    }
-}

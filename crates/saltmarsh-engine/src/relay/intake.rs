@@ -65,13 +65,8 @@ impl Intake {
             .consume_tokens(size_bytes, step.now);
     }
 
-    /// Verifies `batches` into the mempool, and returns those that it inserted.
-    pub fn insert_batches<'a>(
-        &mut self,
-        step: &mut Step,
-        peer: ValidatorId,
-        batches: &'a [Batch],
-    ) -> Vec<&'a Batch> {
+    /// Verifies `batches` into the mempool.
+    pub fn insert_batches(&mut self, step: &mut Step, peer: ValidatorId, batches: &[Batch]) {
         let (usage, size_bytes) = (self.peers.entry(peer).or_default(), count_bytes(batches));
         let inbound_bytes = self
             .inbound_bytes
@@ -85,7 +80,7 @@ impl Intake {
         } else {
             Source::Peer
         };
-        let (mut inserted, mut refusals, mut invalid_count) = (Vec::new(), Vec::new(), 0);
+        let (mut refusals, mut invalid_count) = (Vec::new(), 0);
         for chunk in batches.chunks(VERIFICATION_CHUNK_LENGTH) {
             for (batch, admission) in
                 chunk
@@ -93,7 +88,6 @@ impl Intake {
                     .zip(step.mempool.receive_batches(chunk, source, step.now_ms))
             {
                 let is_inserted = admission.result == Ok(Admission::Inserted);
-                inserted.extend(is_inserted.then_some(batch));
                 invalid_count += usize::from(matches!(
                     admission.result,
                     Err(SubmitError::Invalid(
@@ -138,7 +132,6 @@ impl Intake {
                 .invalid_signature_counts
                 .push((peer, invalid_count));
         }
-        inserted
     }
 
     /// Requests the offered batches that the mempool needs, from every peer that offers them, so that no

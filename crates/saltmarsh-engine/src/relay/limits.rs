@@ -8,11 +8,16 @@ use saltmarsh_types::{MAX_TRANSFERS, RateLimit, ValidatorSet};
 
 use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
 
+/// With a third of the candidates honest, all witnesses of a batch are faulty with a probability of 0.4%.
+const MAX_WITNESS_COUNT: u64 = 12;
+
 #[derive(Debug, Clone, Copy)]
 pub(super) struct RelayLimits {
     /// T, as consensus has currently raised it.
     pub timeout: Duration,
-    pub is_timeout_raised: bool,
+    /// The parameter. It paces the delivery, which must not slow down when T rises.
+    base_timeout: Duration,
+    block_interval: Duration,
     capacity: u64,
     validator_count: u64,
 }
@@ -23,27 +28,21 @@ impl RelayLimits {
         let base_timeout = Duration::from_millis(parameters.view_timeout_ms);
         Self {
             timeout: timeout.max(base_timeout),
-            is_timeout_raised: timeout > base_timeout,
+            base_timeout,
+            block_interval: Duration::from_millis(parameters.block_interval_ms),
             capacity: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count() as u64,
         }
     }
 
-    pub fn scale_timeout(self, factor: u32) -> Self {
-        Self {
-            timeout: self.timeout * factor,
-            ..self
-        }
-    }
-
     /// The time between offers: 100 ms.
     pub fn offer_interval(self) -> Duration {
-        self.timeout / 6
+        self.base_timeout / 6
     }
 
-    /// The least time between two messages that share batches with a peer: 50 ms.
+    /// The least time between two messages to witnesses: 50 ms.
     pub fn sharing_interval(self) -> Duration {
-        self.timeout / 12
+        self.base_timeout / 12
     }
 
     /// The time that a leader has to take a batch and build a block: 150 ms.
@@ -72,14 +71,16 @@ impl RelayLimits {
         self.timeout * 8
     }
 
-    /// How long a validator shares all of its batches after a leader has withheld one: 5 minutes.
-    pub fn sharing_retention(self) -> Duration {
-        self.timeout * 500
+    /// The time from a batch's arrival to its finality: 1.2 s. Beyond the interval and four hops, it covers
+    /// either one voter's pause of 400 ms or the leader's request for the batch.
+    pub fn latency_budget(self) -> Duration {
+        self.get_extended_budget(Duration::ZERO)
     }
 
-    /// A term without a verdict shows good service if it lasts this long: 2.4 s.
-    pub fn min_stable_term(self) -> Duration {
-        self.timeout * 4
+    /// The same for a batch that a fair leader has to queue for `queueing_time`. Such a leader does not wait
+    /// for the interval.
+    pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
+        self.timeout * 4 / 3 + self.block_interval.max(self.timeout / 3 + queueing_time)
     }
 
     /// The cost per second that a leader with a backlog must serve: 1.25 MB/s.
@@ -89,8 +90,9 @@ impl RelayLimits {
         RateLimit::new((self.capacity / 8).min(window_rate as u64), 0)
     }
 
+    /// The burst does not grow with T, because a slow network must not send more.
     fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
-        RateLimit::with_burst_duration(bytes_per_s, self.timeout.mul_f64(burst_timeouts))
+        RateLimit::with_burst_duration(bytes_per_s, self.base_timeout.mul_f64(burst_timeouts))
     }
 
     /// One validator's share of the leader's capacity: 66 KB/s. A batch above its burst of 40 KB is large.
@@ -154,31 +156,29 @@ impl RelayLimits {
         RateLimit::new(share.per_second, share.burst + 2 * MESSAGE_BYTES as u64)
     }
 
-    /// The batches that the whole network shares: 1 MB/s.
-    pub fn sharing_budget(self) -> RateLimit {
+    /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.
+    pub fn witness_count(self) -> usize {
+        let count = MAX_WITNESS_COUNT.min(self.validator_count.isqrt() + 2);
+        count.min(self.validator_count.div_ceil(3)) as usize
+    }
+
+    /// The own batches that get witnesses: 167 KB/s, whose copies take C / 5.
+    pub fn witnessed_bytes(self) -> RateLimit {
+        self.build_limit(self.capacity / 5 / self.witness_count() as u64, 0.5)
+    }
+
+    /// The chain's payload above which the load is heavy: 1 MB/s.
+    pub fn heavy_load(self) -> RateLimit {
         self.build_limit(self.capacity / 10, 1.0)
     }
 
-    /// The own batches that a validator shares while the leader serves it: 0.8 KB/s.
-    pub fn sampling_limit(self) -> RateLimit {
-        let bytes_per_s = self.sharing_budget().per_second / 8 / self.validator_count;
-        RateLimit::with_burst_duration(bytes_per_s, self.retention())
+    /// The size up to which several withheld batches share a broadcast: 4 KB.
+    pub fn broadcast_size_bytes(self) -> usize {
+        self.equal_share().burst as usize / 10
     }
 
-    /// The batches that one of `group_count` relays passes on: 80 KB/s.
-    pub fn get_relaying_limit(self, group_count: usize) -> RateLimit {
-        let rate = self.sharing_budget().per_second * group_count as u64 / self.validator_count;
-        RateLimit::new(rate, MESSAGE_BYTES as u64)
-    }
-
-    /// The own batches that a validator sends to `copy_count` peers each: 250 KB/s for 12.
-    pub fn get_own_sharing_limit(self, copy_count: usize) -> RateLimit {
-        let rate = 3 * self.sharing_budget().per_second / copy_count as u64;
-        RateLimit::new(rate, MESSAGE_BYTES as u64)
-    }
-
-    /// The peak rate of sharing, whose bursts delay a vote by 3 ms at most: 5 MB/s.
-    pub fn sharing_peak(self) -> RateLimit {
-        self.build_limit(self.capacity / 2, 0.01)
+    /// The copies of a broadcast batch: 2 MB/s.
+    pub fn broadcast_bytes(self) -> RateLimit {
+        self.build_limit(self.capacity / 5, 0.05)
     }
 }

@@ -15,7 +15,6 @@ pub(super) const OFFER_BYTES: usize = 24;
 
 // Release 0.2.0 used the tags 0 to 2 for other messages.
 const FORWARDED_TAG: u8 = 3;
-const TO_RELAY_TAG: u8 = 4;
 const SHARED_TAG: u8 = 5;
 const OFFERS_TAG: u8 = 6;
 pub(super) const REQUESTS_TAG: u8 = 7;
@@ -96,8 +95,6 @@ impl_struct_codec!(BatchRequest { key, pace });
 pub enum RelayMessage {
     /// To a leader.
     Forwarded(Vec<Batch>),
-    /// From an ingress validator to a relay, which passes the batches to its group.
-    ToRelay(Vec<Batch>),
     /// To any validator.
     Shared(Vec<Batch>),
     /// To a leader, which requests the batches that it lacks.
@@ -115,7 +112,7 @@ impl RelayMessage {
     /// Returns the name of the message that starts with `tag`.
     pub fn get_name(tag: u8) -> &'static str {
         match tag {
-            TO_RELAY_TAG | SHARED_TAG => "shared_batches",
+            SHARED_TAG => "shared_batches",
             OFFERS_TAG => "batch_offers",
             REQUESTS_TAG => "batch_requests",
             _ => "batches",
@@ -125,7 +122,6 @@ impl RelayMessage {
     fn tag(&self) -> u8 {
         match self {
             Self::Forwarded(_) => FORWARDED_TAG,
-            Self::ToRelay(_) => TO_RELAY_TAG,
             Self::Shared(_) => SHARED_TAG,
             Self::Offers(_) => OFFERS_TAG,
             Self::Requests(_) => REQUESTS_TAG,
@@ -134,7 +130,7 @@ impl RelayMessage {
 
     pub fn batches(&self) -> &[Batch] {
         match self {
-            Self::Forwarded(batches) | Self::ToRelay(batches) | Self::Shared(batches) => batches,
+            Self::Forwarded(batches) | Self::Shared(batches) => batches,
             Self::Offers(_) | Self::Requests(_) => &[],
         }
     }
@@ -144,7 +140,7 @@ impl Encode for RelayMessage {
     fn encode(&self, output: &mut Vec<u8>) {
         output.push(self.tag());
         match self {
-            Self::Forwarded(batches) | Self::ToRelay(batches) | Self::Shared(batches) => {
+            Self::Forwarded(batches) | Self::Shared(batches) => {
                 write_varint(output, batches.len() as u64);
                 for batch in batches {
                     write_bytes(output, batch.encoding());
@@ -160,7 +156,6 @@ impl Decode for RelayMessage {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match reader.read()? {
             FORWARDED_TAG => Self::Forwarded(read_batches(reader)?),
-            TO_RELAY_TAG => Self::ToRelay(read_batches(reader)?),
             SHARED_TAG => Self::Shared(read_batches(reader)?),
             OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
             REQUESTS_TAG => Self::Requests(reader.read_list("request_count", MAX_OFFER_COUNT)?),

@@ -2,39 +2,54 @@
 
 use saltmarsh_engine::RelayMessage;
 use saltmarsh_ledger::Admission;
+use saltmarsh_types::ValidatorIndex;
 
 use crate::network::{DELAY_MS, Network};
 
 #[test]
-fn leader_gets_each_batch_at_once_and_the_others_only_a_sample() {
+fn leader_and_twelve_witnesses_get_each_batch_and_everyone_gets_a_single_one() {
     let mut network = Network::new(151);
-    let [sampled, other] = [(); 2].map(|()| network.submit_batch(5, 0, 400));
-    network.run_for(10 + DELAY_MS);
-    assert_eq!(network.nodes[0].mempool.get_statistics().batch_count, 2);
-    network.run_for(100);
-    assert_eq!(network.count_holders(&sampled), 151);
+    let single = network.submit_batch(5, 0, 1);
+    network.run_for(110 + DELAY_MS);
+    assert_eq!(network.count_holders(&single), 151);
     assert_eq!(
         network.nodes[9]
             .mempool
-            .submit_batch(&sampled, network.now_ms),
+            .submit_batch(&single, network.now_ms),
         Ok(Admission::AlreadyPending)
     );
+    let other = network.submit_batch(5, 0, 400);
+    network.run_for(10 + DELAY_MS);
+    assert_eq!(network.nodes[0].mempool.get_statistics().batch_count, 2);
+    assert_eq!(network.count_holders(&other), 14);
     // A late block causes no further copies.
     assert_eq!(network.propose_honestly(5000), 0);
-    assert_eq!(network.list_recipients(&other), [0]);
-    assert!(network.list_recipients(&sampled).len() <= 1 + 12 + 151);
+    assert_eq!(network.list_recipients(&other).len(), 13);
+    assert_eq!(network.list_recipients(&single).len(), 150);
 }
 
 #[test]
-fn relays_pass_on_one_of_several_simultaneous_submissions() {
+fn only_peers_that_do_not_suspect_the_leader_are_witnesses() {
     let mut network = Network::new(151);
-    let batch = network.submit_batch(5, 0, 1);
-    network.nodes[9]
-        .mempool
-        .submit_batch(&batch, network.now_ms)
-        .unwrap();
-    network.run_for(500);
-    assert!((151..=2 * 13 + 151).contains(&network.list_recipients(&batch).len()));
+    network.nodes[5].channel.lock().accusers = (1..=75).map(ValidatorIndex).collect();
+    let [batch, _] = [(); 2].map(|()| network.submit_batch(5, 0, 1));
+    network.run_for(100);
+    let recipients = network.list_recipients(&batch);
+    assert_eq!(recipients.iter().filter(|&&node| node > 75).count(), 12);
+}
+
+#[test]
+fn verdicts_within_the_latency_budget_cause_one_broadcast_in_eight_timeouts() {
+    let mut network = Network::new(151);
+    let mut copy_counts = Vec::new();
+    for _ in 0..7 {
+        let batches = [(); 3].map(|()| network.submit_batch(5, 0, 1));
+        assert!(network.propose_batches(400, &[]) > 0);
+        network.propose_honestly(200);
+        copy_counts.extend(batches.map(|batch| network.list_recipients(&batch).len()));
+    }
+    copy_counts.retain(|&count| count != 13);
+    assert_eq!(copy_counts, [13 + 149; 3]);
 }
 
 #[test]
@@ -62,10 +77,7 @@ fn lost_batch_is_sent_again_after_a_reconnect_and_to_each_new_leader() {
     assert_eq!(network.list_recipients(&batch), [0]);
     network.start_term(1);
     network.run_for(200);
-    assert!(
-        network.nodes[1].mempool.has_full_block_at_tip(usize::MAX),
-        "the backlog is due at once"
-    );
+    assert!(network.nodes[1].mempool.is_pending(&batch.key()));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn useless_verification_is_bounded_per_peer_and_its_batches_are_not_relayed() {
                         .unwrap(),
                 }
             };
-            let message = RelayMessage::ToRelay((0..10).map(build_batch).collect());
+            let message = RelayMessage::Shared((0..10).map(build_batch).collect());
             flood_node(&mut network, recipient, &message);
             let count = network.nodes[recipient].verification_count;
             assert!((1..=max_verification_count).contains(&count), "{count}");

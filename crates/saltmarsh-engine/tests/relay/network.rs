@@ -38,6 +38,8 @@ pub struct Network {
     pub muted_nodes: BTreeSet<usize>,
     pub sent: Vec<Sent>,
     pub now_ms: u64,
+    /// The time from the arrival of a block to its finality.
+    pub finality_delay_ms: u64,
     in_flight: VecDeque<Sent>,
     term: Term,
     sequence: u64,
@@ -90,6 +92,7 @@ impl Network {
             muted_nodes: BTreeSet::new(),
             sent: Vec::new(),
             now_ms: config.timestamp_ms,
+            finality_delay_ms: 0,
             in_flight: VecDeque::new(),
             term: Term(0),
             sequence: 0,
@@ -197,12 +200,11 @@ impl Network {
         }
     }
 
-    /// Finalizes `block` at its arrival, and returns the number of nodes that have a verdict on it.
+    /// Delivers and finalizes `block`, and returns the number of nodes that have a verdict on it.
     pub fn publish_block(&mut self, block: &Block) -> usize {
         self.run_for(DELAY_MS);
         self.ledger.validate_block(block).unwrap();
         let digest = block.header.compute_digest();
-        self.ledger.finalize_block(&digest);
         for node in &self.nodes {
             node.channel.lock().proposals.push(ObservedProposal {
                 block: ObservedBlock::new(&self.ledger, &digest).unwrap(),
@@ -211,6 +213,11 @@ impl Network {
                 received_at: Duration::from_millis(self.now_ms),
                 guaranteed_budget_bytes: MIN_FULL_BUDGET_BYTES,
             });
+            node.mempool.set_tip(&self.ledger, &digest);
+        }
+        self.run_for(self.finality_delay_ms);
+        self.ledger.finalize_block(&digest);
+        for node in &self.nodes {
             node.mempool.set_tip(&self.ledger, &digest);
         }
         self.run_for(STEP_MS);

@@ -1,6 +1,7 @@
 //! Which leaders get a verdict, and from how many validators.
 
 use std::slice::from_ref;
+use std::time::Duration;
 
 use saltmarsh_crypto::Scheme;
 use saltmarsh_engine::{BatchRequest, Pace, RelayMessage};
@@ -24,16 +25,15 @@ fn censor_is_suspected_at_its_first_omission_and_its_successor_at_its_first_bloc
 }
 
 #[test]
-fn majority_observes_one_censored_batch_although_a_third_of_the_relays_drop_it() {
+fn majority_observes_one_censored_batch_although_a_third_of_the_validators_are_muted() {
     for (transfer_count, block_count) in [(1, 3), (4000, 10)] {
         let mut network = Network::new(151);
         network.muted_nodes.extend((0..150).step_by(3));
-        // This batch uses up the validator's sample.
-        network.submit_batch(5, 0, 1000);
-        assert_eq!(network.propose_honestly(400), 0);
+        // With another batch held, the network is not idle.
+        let other = network.submit_batch(5, 0, 1000);
         network.submit_batch(5, 1, transfer_count);
         let verdict_counts: Vec<_> = (0..block_count)
-            .map(|_| network.propose_batches(400, &[]))
+            .map(|_| network.propose_batches(400, from_ref(&other)))
             .collect();
         assert!(
             verdict_counts.iter().any(|&count| count >= 76),
@@ -45,7 +45,8 @@ fn majority_observes_one_censored_batch_although_a_third_of_the_relays_drop_it()
 /// Returns the time until a majority suspects a leader whose blocks `padder_count` participants fill.
 fn measure_padded_censorship(interval_ms: u64, padder_count: u32, transfer_count: usize) -> u64 {
     let mut network = Network::new(151);
-    network.submit_batch(5, 0, transfer_count);
+    let batch = network.submit_batch(5, 0, transfer_count);
+    network.hide_batch(&batch);
     network.run_for(400);
     let block_count = (1..50).find(|_| {
         let padding: Vec<_> = (1..=padder_count)
@@ -187,29 +188,27 @@ fn participant_cannot_frame_a_leader_by_rotating_its_key() {
 }
 
 #[test]
-fn tolerance_doubles_after_five_failed_terms_in_a_row_until_terms_are_stable() {
-    let mut network = Network::new(16);
-    let mut run_term = |delay_ms: Option<u64>| {
-        network.start_term(0);
-        let Some(delay_ms) = delay_ms else {
-            return (0..8).map(|_| network.propose_honestly(400)).sum();
-        };
-        let batch = network.sign_batch(0, 1);
+fn tolerance_is_proportional_to_the_current_timeout() {
+    for (timeout_ms, delay_ms, verdict_count) in [(600, 300, 1), (1200, 300, 0), (1200, 500, 1)] {
+        let mut network = Network::new(16);
+        network.nodes[5].channel.lock().timeout = Duration::from_millis(timeout_ms);
         network.muted_nodes.insert(5);
-        network.nodes[5]
-            .mempool
-            .submit_batch(&batch, network.now_ms)
-            .unwrap();
-        network.propose_batches(delay_ms, &[]) + network.propose_batches(50, from_ref(&batch))
-    };
-    let (late, stable) = (Some(300), None);
-    assert_eq!(
-        [late, late, late, late, stable].map(&mut run_term),
-        [1, 1, 1, 1, 0]
-    );
-    assert_eq!([late; 6].map(&mut run_term), [1, 1, 1, 1, 1, 0]);
-    assert_eq!(
-        [Some(500), stable, stable, stable, stable, late].map(&mut run_term),
-        [1, 0, 0, 0, 0, 1]
-    );
+        network.submit_batch(5, 0, 1);
+        assert_eq!(network.propose_batches(delay_ms, &[]), verdict_count);
+    }
+}
+
+#[test]
+fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_term() {
+    for (inclusion_ms, finality_ms, verdict_count) in [(400, 700, 0), (800, 300, 0), (800, 700, 15)]
+    {
+        let mut network = Network::new(16);
+        network.propose_honestly(400);
+        network.submit_batch(5, 0, 1);
+        network.finality_delay_ms = finality_ms;
+        assert_eq!(network.propose_honestly(inclusion_ms), verdict_count);
+        assert_eq!(network.propose_honestly(10_000), verdict_count);
+        network.start_term(0);
+        assert_eq!(network.propose_honestly(400), 0);
+    }
 }

@@ -186,7 +186,7 @@ impl Mempool {
     }
 
     /// Whether the batches that a child of `parent` can contain fill a block of `max_payload_bytes`,
-    /// or are [overdue](Self::mark_overdue). `parent` becomes the tip.
+    /// or are overdue. `parent` becomes the tip.
     pub fn has_full_block(
         &self,
         ledger: &Ledger,
@@ -204,7 +204,7 @@ impl Mempool {
     }
 
     /// Makes any pending batches count as a full block, until the next block is built here.
-    pub fn mark_overdue(&self) {
+    fn mark_overdue(&self) {
         self.pool.lock().is_overdue = true;
     }
 

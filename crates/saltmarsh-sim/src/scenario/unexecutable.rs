@@ -12,8 +12,8 @@ use crate::Cluster;
 
 /// Each can take one batch's worth of the reserved quarter of a queue.
 const COLLUDING_PARTICIPANTS: Range<u32> = 100..130;
-/// 100 KB, which uses the whole relaying limit of one slot's relays.
-const RELAYED_TRANSFER_COUNT: usize = 2700;
+/// 100 KB.
+const EXPIRED_TRANSFER_COUNT: usize = 2700;
 
 fn build_dated_batch(cluster: &Cluster, timestamp_ms: u64, transfers: Vec<Transfer>) -> Batch {
     let network = cluster.test_network();
@@ -51,25 +51,14 @@ pub(super) fn fill_leader_queue(cluster: &mut Cluster, roles: &Roles) {
     send_message(cluster, roles.sender, &[roles.leader], &message);
 }
 
-/// Sends the relays of one slot a batch that expires now, and so is pending until the next block.
-pub(super) fn relay_expired_batch(cluster: &mut Cluster, roles: &Roles) {
+/// Sends every honest voter a batch that expires now, and so is pending until the next block.
+pub(super) fn share_expired_batch(cluster: &mut Cluster, roles: &Roles) {
     let mut transfers = build_largest_batch(cluster, COLLUDING_PARTICIPANTS.start)
         .transfers()
         .to_vec();
-    transfers.truncate(RELAYED_TRANSFER_COUNT);
+    transfers.truncate(EXPIRED_TRANSFER_COUNT);
     let parameters = cluster.chain().get_latest_validator_set().parameters();
     let timestamp_ms = cluster.get_true_unix_ms() - parameters.batch_ttl_ms;
-    let slot = timestamp_ms / (parameters.view_timeout_ms / 6);
-    let relays = list_relays(cluster.list_nodes().len(), slot);
-    let message = RelayMessage::ToRelay(vec![build_dated_batch(cluster, timestamp_ms, transfers)]);
-    send_message(cluster, roles.sender, &relays, &message);
-}
-
-/// Models the relay's public topology.
-fn list_relays(node_count: usize, slot: u64) -> Vec<usize> {
-    const RELAY_STRIDE: u64 = 2_654_435_761;
-    let (count, group_count) = (node_count as u64, node_count.isqrt() as u64);
-    (0..group_count)
-        .map(|group| ((slot % count * RELAY_STRIDE + group * count / group_count) % count) as usize)
-        .collect()
+    let message = RelayMessage::Shared(vec![build_dated_batch(cluster, timestamp_ms, transfers)]);
+    send_message(cluster, roles.sender, &roles.honest_voters, &message);
 }

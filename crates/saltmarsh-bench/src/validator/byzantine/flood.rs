@@ -67,7 +67,7 @@ impl Adversary {
         }
     }
 
-    /// Asks each peer to relay a valid batch, and offers it batches that do not exist.
+    /// Sends each peer a valid batch, and offers it batches that do not exist.
     pub fn flood_batch_lane(&mut self, lane: &mut Lane) {
         let Some(block) = self
             .get_flooded_block()
@@ -86,7 +86,7 @@ impl Adversary {
             offer
         });
         let offers = RelayMessage::Offers(offers.collect());
-        for message in [RelayMessage::ToRelay(vec![batch]), offers] {
+        for message in [RelayMessage::Shared(vec![batch]), offers] {
             self.count_actions(Behavior::RequestFlood, lane.get_peers_by_distance().len());
             lane.broadcast(&message.to_bytes());
         }
