@@ -1,7 +1,5 @@
 # One latency budget, and witnesses instead of relays
 
-**This design is not in the source.** It was simulated, but the SDK, node and benchmark tests never ran on it. The relay still follows the [service rule](service-rule.md).
-
 ## Problem
 
 Under the [first service rule](service-rule.md), the tolerances for inclusion and finality added up, and sharing started

@@ -1,5 +1,7 @@
 # One service rule
 
+[One latency budget](latency-budget.md) has replaced the sharing and the backoff described here.
+
 ## Problem
 
 The [earlier detector](censorship.md) had to be exact, so it had exemptions, and a leader could produce each one.
