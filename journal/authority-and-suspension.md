@@ -45,5 +45,4 @@ with each chain longer. It passed 22 of 22 runs, 11 of them with three or four n
 
 ## Open findings of an independent review
 
-- The relay's `record_key_rotations` ignores a new authority or offline key, so an honest leader may be blamed after one. Found by reading.
 - The ledger accepts a threshold of 1 with several keys. The CLI prints a warning.

@@ -3,13 +3,17 @@
 use std::slice::from_ref;
 use std::time::Duration;
 
-use saltmarsh_crypto::Scheme;
+use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_engine::{BatchRequest, Pace, RelayMessage};
 use saltmarsh_ledger::Source;
-use saltmarsh_types::testing::{build_transfer, derive_key};
-use saltmarsh_types::{Batch, BatchContent, BatchKey, Operation, ParticipantId};
+use saltmarsh_types::testing::{TestNetwork, approve_proposal, build_transfer, derive_key};
+use saltmarsh_types::{
+    Batch, BatchContent, BatchId, BatchKey, MembershipProposal, Operation, ParticipantId,
+};
 
 use crate::network::{Network, get_id};
+
+const PARTICIPANT: ParticipantId = ParticipantId(0);
 
 #[test]
 fn censor_is_suspected_at_its_first_omission_and_its_successor_at_its_first_block() {
@@ -45,8 +49,7 @@ fn majority_observes_one_censored_batch_although_a_third_of_the_validators_are_m
 /// Returns the time until a majority suspects a leader whose blocks `padder_count` participants fill.
 fn measure_padded_censorship(interval_ms: u64, padder_count: u32, transfer_count: usize) -> u64 {
     let mut network = Network::new(151);
-    let batch = network.submit_batch(5, 0, transfer_count);
-    network.hide_batch(&batch);
+    network.submit_batch(5, 0, transfer_count);
     network.run_for(400);
     let block_count = (1..50).find(|_| {
         let padding: Vec<_> = (1..=padder_count)
@@ -166,25 +169,67 @@ fn honest_leader_includes_a_key_of_which_it_held_a_larger_variant() {
     assert_eq!(network.count_holders(&small), 0);
 }
 
-#[test]
-fn participant_cannot_frame_a_leader_by_rotating_its_key() {
+/// Finalizes the batch that makes `new_key` the key of `signer`, and hides a batch with that key from the leader.
+#[track_caller]
+fn assert_no_verdict_after_key_change(
+    signer: ParticipantId,
+    build_change: impl FnOnce(&TestNetwork, BatchId, &SecretKey) -> Batch,
+) {
     let mut network = Network::new(16);
-    let (network_id, participant) = (*network.keys.genesis.network_id(), ParticipantId(0));
     let new_key = derive_key(Scheme::falcon512(), "rotated");
-    let (id, operation) = (
-        network.allocate_id(),
-        Operation::build_key_rotation(&network_id, participant, &new_key),
-    );
-    let rotation = network.keys.sign_operation(participant, id, operation);
-    network.propose_batches(400, &[rotation]);
+    let id = network.allocate_id();
+    network.propose_batches(400, &[build_change(&network.keys, id, &new_key)]);
     let key = BatchKey {
         id: network.allocate_id(),
-        participant,
+        participant: signer,
     };
-    let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
-    network.hide_batch(&Batch::sign(&network_id, key, &content, &new_key).unwrap());
+    let content = if signer == PARTICIPANT.get_offline_signer() {
+        BatchContent::Operation(Box::new(Operation::SuspendParticipant {
+            participant: PARTICIPANT,
+        }))
+    } else {
+        BatchContent::Transfers(vec![build_transfer(0, 1, 1)])
+    };
+    let network_id = network.keys.genesis.network_id();
+    network.hide_batch(&Batch::sign(network_id, key, &content, &new_key).unwrap());
     assert_eq!(network.propose_batches(4000, &[]), 0);
     assert_eq!(network.propose_batches(1000, &[]), 14);
+}
+
+#[test]
+fn participant_cannot_frame_a_leader_by_rotating_its_key() {
+    assert_no_verdict_after_key_change(PARTICIPANT, |keys, id, new_key| {
+        let operation =
+            Operation::build_key_rotation(keys.genesis.network_id(), PARTICIPANT, new_key);
+        keys.sign_operation(PARTICIPANT, id, operation)
+    });
+}
+
+#[test]
+fn new_offline_key_causes_no_verdict() {
+    assert_no_verdict_after_key_change(PARTICIPANT.get_offline_signer(), |keys, id, new_key| {
+        let operation = Operation::SetOfflineKey {
+            participant: PARTICIPANT,
+            public_key: new_key.public_key().clone(),
+        };
+        keys.sign_operation(PARTICIPANT, id, operation)
+    });
+}
+
+#[test]
+fn new_authority_causes_no_verdict() {
+    assert_no_verdict_after_key_change(ParticipantId::AUTHORITY, |keys, id, new_key| {
+        let operation = Operation::SetAuthority(new_key.public_key().clone().into());
+        keys.sign_operation(ParticipantId::AUTHORITY, id, operation)
+    });
+    assert_no_verdict_after_key_change(ParticipantId::AUTHORITY, |keys, id, new_key| {
+        let proposal = MembershipProposal {
+            authority: Some(new_key.public_key().clone().into()),
+            ..MembershipProposal::new(keys.validators())
+        };
+        let change = approve_proposal(keys.validators(), proposal);
+        change.build_batch(id).unwrap()
+    });
 }
 
 #[test]
