@@ -177,8 +177,8 @@ impl RelayLimits {
         self.equal_share().burst as usize / 10
     }
 
-    /// The copies of a broadcast batch: 2 MB/s.
+    /// The copies of a broadcast batch: 5 MB/s.
     pub fn broadcast_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 5, 0.05)
+        self.build_limit(self.capacity / 2, 0.02)
     }
 }
