@@ -221,6 +221,14 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
     fs::write(network.get_path("rows.csv"), rows).unwrap();
     run_command("transfer --file rows.csv").assert_result(0, "");
     assert_eq!(network.get_balance(0), INITIAL_BALANCE + 7 - 5000);
+    for arguments in [
+        "authority propose issue --account 0 --amount 5000 -o issue.json --config authority.toml",
+        &format!("authority approve issue.json --authority-key {authority} -o approval.json"),
+        "authority submit issue.json approval.json --config authority.toml",
+    ] {
+        run_command(arguments).assert_result(0, "");
+    }
+    assert_eq!(network.get_balance(0), INITIAL_BALANCE + 7);
 
     let previous_key = &network.generated.validator_keys[0].administration_key;
     keys::write_key_file(
