@@ -26,7 +26,18 @@ verification. The next changes were timed on a million entries with references, 
 | The program prints one page while it downloads the next (not alternated) | 3.4, 3.2, 2.5 s | 2.3, 2.2, 1.9 s | Kept |
 | Python prefetches a page and bypasses the constructor of `UUID`, and receipts are hashed together (not timed separately) | 5.6, 5.2, 4.4 s | 2.5, 2.8, 2.7 s | Kept |
 
-`python/benchmark.py` needs 3.1 to 3.5 s. It holds three million other objects, so garbage collection is the likely cause; that was not confirmed.
+`python/benchmark.py` still needed about 3 s, because it holds three million other objects. Collections during the conversion of a page
+promoted its entries, which caused collections of the whole heap. The conversion now pauses the collector and sets the slots without
+`__init__`. Alternating runs at a load average of 16 to 27:
+
+| A million entries | Before | After |
+|---|---|---|
+| `python/benchmark.py` | 3.18, 3.82, 2.89 s | 2.42, 2.05, 2.28 s |
+| A process that only reads | 1.99, 1.67, 2.01 s | 1.72, 1.70, 1.69 s |
+| Its main thread's CPU time | 1.44, 1.39, 1.66 s | 0.97, 1.15, 1.05 s |
+
+The two changes were not timed separately. In the old code, `gc.disable()` alone took the reading process from 2.38 and 2.33 s to 2.12 and
+2.04 s. What remains is the time of the Rust SDK, which requests a page only after it has verified the previous one.
 
 The Python module passes JSON, so that the API's types are the only schema in Rust. Transfers, feed entries and
 receipts bypass JSON, and the receipts of a batch share its ID, height and outcome objects.

@@ -1,9 +1,11 @@
 //! The feed. Its entries become Python values without JSON, which would dominate their cost.
 
+use std::fmt::Write;
 use std::sync::{Arc, Mutex};
 
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyString;
+use pyo3::types::{PyString, PyTuple};
 use saltmarsh_client::api::{FeedEntry, MAX_PAGE_ENTRIES};
 use saltmarsh_client::{ClientError, Cursor, FeedOptions, Outcome};
 use tokio::task::JoinHandle;
@@ -80,55 +82,77 @@ impl Feed {
     }
 }
 
-/// Returns a `saltmarsh.FeedEntry` for each of `entries`. Those of one batch share their values.
+/// Returns a `saltmarsh.FeedEntry` for each of `entries`.
 pub fn convert_entries<'py>(
     py: Python<'py>,
     entries: &[FeedEntry],
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let class = py.import("saltmarsh.models")?.getattr("FeedEntry")?;
-    let outcome_names = Outcome::ALL.map(|outcome| PyString::intern(py, &outcome.to_string()));
     let create_uuid = build_uuid_factory(py)?;
-    let mut objects = Vec::with_capacity(entries.len());
+    // Collections during a page would promote its entries, which soon causes collections of the
+    // whole heap. No bytecode runs meanwhile, so no other thread observes the setting.
+    let collector = py.import("gc")?;
+    let was_enabled = collector.call_method0("isenabled")?.is_truthy()?;
+    collector.call_method0("disable")?;
+    let objects = create_entries(&class, create_uuid, entries);
+    if was_enabled {
+        collector.call_method0("enable")?;
+    }
+    objects
+}
+
+/// Sets the slots directly, because `__init__` is bytecode. Entries of one batch share their values.
+fn create_entries<'py>(
+    class: &Bound<'py, PyAny>,
+    create_uuid: impl Fn(&[u8; 16]) -> PyResult<Bound<'py, PyAny>>,
+    entries: &[FeedEntry],
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let py = class.py();
+    let (create_object, arguments) = (class.getattr("__new__")?, PyTuple::new(py, [class])?);
+    let outcome_names = Outcome::ALL.map(|outcome| PyString::intern(py, &outcome.to_string()));
+    let (mut objects, mut cursor) = (Vec::with_capacity(entries.len()), String::new());
     let get_key = |entry: &FeedEntry| (entry.timestamp_ms, entry.batch_id);
     for group in entries.chunk_by(|left, right| get_key(left) == get_key(right)) {
         let timestamp_ms = group[0].timestamp_ms.into_pyobject(py)?;
         let batch_id = create_uuid(group[0].batch_id.as_bytes())?;
         for entry in group {
-            objects.push(
-                class.call1((
-                    entry.cursor.to_string(),
-                    &timestamp_ms,
-                    entry.participant.0,
-                    &batch_id,
-                    entry.transfer_index,
-                    entry.payer.0,
-                    entry.payee.0,
-                    entry.amount,
-                    entry
-                        .reference
-                        .map(|reference| create_uuid(reference.0.as_bytes()))
-                        .transpose()?,
-                    &outcome_names[entry.outcome as usize],
-                ))?,
-            );
+            cursor.clear();
+            write!(cursor, "{}", entry.cursor).expect("a String accepts any text");
+            let reference = entry
+                .reference
+                .map(|reference| create_uuid(reference.0.as_bytes()));
+            let outcome = &outcome_names[entry.outcome as usize];
+            let object = create_object.call1(&arguments)?;
+            object.setattr(intern!(py, "cursor"), &cursor)?;
+            object.setattr(intern!(py, "timestamp_ms"), &timestamp_ms)?;
+            object.setattr(intern!(py, "participant"), entry.participant.0)?;
+            object.setattr(intern!(py, "batch_id"), &batch_id)?;
+            object.setattr(intern!(py, "transfer_index"), entry.transfer_index)?;
+            object.setattr(intern!(py, "payer"), entry.payer.0)?;
+            object.setattr(intern!(py, "payee"), entry.payee.0)?;
+            object.setattr(intern!(py, "amount"), entry.amount)?;
+            object.setattr(intern!(py, "reference"), reference.transpose()?)?;
+            object.setattr(intern!(py, "outcome"), outcome)?;
+            objects.push(object);
         }
     }
     Ok(objects)
 }
 
-/// Creates `uuid.UUID` objects as unpickling does, because their constructor takes a microsecond.
+/// Creates `uuid.UUID` objects by setting their slots, because their constructor takes a microsecond.
 pub fn build_uuid_factory<'py>(
     py: Python<'py>,
 ) -> PyResult<impl Fn(&[u8; 16]) -> PyResult<Bound<'py, PyAny>>> {
-    let (module, object) = (py.import("uuid")?, py.get_type::<PyAny>());
+    let module = py.import("uuid")?;
     let class = module.getattr("UUID")?;
     let safety = module.getattr("SafeUUID")?.getattr("unknown")?;
-    let (create_object, set_attribute) =
-        (object.getattr("__new__")?, object.getattr("__setattr__")?);
+    let (create_object, arguments) = (class.getattr("__new__")?, PyTuple::new(py, [&class])?);
+    let get_setter = |slot| class.getattr(slot)?.getattr("__set__");
+    let (set_integer, set_safety) = (get_setter("int")?, get_setter("is_safe")?);
     Ok(move |bytes: &[u8; 16]| {
-        let uuid = create_object.call1((&class,))?;
-        set_attribute.call1((&uuid, pyo3::intern!(py, "int"), u128::from_be_bytes(*bytes)))?;
-        set_attribute.call1((&uuid, pyo3::intern!(py, "is_safe"), &safety))?;
+        let uuid = create_object.call1(&arguments)?;
+        set_integer.call1((&uuid, u128::from_be_bytes(*bytes)))?;
+        set_safety.call1((&uuid, &safety))?;
         Ok(uuid)
     })
 }

@@ -1,3 +1,4 @@
+import gc
 from decimal import Decimal
 from itertools import islice
 from uuid import UUID, uuid4
@@ -97,6 +98,21 @@ def test_feed_resumes_from_its_cursor_and_matches_the_statement(bank):
     assert [entry.cursor for entry in statement.entries] == [entry.cursor for entry in entries]
     assert statement.closing_balance == statement.entries[-1].balance == INITIAL_BALANCE + 55
     assert bank.client.get_statement_csv(306).count(",transfer,") == 10
+
+
+@pytest.mark.parametrize("is_collector_enabled", [False, True])
+def test_feed_sets_every_field_and_restores_the_garbage_collector(bank, is_collector_enabled):
+    reference = uuid4()
+    receipt = bank.send_transfers([Transfer(7, 307, 1), Transfer(7, 308, 2, reference)])[1]
+    feed = bank.client.open_feed(reference=reference)
+    (gc.enable if is_collector_enabled else gc.disable)()
+    entry = next(feed)
+    assert gc.isenabled() == is_collector_enabled
+    gc.enable()
+    assert entry.cursor.startswith(f"{receipt.height}:")
+    assert entry == saltmarsh.FeedEntry(
+        entry.cursor, receipt.timestamp_ms, 0, receipt.batch_id, 1, 7, 308, 2, reference, "settled"
+    )
 
 
 def test_onboards_a_participant_and_rotates_its_key(bank, devnet):
