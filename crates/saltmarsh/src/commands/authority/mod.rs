@@ -64,7 +64,8 @@ struct ReviewArguments {
 impl ReviewArguments {
     /// Reads, checks and prints the proposal.
     fn review_proposal(&self) -> Result<Proposal> {
-        let genesis = read_genesis(&self.genesis)?;
+        let genesis = read_genesis(&self.genesis)
+            .context("--genesis must name your own copy of the network's genesis")?;
         let proposal = Proposal::read_file(&self.proposal, &genesis)?;
         proposal.print_summary(&genesis)?;
         Ok(proposal)
