@@ -30,6 +30,8 @@ and the block is a fourth request.
 | The catalog has the lowest and highest ID time of its batches | Rejected on paper: one late batch per window defeats it. |
 | The catalog has the time span of two windows, and itself lists the batches with an ID outside it | Chosen. An ID time is in at most two spans. A test searches three windows for batches that executed up to 2,100 blocks late, with at most 3 requests. |
 
+On four validators at 50 blocks/s with MinIO, eight proofs and status queries of pruned batches took 1 to 3 requests and 21 to 40 ms.
+
 A catalog that is built before backfill has the header of 1,025 blocks earlier estimates the span, and a window that was archived in
 parts has one catalog per part. Either can cost another request, but not an answer.
 
