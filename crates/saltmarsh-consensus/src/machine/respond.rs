@@ -59,8 +59,7 @@ impl Consensus {
             // The requested one needs the fewest signatures.
             VoteKind::Finalize => self
                 .certificates
-                .list_finalizations()
-                .find(|certificate| certificate.vote == vote)
+                .find_finalization(vote)
                 .or(self.certificates.get_certificate(vote.kind, vote.view)),
         };
         let Some(certificate) = certificate else {

@@ -60,7 +60,7 @@ struct Source {
     excess_count: u32,
     unsolicited_count: u32,
     asked_at: Duration,
-    /// When it was last asked for something that it claimed, unless it has been useful since.
+    /// When an item that it had claimed was requested again, unless it has been useful since.
     failed_at: Option<Duration>,
 }
 
@@ -140,6 +140,12 @@ impl RepairRequests {
     ) -> Vec<ValidatorIndex> {
         let now = clock.now();
         let attempts = self.items.get_mut(&item).expect("a due item is missing");
+        // An item that direct messages brought first says nothing about the peer that was asked.
+        if !matches!(item, Item::LastVotes(..)) {
+            for peer in attempts.asked_peers.iter() {
+                self.sources[peer.as_usize()].failed_at = Some(now);
+            }
+        }
         holders.retain(|(peer, _)| self.sent_quotas[peer.as_usize()].has_capacity(now));
         if holders
             .iter()
@@ -178,9 +184,6 @@ impl RepairRequests {
                 source.excess_count = source.excess_count.saturating_add(1);
             }
             source.asked_at = now;
-            if !matches!(item, Item::LastVotes(..)) {
-                source.failed_at = Some(now);
-            }
         }
         holders.into_iter().map(|(peer, _)| peer).collect()
     }

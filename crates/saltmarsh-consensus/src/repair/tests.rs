@@ -50,10 +50,18 @@ fn nearest_holders_are_asked_first_after_40_ms_with_a_doubling_fanout() {
 #[test]
 fn peer_that_failed_to_answer_is_asked_last_until_it_is_useful() {
     let mut requests = RepairRequests::new(20, ValidatorIndex(0));
-    assert_eq!(list_attempts(&mut requests, 0, 1)[0].1, [19]);
+    assert_eq!(list_attempts(&mut requests, 0, 2)[0].1, [19]);
     assert_eq!(list_attempts(&mut requests, 1000, 1)[0].1, [18]);
     requests.record_useful_response(ValidatorIndex(19));
     assert_eq!(list_attempts(&mut requests, 2000, 1)[0].1, [19]);
+}
+
+#[test]
+fn nearest_peer_stays_first_if_each_item_arrives_before_its_second_attempt() {
+    let mut requests = RepairRequests::new(20, ValidatorIndex(0));
+    for start_ms in [0, 1000, 2000] {
+        assert_eq!(list_attempts(&mut requests, start_ms, 1)[0].1, [19]);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use saltmarsh_types::{Certificate, SignedVote, ValidatorIndex, View, VoteKind};
+use saltmarsh_types::{Certificate, SignedVote, ValidatorIndex, View, Vote, VoteKind};
 
 use crate::{Term, TermLayout};
 
@@ -17,6 +17,9 @@ pub(crate) struct CertificateStore {
     nullifications: BTreeMap<Term, Certificate>,
     /// In ascending order. The last one is the highest, and is never discarded.
     finalizations: VecDeque<Certificate>,
+    /// The W finalizations before those. A peer that is slightly behind lacks only a few of their
+    /// signatures, whereas a whole certificate would delay the votes behind it by a round trip.
+    superseded_finalizations: VecDeque<Certificate>,
     /// The lowest view of each term that f + 1 peers advertise as nullified (C5).
     advertised_skips: BTreeMap<Term, View>,
     /// The highest view that is known to be final, with or without a certificate.
@@ -30,6 +33,7 @@ impl CertificateStore {
             notarizations: BTreeMap::new(),
             nullifications: BTreeMap::new(),
             finalizations: VecDeque::new(),
+            superseded_finalizations: VecDeque::new(),
             advertised_skips: BTreeMap::new(),
             finalization_view: finalized_view,
         }
@@ -92,6 +96,13 @@ impl CertificateStore {
     /// Returns the finalizations, highest first.
     pub fn list_finalizations(&self) -> impl Iterator<Item = &Certificate> {
         self.finalizations.iter().rev()
+    }
+
+    /// Returns the finalization of exactly `vote`, even if a higher one has superseded it.
+    pub fn find_finalization(&self, vote: Vote) -> Option<&Certificate> {
+        self.list_finalizations()
+            .chain(&self.superseded_finalizations)
+            .find(|certificate| certificate.vote == vote)
     }
 
     /// Returns the number of finalizations above `finalized_view`.
@@ -177,7 +188,11 @@ impl CertificateStore {
         while self.finalizations.len() > RETAINED_FINALIZATION_COUNT
             || (self.finalizations.len() > 1 && self.finalizations[0].vote.view <= finalized_view)
         {
-            self.finalizations.pop_front();
+            self.superseded_finalizations
+                .extend(self.finalizations.pop_front());
+            if self.superseded_finalizations.len() as u64 > self.layout.lookahead() {
+                self.superseded_finalizations.pop_front();
+            }
         }
         let mut lowest_view = finalized_view.next();
         if self.finalizations.len() == RETAINED_FINALIZATION_COUNT {

@@ -265,6 +265,30 @@ fn finalization_is_requested_from_its_voters_once_at_most_three_votes_are_missin
 }
 
 #[test]
+fn superseded_finalization_is_completed_instead_of_sending_a_whole_later_one() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(7, 8);
+    for block in &chain {
+        fixture.deliver_final_block(block);
+    }
+    // W is 5.
+    for (requested_index, expected_index, expected_count) in [(2, 2, 1), (1, 7, 5)] {
+        fixture.take_unicasts();
+        let request = Body::CertificateRequest {
+            vote: chain[requested_index].get_finalize_vote(),
+            held_signers: fixture.peers[..4].iter().copied().collect(),
+        };
+        fixture.deliver_body(fixture.peers[0], request);
+        let [(_, Body::Signatures(response))] = &fixture.take_unicasts()[..] else {
+            panic!("expected one response for block {requested_index}");
+        };
+        assert_eq!(
+            (response.vote, response.signers.len()),
+            (chain[expected_index].get_finalize_vote(), expected_count)
+        );
+    }
+}
+
+#[test]
 fn responses_contain_only_what_the_request_lacks() {
     let mut fixture = Fixture::start_leader(7, 0);
     let block = fixture.build_first_block(PAYLOAD);
