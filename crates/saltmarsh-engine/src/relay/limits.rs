@@ -15,8 +15,8 @@ const MAX_WITNESS_COUNT: u64 = 12;
 pub(super) struct RelayLimits {
     /// T, as consensus has currently raised it.
     pub timeout: Duration,
-    /// The parameter. It paces the delivery, which must not slow down when T rises.
-    base_timeout: Duration,
+    /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
+    pub base_timeout: Duration,
     block_interval: Duration,
     capacity: u64,
     validator_count: u64,
@@ -35,6 +35,15 @@ impl RelayLimits {
         }
     }
 
+    pub fn excess_timeout(self) -> Duration {
+        self.timeout - self.base_timeout
+    }
+
+    /// The time in which the effect of a late step falls by a factor of e: 2.4 s.
+    pub fn lateness_lifetime(self) -> Duration {
+        self.retention() / 2
+    }
+
     /// The time between offers: 100 ms.
     pub fn offer_interval(self) -> Duration {
         self.base_timeout / 6
@@ -47,28 +56,28 @@ impl RelayLimits {
 
     /// The time that a leader has to take a batch and build a block: 150 ms.
     pub fn processing_time(self) -> Duration {
-        self.timeout / 4
+        self.base_timeout / 4
     }
 
     /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 75 ms.
     pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
         let duration = RateLimit::new(self.capacity / 4, 0).get_duration(payload_bytes);
-        duration.min(self.timeout / 8)
+        duration.min(self.base_timeout / 8)
     }
 
     /// A leader gains no more by answering probes late: 200 ms.
     pub fn max_round_trip(self) -> Duration {
-        self.timeout / 3
+        self.base_timeout / 3
     }
 
     /// How far a leader may fall behind [`Self::service_rate`], as it waits for its window: 300 ms.
     pub fn max_service_lag(self) -> Duration {
-        self.timeout / 2
+        self.base_timeout / 2
     }
 
     /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
     pub fn retention(self) -> Duration {
-        self.timeout * 8
+        self.base_timeout * 8
     }
 
     /// The time from a batch's arrival to its finality: 1.2 s. Beyond the interval and four hops, it covers
@@ -80,13 +89,16 @@ impl RelayLimits {
     /// The same for a batch that a fair leader has to queue for `queueing_time`. Such a leader does not wait
     /// for the interval.
     pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
-        self.timeout * 4 / 3 + self.block_interval.max(self.timeout / 3 + queueing_time)
+        self.base_timeout * 4 / 3
+            + self
+                .block_interval
+                .max(self.base_timeout / 3 + queueing_time)
     }
 
     /// The cost per second that a leader with a backlog must serve: 1.25 MB/s.
     pub fn service_rate(self) -> RateLimit {
         let block_cost = (MAX_TRANSFERS * COST_PER_TRANSFER) as f64;
-        let window_rate = block_cost / (self.timeout / 3).as_secs_f64();
+        let window_rate = block_cost / (self.base_timeout / 3).as_secs_f64();
         RateLimit::new((self.capacity / 8).min(window_rate as u64), 0)
     }
 
@@ -162,9 +174,9 @@ impl RelayLimits {
         count.min(self.validator_count.div_ceil(3)) as usize
     }
 
-    /// The own batches that get witnesses: 167 KB/s, whose copies take C / 5.
+    /// The own batches that get witnesses: 83 KB/s, whose copies take C / 10.
     pub fn witnessed_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 5 / self.witness_count() as u64, 0.5)
+        self.build_limit(self.capacity / 10 / self.witness_count() as u64, 1.0)
     }
 
     /// The chain's payload above which the load is heavy: 1 MB/s.

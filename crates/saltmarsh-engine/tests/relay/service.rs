@@ -233,14 +233,50 @@ fn new_authority_causes_no_verdict() {
 }
 
 #[test]
-fn tolerance_is_proportional_to_the_current_timeout() {
-    for (timeout_ms, delay_ms, verdict_count) in [(600, 300, 1), (1200, 300, 0), (1200, 500, 1)] {
+fn tolerance_grows_while_the_timeout_is_raised() {
+    for (timeout_ms, delay_ms, verdict_count) in [(600, 300, 1), (1200, 1100, 0), (1200, 1300, 1)] {
         let mut network = Network::new(16);
         network.nodes[5].channel.lock().timeout = Duration::from_millis(timeout_ms);
         network.muted_nodes.insert(5);
         network.submit_batch(5, 0, 1);
         assert_eq!(network.propose_batches(delay_ms, &[]), verdict_count);
     }
+}
+
+#[test]
+fn time_under_a_raised_timeout_does_not_count_fully_after_it_falls() {
+    let mut network = Network::new(16);
+    network.nodes[5].channel.lock().timeout = Duration::from_secs(4);
+    network.muted_nodes.insert(5);
+    network.submit_batch(5, 0, 1);
+    network.run_for(2000);
+    network.nodes[5].channel.lock().timeout = Duration::from_millis(600);
+    assert_eq!(network.propose_batches(100, &[]), 0);
+    assert_eq!(network.propose_batches(100, &[]), 1);
+}
+
+#[test]
+fn tolerance_grows_after_a_late_step_of_the_batch_thread() {
+    let mut network = Network::new(16);
+    network.muted_nodes.insert(5);
+    network.submit_batch(5, 0, 1);
+    network.run_for(10);
+    network.now_ms += 400;
+    assert_eq!(network.propose_batches(400, &[]), 0);
+    assert_eq!(network.propose_batches(1500, &[]), 1);
+}
+
+#[test]
+fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
+    let mut network = Network::new(16);
+    let batch = network.submit_batch(5, 0, 1000);
+    for _ in 0..5 {
+        let padding = [1, 2, 3].map(|padder| network.sign_batch(padder, 1000));
+        network.propose_batches(300, &padding);
+    }
+    network.finality_delay_ms = 50;
+    assert_eq!(network.propose_batches(100, &[batch]), 15);
+    assert_eq!(network.propose_honestly(10_000), 15);
 }
 
 #[test]
