@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
+use rayon::prelude::*;
 use saltmarsh_sim::{
     Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
 };
@@ -33,7 +34,7 @@ fn busy_leader_does_not_stall_finality_after_a_voter_pauses() {
             cluster.kill_node(stopped);
             let load = HostLoad {
                 disk_sync: Some(Duration::from_millis(sync_ms)),
-                core_share: None,
+                ..HostLoad::default()
             };
             cluster.set_host_load(leader, load);
             cluster.run_for(Duration::from_millis(1000 + 65 * pause_index));
@@ -94,6 +95,59 @@ fn cpu_contention_amplifies_no_traffic_and_leaves_no_backlog() {
     });
     assert!(2 * contended_bytes <= 3 * normal_bytes, "{timeline}");
     assert_eq!(report.load.unacknowledged_count, 0, "{report}");
+}
+
+/// Returns the bytes of the relay's messages that one validator sent for each unit of executed cost.
+fn get_relay_bytes_per_cost(report: &ScenarioReport) -> f64 {
+    let usage = SecondSummary::compute_mean_usage(&report.timeline);
+    let relay_usage = usage.iter().filter(|(name, _)| name.contains("batch"));
+    let bytes_per_s: u64 = relay_usage.map(|(_, usage)| usage.sent_bytes).sum();
+    bytes_per_s as f64 * report.timeline.len() as f64 / report.executed_cost as f64
+}
+
+/// The leaders of `crash` are honest, and those of `nullify` include every batch.
+/// The last disturbance limits the throughput to less than the load.
+#[test]
+fn late_validators_suspect_no_censorship_and_relay_no_more_per_batch() {
+    let disturbances = [
+        "--relay-delay-ms 300",
+        "--relay-delay-ms 100 --consensus-delay-ms 60",
+        "--relay-delay-ms 100 --consensus-delay-ms 300",
+        "--relay-delay-ms 400 --consensus-delay-ms 200",
+        "--cpu-percent 0.6",
+    ];
+    for attack in ["crash", "nullify"] {
+        let command = format!(
+            "{attack} --transfers-per-s 5000 --duration-s 24 --onset-s 0 --term-duration-ms 8000 \
+             --disturbance-start-s 4 --disturbance-end-s 14"
+        );
+        let normal_bytes = get_relay_bytes_per_cost(&run_scenario(&command));
+        disturbances.par_iter().for_each(|disturbance| {
+            let report = run_scenario(&format!("{command} {disturbance}"));
+            let ratio = get_relay_bytes_per_cost(&report) / normal_bytes;
+            assert!(
+                !report.abandonment_counts.contains_key("censorship")
+                    && report.load.unacknowledged_count == 0
+                    && ratio <= 1.5,
+                "{attack} {disturbance}: {ratio}\n{report}"
+            );
+        });
+    }
+}
+
+/// The time until a batch is due grows by up to 7/3 of the excess of T, and the handover takes less than T.
+#[test]
+fn late_validators_still_replace_a_censor() {
+    let report = run_scenario(
+        "censor --faulty-leader --onset-s 5 --relay-delay-ms 100 --consensus-delay-ms 200",
+    );
+    assert!(report.count_failed_faulty_terms() > 0, "{report}");
+    let timeouts = report.timeline.iter().map(|second| second.max_view_timeout);
+    let timeout = timeouts.max().unwrap();
+    for term in report.terms.iter().filter(|term| term.is_leader_faulty) {
+        let duration = term.period.end - term.period.start.max(report.onset_time);
+        assert!(duration < 3 * timeout, "{term:?}\n{report}");
+    }
 }
 
 #[track_caller]

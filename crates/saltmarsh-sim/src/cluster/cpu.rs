@@ -5,11 +5,14 @@ use std::mem;
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, Counters};
-use saltmarsh_engine::{Lane, StepOutput, TaskOutput};
+use saltmarsh_engine::{Lane, StepOutput, Task, TaskOutput};
 use saltmarsh_types::VoteKind;
 
 use super::{Cluster, NodeIndex};
 use crate::payload::get_vote;
+
+/// A fair scheduler serves a busy thread later, and the leader's batch thread verifies every batch.
+const LEADER_DELAY_FACTOR: u32 = 3;
 
 /// The default costs nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -43,6 +46,21 @@ pub struct HostLoad {
     pub disk_sync: Option<Duration>,
     /// All tasks of the validator take turns on this share of one core.
     pub core_share: Option<f64>,
+    /// The longest time for which a step of the consensus thread waits for the scheduler.
+    pub consensus_delay: Duration,
+    /// The same for the batch thread.
+    pub relay_delay: Duration,
+}
+
+impl HostLoad {
+    pub(super) fn get_max_scheduling_delay(self, task: Task, is_leader: bool) -> Duration {
+        match task {
+            Task::Consensus => self.consensus_delay,
+            Task::Relay if is_leader => self.relay_delay * LEADER_DELAY_FACTOR,
+            Task::Relay => self.relay_delay,
+            _ => Duration::ZERO,
+        }
+    }
 }
 
 impl Cluster {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
+use rand::Rng;
 use saltmarsh_engine::sync::{MAX_UNREAD_BYTES, SyncMessage, SyncOutput, SyncPhase};
 use saltmarsh_engine::{
     Components, Destination, Driver, EngineError, Now, PeerEvent, StepOutput, Task, TaskOutput,
@@ -26,6 +27,8 @@ struct Timer {
     due_at: Option<Duration>,
     /// The end of the task's previous run.
     idle_at: Duration,
+    /// Whether the task is due and has waited for the scheduler.
+    is_scheduled: bool,
     /// The times of this timer's events in the queue, in descending order.
     queued_times: Vec<Duration>,
 }
@@ -182,7 +185,7 @@ impl Cluster {
                         timer.idle_at = timer.idle_at.max(process.core_idle_at);
                         self.set_timer(process, task, self.time)
                     }
-                    Some(_) => self.run_task(process, task)?,
+                    Some(_) => self.run_scheduled_task(process, task)?,
                     None => {}
                 }
             }
@@ -274,6 +277,22 @@ impl Cluster {
                 },
             );
         }
+    }
+
+    /// Runs `task`, which is due, after the scheduling delay of its host.
+    fn run_scheduled_task(&mut self, process: &mut Process, task: Task) -> Result {
+        let consensus = process.components().validator.get_consensus();
+        let is_leader = consensus.is_some_and(|consensus| consensus.is_leader());
+        let load = self.nodes[process.node].host_load;
+        let max_delay = load.get_max_scheduling_delay(task, is_leader);
+        let timer = &mut process.timers[task as usize];
+        if mem::take(&mut timer.is_scheduled) || max_delay.is_zero() {
+            return self.run_task(process, task);
+        }
+        timer.is_scheduled = true;
+        timer.idle_at = self.time + self.random.random_range(Duration::ZERO..max_delay);
+        self.set_timer(process, task, self.time);
+        Ok(())
     }
 
     fn run_task(&mut self, process: &mut Process, task: Task) -> Result {

@@ -40,7 +40,13 @@ pub struct Disturbances {
     /// All tasks of a validator share this percentage of one core [default: a core per task]
     #[arg(long, value_parser = parse_cpu_percent)]
     pub cpu_percent: Option<f64>,
-    /// Apply --disk-sync-ms and --cpu-percent only to the validator that leads when they start
+    /// Each step of a consensus thread waits for the scheduler for a random time up to this
+    #[arg(long, default_value_t = 0)]
+    pub consensus_delay_ms: u64,
+    /// The same for a batch thread. The leader's, which verifies every batch, waits three times as long
+    #[arg(long, default_value_t = 0)]
+    pub relay_delay_ms: u64,
+    /// Apply the options for disks, CPU time and scheduling only to the validator that leads when they start
     #[arg(long = "disturb-leader")]
     pub disturbs_only_leader: bool,
     /// The share of packets that one honest validator other than the leader loses
@@ -121,6 +127,8 @@ impl DisturbanceSchedule {
         let load = HostLoad {
             disk_sync: options.disk_sync_ms.map(Duration::from_millis),
             core_share: options.cpu_percent.map(|percent| percent / 100.0),
+            consensus_delay: Duration::from_millis(options.consensus_delay_ms),
+            relay_delay: Duration::from_millis(options.relay_delay_ms),
         };
         let voters = honest_nodes
             .iter()
