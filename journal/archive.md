@@ -75,3 +75,17 @@ so they show no cost in latency, but cannot exclude one.
 | Acknowledgement p99, ms | 7,852, 1,690, 565 | 525, 954, 7,677 |
 | CPU per block, ms | 31.2, 33.4, 31.5 | 28.1, 35.6, 34.8 |
 | Peak RSS, MB | 152, 147, 143 | 159, 162, 166 |
+
+A second comparison, with runs of 45 s that alternated, except that the third and fourth "on" runs were consecutive. Other work again shared
+the machine. One run of each kind collapsed with 400 to 700 runnable threads and did not recover; the one with the archive was stopped after
+120 s without a report. An earlier run of 55 s with the archive had a p50 of 904 and a p99 of 2,817 ms.
+
+| | Off | On |
+|---|---|---|
+| Acknowledgement p50, ms | 400, 360, 5,506, 379, 383 | 400, stopped, 381, 398, 529 |
+| Acknowledgement p99, ms | 693, 579, 26,351, 611, 612 | 645, stopped, 606, 627, 894 |
+| CPU per block, ms | 40.6, 40.0, 46.3, 39.4, 39.4 | 48.4, stopped, 43.2, 47.3, 47.6 |
+| Peak RSS, MB | 140, 139, 142, 139, 139 | 161, stopped, 161, 160, 162 |
+
+The medians without the collapsed runs differ by 7.7 ms of CPU for each of 122 blocks, which is 0.9 ms per archived block. Each validator
+decodes and encodes the window to derive its catalog, even if another has uploaded the objects.
