@@ -156,6 +156,22 @@ fn large_batches_and_fair_shares_alternate_under_contention() {
 }
 
 #[test]
+fn participant_with_an_unused_deficit_precedes_one_that_was_served() {
+    let fixture = Fixture::default();
+    let mempool = fixture.create_mempool();
+    let backlog = [(); 20].map(|()| fixture.submit_sized_batch(&mempool, 0, 100));
+    let other = fixture.submit_sized_batch(&mempool, 1, 100);
+    let (head, budget_bytes) = (fixture.get_head(), other.encoding().len() * 3 / 2);
+    for (view, expected) in [(1, &backlog[0]), (3, &other)] {
+        let block = fixture
+            .ledger
+            .build_block(&head, View(view), 0, &mempool, budget_bytes);
+        let batches = decode_payload(&block.unwrap().payload).unwrap();
+        assert_eq!(batches, from_ref(expected));
+    }
+}
+
+#[test]
 fn large_batch_does_not_wait_for_the_backlog_of_another_participant() {
     let mut fixture = Fixture::default();
     let mempool = fixture.create_mempool();
