@@ -50,6 +50,18 @@ fn repeated_lateness_is_advertised_for_some_seconds_but_alone_raises_no_timeout(
 }
 
 #[test]
+fn idle_time_before_a_verdict_is_no_lateness() {
+    let mut fixture = Fixture::start_voter();
+    for _ in 0..2 {
+        fixture.now.monotonic = fixture.consensus.get_deadline();
+        let term = fixture.consensus.get_leadership().term;
+        fixture.consensus.report_censorship(term);
+        fixture.run_step();
+    }
+    assert_eq!(fixture.consensus.get_status().delay_ms, 0);
+}
+
+#[test]
 fn distance_counts_as_delay() {
     let mut fixture = Fixture::start_voter();
     for &peer in &fixture.peers {
