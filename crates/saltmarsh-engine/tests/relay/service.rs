@@ -6,7 +6,9 @@ use std::time::Duration;
 use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_engine::{BatchRequest, Pace, RelayMessage};
 use saltmarsh_ledger::Source;
-use saltmarsh_types::testing::{TestNetwork, approve_proposal, build_transfer, derive_key};
+use saltmarsh_types::testing::{
+    TestNetwork, approve_proposal, build_key_rotation, build_transfer, derive_key,
+};
 use saltmarsh_types::{
     Batch, BatchContent, BatchId, BatchKey, MembershipProposal, Operation, ParticipantId,
 };
@@ -179,10 +181,6 @@ fn assert_no_verdict_after_key_change(
     let new_key = derive_key(Scheme::falcon512(), "rotated");
     let id = network.allocate_id();
     network.propose_batches(400, &[build_change(&network.keys, id, &new_key)]);
-    let key = BatchKey {
-        id: network.allocate_id(),
-        participant: signer,
-    };
     let content = if signer == PARTICIPANT.get_offline_signer() {
         BatchContent::Operation(Box::new(Operation::SuspendParticipant {
             participant: PARTICIPANT,
@@ -190,9 +188,18 @@ fn assert_no_verdict_after_key_change(
     } else {
         BatchContent::Transfers(vec![build_transfer(0, 1, 1)])
     };
-    let network_id = network.keys.genesis.network_id();
-    network.hide_batch(&Batch::sign(network_id, key, &content, &new_key).unwrap());
-    assert_eq!(network.propose_batches(4000, &[]), 0);
+    let [late_batch, _omitted_batch] = [(); 2].map(|()| {
+        let key = BatchKey {
+            id: network.allocate_id(),
+            participant: signer,
+        };
+        let network_id = network.keys.genesis.network_id();
+        let batch = Batch::sign(network_id, key, &content, &new_key).unwrap();
+        network.hide_batch(&batch);
+        batch
+    });
+    network.finality_delay_ms = 100;
+    assert_eq!(network.propose_batches(3800, &[late_batch]), 0);
     assert_eq!(network.propose_batches(1000, &[]), 14);
 }
 
@@ -230,6 +237,18 @@ fn new_authority_causes_no_verdict() {
         let change = approve_proposal(keys.validators(), proposal);
         change.build_batch(id).unwrap()
     });
+}
+
+/// An update can wait for its epoch for half of `batch_ttl_ms`.
+#[test]
+fn governance_batch_has_no_latency_budget() {
+    let mut network = Network::new(16);
+    network.propose_honestly(400);
+    let change = build_key_rotation(network.keys.validators(), get_id(15), 1);
+    let batch = change.build_batch(network.allocate_id()).unwrap();
+    network.hide_batch(&batch);
+    network.finality_delay_ms = 100;
+    assert_eq!(network.propose_batches(3000, &[batch]), 0);
 }
 
 #[test]
