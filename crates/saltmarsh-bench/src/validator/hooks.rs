@@ -131,11 +131,17 @@ impl NodeHooks for BenchmarkHooks {
     }
 
     fn handle_batch_tick(&self, lane: &mut Lane) {
-        self.call_adversary(|adversary| adversary.flood_batch_lane(lane));
+        self.call_adversary(|adversary| {
+            adversary.flood_batch_lane(lane);
+            adversary.send_executed_batches(lane);
+        });
     }
 
     fn handle_sync_tick(&self, _now: Now, lane: &mut Lane) {
-        self.call_adversary(|adversary| adversary.flood_sync_lane(lane));
+        self.call_adversary(|adversary| {
+            adversary.flood_sync_lane(lane);
+            adversary.send_unsolicited_chunks(lane);
+        });
     }
 
     fn observe_sync_event(&self, _lane: &mut Lane, event: &Event) {

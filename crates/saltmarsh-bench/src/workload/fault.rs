@@ -76,6 +76,7 @@ pub enum Behavior {
     RequestFlood,
     WithholdShards,
     OversizedBlock,
+    ByteFlood,
 }
 
 impl Fault {

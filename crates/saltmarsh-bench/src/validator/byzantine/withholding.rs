@@ -35,7 +35,8 @@ impl Adversary {
             Body::Vote(_) | Body::Signatures(_) | Body::Shards { .. } => !self.is_accomplice(peer),
             _ => false,
         };
-        is_withheld && self.take_action(Behavior::WithholdVotes)
+        is_withheld
+            && (self.take_action(Behavior::WithholdVotes) || self.take_action(Behavior::ByteFlood))
     }
 
     /// Removes the own shard from `body`, and returns whether to drop all of it.

@@ -1,0 +1,86 @@
+//! `byte_flood`: well-formed messages without effect or offense, as fast as TCP takes them.
+
+use saltmarsh_consensus::{Body, Message, Shard, VoteMessage};
+use saltmarsh_engine::RelayMessage;
+use saltmarsh_engine::sync::{Response, SyncMessage};
+use saltmarsh_net::{Lane, PeerId};
+use saltmarsh_node::HookContext;
+use saltmarsh_types::{Digest, Encode, SignedVote, View, Vote};
+
+use super::Adversary;
+use crate::workload::Behavior;
+
+const TARGET_COUNT: usize = 3;
+/// Below the largest shard of up to 601 validators.
+const MESSAGE_BYTES: usize = 16 << 10;
+/// Bounds one tick's work. It exceeds what a link of 100 Mbit/s carries in a tick.
+const MAX_MESSAGES_PER_TICK: usize = 8;
+
+impl Adversary {
+    /// Selects the leader and the first honest validators, and sends them obsolete votes with shards.
+    pub(super) fn send_obsolete_votes(&mut self, context: &mut HookContext<'_>) {
+        self.flood_targets.clear();
+        let consensus = context.validator.get_consensus();
+        let Some(consensus) = consensus.filter(|_| self.has_behavior(Behavior::ByteFlood)) else {
+            return;
+        };
+        let leader = consensus.get_leadership().leader;
+        let others = context.validator.validators().list_indexes();
+        self.flood_targets = leader
+            .into_iter()
+            .chain(others.filter(|&index| Some(index) != leader))
+            .filter(|index| !self.faults.accomplices.contains(&index.as_usize()))
+            .take(TARGET_COUNT)
+            .map(|index| PeerId(index.0.into()))
+            .collect();
+        let status = self.falsify_status(consensus, consensus.get_status());
+        let signed = SignedVote {
+            vote: Vote::notarize(status.epoch, View(0), Digest::ZERO),
+            signer: self.own_index,
+            signature: self.junk_signature.clone(),
+        };
+        let shard = Some(Shard {
+            index: self.own_index,
+            data: vec![0; MESSAGE_BYTES].into(),
+            path: Default::default(),
+        });
+        let body = Body::Vote(VoteMessage { signed, shard });
+        self.fill_sockets(context.lane, &Message { status, body }.to_bytes());
+    }
+
+    /// Sends the batches of the latest final block.
+    pub fn send_executed_batches(&mut self, lane: &mut Lane) {
+        let block = self.finalized_block.as_ref();
+        let Some(block) = block.filter(|_| !self.flood_targets.is_empty()) else {
+            return;
+        };
+        let mut size_bytes = 0;
+        let batches = block.batches.iter().cycle().take_while(|batch| {
+            let has_room = size_bytes < MESSAGE_BYTES;
+            size_bytes += batch.encoding().len();
+            has_room
+        });
+        let message = RelayMessage::Shared(batches.cloned().collect());
+        self.fill_sockets(lane, &message.to_bytes());
+    }
+
+    pub fn send_unsolicited_chunks(&mut self, lane: &mut Lane) {
+        if !self.flood_targets.is_empty() {
+            let response = Response::Chunk(vec![0; MESSAGE_BYTES].into());
+            self.fill_sockets(lane, &SyncMessage::Response { id: 0, response }.to_bytes());
+        }
+    }
+
+    /// Sends `message` to each target until its socket is full. A longer queue would close the connection.
+    fn fill_sockets(&mut self, lane: &mut Lane, message: &[u8]) {
+        for peer in self.flood_targets.clone() {
+            let sent_count = (0..MAX_MESSAGES_PER_TICK)
+                .take_while(|_| {
+                    lane.get_queued_bytes(peer) < MAX_MESSAGES_PER_TICK * MESSAGE_BYTES
+                        && lane.send(peer, message)
+                })
+                .count();
+            self.count_actions(Behavior::ByteFlood, sent_count);
+        }
+    }
+}
