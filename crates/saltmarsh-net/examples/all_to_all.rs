@@ -103,6 +103,8 @@ impl TransportMesh {
             derive_key(index)?,
             peers,
         );
+        // The example makes no grants.
+        config.consensus.byte_rate = saltmarsh_net::RateLimit::new(1 << 30, 1 << 30);
         config
             .congestion_control
             .clone_from(&args.congestion_control);

@@ -1,4 +1,4 @@
-//! One authenticated connection: its send queue, frame decoding and receive rate limits.
+//! One authenticated connection: its send queue, frame decoding and message rate limit.
 //!
 //! The send queue holds plaintext, so a broadcast shares one buffer between all slow peers, and at
 //! most `WRITE_CHUNK_BYTES` per connection are encrypted ahead of the socket.
@@ -14,6 +14,7 @@ use crate::LaneConfig;
 use crate::frame::{Frame, FrameDecoder, MessageArena};
 use crate::key_list::KeyStatus;
 use crate::lane::ProbeState;
+use crate::receive_buffer::ReceiveBuffer;
 use crate::shared::Session;
 use crate::socket::{CountingStream, check_ready, get_minimum_round_trip};
 use crate::statistics::LaneCounters;
@@ -65,7 +66,6 @@ pub(crate) struct Receiver {
     /// Only on the consensus lane, whose owner bounds the number of messages that it retains. The
     /// owners of the other lanes bound their total length.
     pub arena: Option<MessageArena>,
-    pub shared_byte_bucket: TokenBucket<Instant>,
 }
 
 pub(crate) struct Connection {
@@ -77,13 +77,13 @@ pub(crate) struct Connection {
     decoder: FrameDecoder,
     max_message_bytes: usize,
     message_bucket: TokenBucket<Instant>,
-    byte_bucket: TokenBucket<Instant>,
     /// The socket may hold unread bytes. Readiness is edge-triggered, so this must be remembered.
     pub is_readable: bool,
     /// The peer has closed its side, so a short read does not imply that another event follows.
     pub is_read_closed: bool,
     /// The last attempt to read was over a rate limit.
     pub is_throttled: bool,
+    pub receive_buffer: ReceiveBuffer,
     pub last_sent_at: Instant,
     /// When a frame other than a control frame was last sent or received.
     pub last_message_at: Instant,
@@ -103,6 +103,7 @@ impl Connection {
     ) -> Self {
         session.tls.set_buffer_limit(None);
         Self {
+            receive_buffer: ReceiveBuffer::new(&session.stream, limits.receive_buffer_bytes, now),
             round_trip: get_minimum_round_trip(&session.stream),
             session,
             key_status,
@@ -111,7 +112,6 @@ impl Connection {
             decoder: FrameDecoder::default(),
             max_message_bytes: limits.max_message_bytes,
             message_bucket: TokenBucket::new(limits.message_rate),
-            byte_bucket: TokenBucket::new(limits.byte_rate),
             // The handshake may have read the first messages.
             is_readable: true,
             is_read_closed: false,
@@ -159,27 +159,30 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether the rate limits allow a read. Bytes beyond the peer's own rate use the shared one.
-    pub fn may_read(&self, receiver: &Receiver, now: Instant) -> bool {
+    /// Whether the message rate allows a read.
+    pub fn may_read(&self, now: Instant) -> bool {
         self.message_bucket.has_token(now)
-            && (self.byte_bucket.has_token(now) || receiver.shared_byte_bucket.has_token(now))
     }
 
-    /// Reads the socket once, and passes each completed frame to `deliver`.
+    /// Reads up to `max_bytes` from the socket once, and passes each completed frame to `deliver`.
+    /// Returns the number of bytes read.
     pub fn read_frames(
         &mut self,
         receiver: &mut Receiver,
+        max_bytes: usize,
         counters: &LaneCounters,
         now: Instant,
         deliver: &mut impl FnMut(Frame),
-    ) -> io::Result<()> {
-        let Receiver { buffer, arena, .. } = receiver;
+    ) -> io::Result<usize> {
+        let Receiver { buffer, arena } = receiver;
+        let max_bytes = max_bytes.min(buffer.len());
+        let buffer = &mut buffer[..max_bytes];
         let mut message_count = self.decode_plaintext(arena, now, deliver)?;
         let stream = &self.session.stream;
         let byte_count = match check_ready(CountingStream { stream, counters }.read(buffer))? {
             None => {
                 self.is_readable = false;
-                return Ok(());
+                return Ok(0);
             }
             Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Some(count) => count,
@@ -198,12 +201,7 @@ impl Connection {
         }
         let message_count = message_count.max(usize::from(byte_count < MIN_FRAGMENT_BYTES));
         self.message_bucket.consume_tokens(message_count, now);
-        if self.byte_bucket.has_token(now) {
-            self.byte_bucket.consume_tokens(byte_count, now);
-        } else {
-            receiver.shared_byte_bucket.consume_tokens(byte_count, now);
-        }
-        Ok(())
+        Ok(byte_count)
     }
 
     /// Decodes the decrypted records, and returns the number of messages that they count as.

@@ -48,6 +48,10 @@ impl KeyList {
         list
     }
 
+    pub fn list_ids(&self) -> Vec<PeerId> {
+        self.0.keys().copied().collect()
+    }
+
     /// Returns the keys of `peer`, the current ones first.
     pub fn get_keys(&self, peer: PeerId) -> &[(Fingerprint, KeyStatus)] {
         self.0.get(&peer).map_or(&[], Vec::as_slice)

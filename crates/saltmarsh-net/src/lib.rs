@@ -18,6 +18,8 @@ mod frame;
 mod key;
 mod key_list;
 mod lane;
+mod read_budget;
+mod receive_buffer;
 mod shared;
 mod socket;
 mod statistics;

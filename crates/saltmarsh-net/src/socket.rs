@@ -15,9 +15,20 @@ use crate::{TransportConfig, TransportError};
 pub(crate) use platform::{get_minimum_round_trip, set_lane_options, set_retransmission_limits};
 
 const LISTEN_BACKLOG: i32 = 4096;
-/// A connection that carries only votes keeps its initial window, by default 64 KB. A larger message
-/// would then cost a further round trip.
-const INITIAL_RECEIVE_WINDOW_BYTES: i32 = 384 << 10;
+
+/// Sets the size of the receive buffer and ends the kernel's tuning. Before the TCP handshake, this would
+/// limit the window scale for good.
+pub(crate) fn fix_receive_buffer(stream: &TcpStream, byte_count: usize) {
+    // The kernel accepts any size, and doubles it.
+    let _ = SockRef::from(stream).set_recv_buffer_size(byte_count / 2);
+    platform::set_window_clamp(stream, byte_count);
+}
+
+/// Lets the kernel tune the receive buffer, starting from a window of `window_bytes`.
+pub(crate) fn tune_receive_buffer(stream: &TcpStream, window_bytes: usize) {
+    fix_receive_buffer(stream, 2 * window_bytes);
+    platform::unlock_receive_buffer(stream);
+}
 
 /// Accepted sockets inherit these options from the listener.
 fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket, TransportError> {
@@ -26,7 +37,6 @@ fn create_socket(address: SocketAddr, config: &TransportConfig) -> Result<Socket
     // On an outgoing socket, this lets another process listen on the socket's ephemeral port.
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
-    platform::raise_receive_window(&socket, INITIAL_RECEIVE_WINDOW_BYTES);
     // `bind_listener` reports a failure once. The system's algorithm then stays in effect.
     let _ = set_peer_algorithm(&socket, config);
     Ok(socket)
@@ -162,6 +172,7 @@ mod platform {
 
     use super::{Duration, LaneKind, Socket, TcpStream};
 
+    const SO_BUF_LOCK: c_int = 72;
     /// Caps the retransmission backoff. Available since Linux 6.15, with a minimum of 1,000 ms.
     const TCP_RTO_MAX_MS: c_int = 44;
     /// The least margin of the retransmission timer over the round trip, instead of 200 ms.
@@ -187,15 +198,19 @@ mod platform {
         };
     }
 
-    /// Raising `SO_RCVLOWAT` grows the receive buffer to match, and restoring it keeps that size.
-    /// `SO_RCVBUF` would disable the kernel's tuning, and is limited by `net.core.rmem_max`.
-    pub fn raise_receive_window(socket: &Socket, window_bytes: c_int) {
-        for byte_count in [window_bytes, 1] {
-            try_set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, byte_count);
-        }
-        // Some kernels, Linux 6.1 among them, also clamp the window to `window_bytes`. The handshake
-        // would derive a window scale from that, which caps the window for good.
-        try_set_option(socket, IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, 0);
+    /// Before Linux 5.14, a buffer whose size was set keeps that size.
+    pub fn unlock_receive_buffer(stream: &TcpStream) {
+        try_set_option(stream, libc::SOL_SOCKET, SO_BUF_LOCK, 0);
+    }
+
+    /// Older kernels keep the window's limit when `SO_RCVBUF` grows.
+    pub fn set_window_clamp(stream: &TcpStream, byte_count: usize) {
+        try_set_option(
+            stream,
+            IPPROTO_TCP,
+            libc::TCP_WINDOW_CLAMP,
+            byte_count as c_int,
+        );
     }
 
     pub fn set_lane_options(stream: &TcpStream, lane: LaneKind) {
@@ -266,33 +281,15 @@ mod platform {
         (status == 0 && microseconds != u32::MAX)
             .then(|| Duration::from_micros(microseconds.into()))
     }
-
-    #[test]
-    fn raising_the_receive_window_leaves_no_window_clamp() {
-        let socket = Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-        // On any kernel, this produces the state that `SO_RCVLOWAT` leaves on Linux 6.1.
-        try_set_option(&socket, IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, 384 << 10);
-        raise_receive_window(&socket, 384 << 10);
-        let (mut clamp, mut length): (c_int, _) = (-1, size_of::<c_int>() as socklen_t);
-        // SAFETY: the descriptor is open, and `clamp` is writable for `length` bytes.
-        unsafe {
-            libc::getsockopt(
-                socket.as_raw_fd(),
-                IPPROTO_TCP,
-                libc::TCP_WINDOW_CLAMP,
-                (&raw mut clamp).cast(),
-                &mut length,
-            )
-        };
-        assert_eq!(clamp, 0);
-    }
 }
 
 #[cfg(not(target_os = "linux"))]
 mod platform {
     use super::{Duration, LaneKind, Socket, TcpStream};
 
-    pub fn raise_receive_window(_: &Socket, _: i32) {}
+    pub fn unlock_receive_buffer(_: &TcpStream) {}
+
+    pub fn set_window_clamp(_: &TcpStream, _: usize) {}
 
     pub fn set_lane_options(_: &TcpStream, _: LaneKind) {}
 

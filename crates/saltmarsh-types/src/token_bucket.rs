@@ -79,6 +79,19 @@ where
         has_token
     }
 
+    /// Returns the whole tokens that are available.
+    pub fn count_tokens(&self, now: Time) -> usize {
+        (self.limit.burst as f64 - self.get_deficit(now)) as usize
+    }
+
+    /// Adds `token_count` tokens, and returns how many of them exceed the burst.
+    pub fn add_tokens(&mut self, token_count: usize, now: Time) -> usize {
+        self.consume_tokens(0, now);
+        let added_count = self.deficit.min(token_count as f64);
+        self.deficit -= added_count;
+        token_count - added_count as usize
+    }
+
     pub fn refill_completely(&mut self) {
         self.deficit = 0.0;
     }

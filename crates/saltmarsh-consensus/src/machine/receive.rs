@@ -1,7 +1,7 @@
 //! Admission of peers' messages (C6), and the response to offenses (C7).
 
 use bytes::Bytes;
-use saltmarsh_types::{Certificate, MAX_PAYLOAD_BYTES, ValidatorIndex, View, Vote, VoteKind};
+use saltmarsh_types::{Certificate, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, get_max_payload_bytes};
 use crate::payloads::ReceivedProposal;
@@ -147,7 +147,11 @@ impl Consensus {
     }
 
     fn is_oversized(&mut self, shard: &Shard) -> bool {
-        shard.data.len() > self.payloads.coder().get_shard_size(MAX_PAYLOAD_BYTES)
+        shard.data.len()
+            > self
+                .payloads
+                .coder()
+                .get_shard_size(get_max_payload_bytes(&self.config))
     }
 
     fn handle_vote(

@@ -1,12 +1,74 @@
-//! Answering peers' repair requests within the response budget (C4).
+//! Answering peers' repair requests within the response budget (C4), and the sizes of honest peers'
+//! messages (C10).
 
-use saltmarsh_types::{Bitmap, Certificate, Digest, Encode, ValidatorIndex, Vote, VoteKind};
+use saltmarsh_types::{
+    Bitmap, Certificate, Digest, Encode, HEADER_BYTES, Header, ValidatorIndex, Vote, VoteKind,
+};
 
-use super::Consensus;
+use super::{Consensus, get_max_payload_bytes};
 use crate::Body;
 use crate::repair::ResponseKind;
 
+/// Covers a message's framing, TLS record, status, vote and signer bitmap.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
 impl Consensus {
+    /// Returns the size of a shard of `payload_bytes` with its index, lengths and path, at most.
+    fn get_encoded_shard_bytes(&self, payload_bytes: usize) -> usize {
+        let validators = &self.config.validators;
+        let path_length = validators.validator_count().next_power_of_two().ilog2() as usize;
+        payload_bytes.div_ceil(self.payloads.required_shard_count())
+            + (path_length + 1) * size_of::<Digest>()
+    }
+
+    /// Returns the header of the block that `body`, an own message, proposes or votes for.
+    pub fn find_voted_header(&self, body: &Body) -> Option<&Header> {
+        let message = match body {
+            Body::Proposal(proposal) => &proposal.leader_vote,
+            Body::Vote(message) => message,
+            _ => return None,
+        };
+        self.payloads.get_header(&message.signed.vote.digest)
+    }
+
+    /// Returns the size of an honest peer's two votes for the block of `header`, with its shard.
+    pub fn get_expected_vote_bytes(&self, header: &Header) -> usize {
+        2 * (self.config.validators.scheme().signature_size() + MESSAGE_OVERHEAD_BYTES)
+            + self.get_encoded_shard_bytes(header.payload_size as usize)
+    }
+
+    /// Returns the size of the response that `body` asks for, if it is a repair request.
+    pub fn get_expected_response_bytes(&self, body: &Body) -> Option<usize> {
+        let validators = &self.config.validators;
+        let content_bytes = match body {
+            Body::CertificateRequest { held_signers, .. } => {
+                validators.quorum().saturating_sub(held_signers.len())
+                    * validators.scheme().signature_size()
+            }
+            Body::BlockRequest {
+                digest,
+                held_shards,
+            } => {
+                let payload_bytes = self
+                    .payloads
+                    .get_header(digest)
+                    .map_or(self.window.window_bytes(), |header| {
+                        header.payload_size as usize
+                    });
+                let shard_bytes = self.get_encoded_shard_bytes(
+                    payload_bytes.min(get_max_payload_bytes(&self.config)),
+                );
+                let missing_count = self
+                    .payloads
+                    .required_shard_count()
+                    .saturating_sub(held_shards.len());
+                HEADER_BYTES + missing_count * shard_bytes
+            }
+            _ => return None,
+        };
+        Some(MESSAGE_OVERHEAD_BYTES + content_bytes)
+    }
+
     pub(super) fn admit_request(&mut self, peer: ValidatorIndex) -> bool {
         if let Err(offense) = self
             .requests

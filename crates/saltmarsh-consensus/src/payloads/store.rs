@@ -85,6 +85,10 @@ impl PayloadStore {
         }
     }
 
+    pub fn required_shard_count(&self) -> usize {
+        self.coder.data_shard_count()
+    }
+
     pub fn coder(&mut self) -> &mut Coder {
         &mut self.coder
     }

@@ -15,7 +15,8 @@ const MAX_REFUSAL_PENALTY: Duration = Duration::from_millis(300);
 /// Larger responses also need a shared budget, so that many peers cannot overdraw at once.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4 << 10;
 const SHARED_BYTES_PER_S: u64 = 768 << 10;
-const SHARED_BURST: Duration = Duration::from_secs(1);
+/// Two full blocks, or one peer's burst if that is larger. The onset of a flood draws this much at once.
+const SHARED_BURST_BYTES: u64 = 384 << 10;
 
 /// Each kind has its own shared budget, so that requests for blocks cannot starve those for votes.
 #[derive(Clone, Copy)]
@@ -47,7 +48,8 @@ impl ResponseBudget {
         let peer_count = validators.validator_count().saturating_sub(1).max(1);
         let peer_limit =
             RateLimit::with_burst_duration(TOTAL_BYTES_PER_S / peer_count as u64, PEER_BURST);
-        let shared_limit = RateLimit::with_burst_duration(SHARED_BYTES_PER_S, SHARED_BURST);
+        let shared_limit =
+            RateLimit::new(SHARED_BYTES_PER_S, SHARED_BURST_BYTES.max(peer_limit.burst));
         Self {
             peers: vec![TokenBucket::new(peer_limit); validators.validator_count()],
             shared: [(); 2].map(|()| TokenBucket::new(shared_limit)),

@@ -169,7 +169,7 @@ fn parts_of_a_proposal_do_not_retain_the_senders_shard() {
     let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
     let mut proposal = fixture.build_proposal(&block);
     proposal.leader_vote.shard = Some(Shard {
-        data: vec![0; 6 << 20].into(),
+        data: vec![0; 2 << 20].into(),
         ..block.dispersal.get_shard(block.leader).unwrap()
     });
     assert!(!fixture.retains_buffer_of(block.leader, Body::Proposal(proposal)));

@@ -1,7 +1,7 @@
 //! Proposals and votes with wrong or missing shards.
 
 use bytes::Bytes;
-use saltmarsh_consensus::{Body, Dispersal, MAX_MESSAGE_BYTES, Offense};
+use saltmarsh_consensus::{Body, Coder, Dispersal, MAX_MESSAGE_BYTES, Message, Offense};
 use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{Decode, Encode, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES};
 
@@ -138,5 +138,73 @@ fn largest_proposal_and_response_fit_the_message_limit() {
         assert!((MAX_PAYLOAD_BYTES..=MAX_MESSAGE_BYTES).contains(&message.to_bytes().len()));
         message.body = Body::Proposal(fixture.build_proposal(&block));
         assert!(message.to_bytes().len() <= MAX_MESSAGE_BYTES);
+    }
+}
+
+#[test]
+fn expected_sizes_cover_honest_votes_and_responses_closely() {
+    for validator_count in [4, 151] {
+        let mut fixture = Fixture::start_leader(validator_count, 0);
+        let (block, peer) = (
+            fixture.build_first_block(&vec![1; 170_000]),
+            fixture.peers[0],
+        );
+        fixture.deliver_final_block(&block);
+        let assert_size = |expected_bytes: usize, bodies: Vec<Body>, status| {
+            let sizes = bodies
+                .into_iter()
+                .map(|body| Message { status, body }.to_bytes().len());
+            let actual_bytes: usize = sizes.sum();
+            assert!(
+                (actual_bytes..actual_bytes * 51 / 50 + 512).contains(&expected_bytes),
+                "expected {expected_bytes}, actual {actual_bytes}"
+            );
+        };
+        let status = fixture.consensus.get_status();
+        let votes = vec![
+            Body::Vote(fixture.build_vote_with_shard(peer, &block)),
+            Body::Vote(fixture.build_vote(peer, block.get_finalize_vote())),
+        ];
+        assert_size(
+            fixture.consensus.get_expected_vote_bytes(&block.header),
+            votes,
+            status,
+        );
+        let requests = [
+            Body::BlockRequest {
+                digest: block.header.compute_digest(),
+                held_shards: Default::default(),
+            },
+            Body::CertificateRequest {
+                vote: block.get_finalize_vote(),
+                held_signers: Default::default(),
+            },
+        ];
+        for (request, peer) in requests.into_iter().zip(fixture.peers.clone()) {
+            let expected_bytes = fixture
+                .consensus
+                .get_expected_response_bytes(&request)
+                .unwrap();
+            fixture.deliver_body(peer, request);
+            let (_, response) = fixture.take_unicasts().pop().unwrap();
+            assert_size(expected_bytes, vec![response], status);
+        }
+    }
+}
+
+#[test]
+fn shard_above_that_of_max_block_bytes_is_an_offense() {
+    for (extra_bytes, offense_count) in [(0, 0), (1, 1)] {
+        let mut fixture = Fixture::start_voter();
+        let (block, peer) = (fixture.build_first_block(PAYLOAD), fixture.peers[0]);
+        let max_block_bytes = fixture.validators().parameters().max_block_bytes as usize;
+        let shard_bytes = Coder::new(fixture.validators()).get_shard_size(max_block_bytes);
+        let mut vote = fixture.build_vote_with_shard(peer, &block);
+        vote.shard.as_mut().unwrap().data = vec![0; shard_bytes + extra_bytes].into();
+        fixture.deliver_body(peer, Body::Vote(vote));
+        assert_eq!(
+            fixture.take_offenses(),
+            vec![(peer, Offense::MalformedMessage); offense_count]
+        );
     }
 }

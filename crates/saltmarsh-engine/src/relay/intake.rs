@@ -106,6 +106,9 @@ impl Intake {
                         pace: Pace::Deferred,
                     });
                 }
+                if is_inserted && !step.is_expiring(batch) {
+                    step.output.read_grants.push((peer, batch.encoding().len()));
+                }
                 if !was_verified(&admission) {
                     continue;
                 }
@@ -155,7 +158,7 @@ impl Intake {
             (usage.granted_bytes, usage.grant_progress_at) = (0, now);
         }
         let inbound_bytes = self.inbound_bytes.set_limit(limits.total_grants(), now);
-        let mut requests = Vec::new();
+        let (mut requests, mut granted_bytes) = (Vec::new(), 0);
         for &Offer { key, size } in offers {
             let may_grant = step.is_leader
                 && (usage.granted_bytes + size.size_bytes) as u64 <= limits.own_grants().burst;
@@ -166,6 +169,7 @@ impl Intake {
                     if may_grant && inbound_bytes.try_consume_tokens(size.size_bytes, now) =>
                 {
                     usage.granted_bytes += size.size_bytes;
+                    granted_bytes += size.size_bytes;
                     Pace::Granted
                 }
                 Need::Now => Pace::Limited,
@@ -173,6 +177,7 @@ impl Intake {
             requests.push(BatchRequest { key, pace });
         }
         if !requests.is_empty() {
+            step.output.read_grants.push((peer, granted_bytes));
             step.send_message(peer, RelayMessage::Requests(requests));
         }
     }

@@ -221,14 +221,14 @@ impl Budget {
     }
 }
 
-/// Whether `peer` requests history that it says it has finalized. Such a request is not charged to
+/// Whether `peer` requests history that it does not say it lacks. Such a request is not charged to
 /// the credit, which therefore remains for the next time that `peer` falls behind.
 fn is_backfill_request(step: &Step, peer: ValidatorId, request: Request) -> bool {
     match request {
         Request::Range(range) => step
             .claims
             .get(&peer)
-            .is_some_and(|&height| range.first_height <= height),
+            .is_none_or(|&height| range.first_height <= height),
         Request::CheckpointFinalization(_) => true,
         _ => false,
     }

@@ -13,7 +13,7 @@ pub const MAX_RANGE_BLOCKS: usize = 4096;
 /// Largest number of times that a request may be sent again with the same ID.
 pub(super) const MAX_RETRANSMISSIONS: u32 = 32;
 /// Largest encoded block, transition or manifest.
-const MAX_ITEM_BYTES: usize = 16 << 20;
+pub(super) const MAX_ITEM_BYTES: usize = 16 << 20;
 const MAX_PATH_LENGTH: usize = 64;
 
 #[derive(Debug, Clone, PartialEq, Eq)]

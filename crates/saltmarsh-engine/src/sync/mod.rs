@@ -77,6 +77,8 @@ pub struct SyncOutput {
     pub messages: Vec<(ValidatorId, SyncMessage)>,
     /// Pass each, in order, to [`Validator::apply_import`](crate::Validator::apply_import).
     pub imports: Vec<Import>,
+    /// In order, the bytes that the lane must read of each peer beyond its rate. 0 withdraws the peer's grant.
+    pub read_grants: Vec<(ValidatorId, usize)>,
     /// Peers whose connections must be refused, with the duration.
     pub suspensions: Vec<(ValidatorId, Duration)>,
     /// A newly authenticated validator set, which may be ahead of the ledger's.
@@ -302,6 +304,7 @@ impl Synchronizer {
             .map(|gap| gap.end().0 - gap.start().0 + 1)
             .sum();
         self.catch_up.report_progress(&mut self.progress);
+        step.output.read_grants = self.requester.take_read_grants();
         Ok(step.output)
     }
 

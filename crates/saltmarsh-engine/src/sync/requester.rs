@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use saltmarsh_types::{Height, ValidatorId};
 
-use super::message::{MAX_RETRANSMISSIONS, Request, Response, SyncMessage};
+use super::message::{MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, Request, Response, SyncMessage};
 use super::verify::{Anchor, Verified, Violation, verify_response};
 use super::{Step, SyncConfig};
 
@@ -21,6 +21,8 @@ const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
 const MAX_TARGET_FANOUT: usize = 16;
+/// Covers a finalization's header and signer bitmap, and the framing.
+const FINALIZATION_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// Failures are counted per purpose, because a peer that lacks one kind of data may hold another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,6 +108,21 @@ pub(super) struct Requester {
     window_size: usize,
     /// The peer that last answered a target request.
     target_source: Option<ValidatorId>,
+    read_grants: Vec<(ValidatorId, usize)>,
+}
+
+/// Returns how much of the response to `request` the lane must read at once.
+///
+/// During a stall, any peer's claim causes requests for a finalization. These get only its size,
+/// unless f + 1 peers claim that a transition exists.
+fn get_expected_bytes(step: &Step, request: Request) -> usize {
+    match request {
+        Request::Finalization { epoch, .. } if epoch >= step.credible_epoch => {
+            let validators = &step.validators;
+            validators.quorum() * validators.scheme().signature_size() + FINALIZATION_OVERHEAD_BYTES
+        }
+        _ => MAX_ITEM_BYTES,
+    }
 }
 
 impl Requester {
@@ -119,7 +136,19 @@ impl Requester {
             recent_response_times: VecDeque::new(),
             window_size: INITIAL_WINDOW_SIZE.min(config.max_window_size),
             target_source: None,
+            read_grants: Vec::new(),
         }
+    }
+
+    /// Returns [`SyncOutput::read_grants`](super::SyncOutput::read_grants).
+    pub fn take_read_grants(&mut self) -> Vec<(ValidatorId, usize)> {
+        std::mem::take(&mut self.read_grants)
+    }
+
+    fn remove_request(&mut self, peer: ValidatorId) -> Option<Outstanding> {
+        let request = self.outstanding.remove(&peer)?;
+        self.read_grants.push((peer, 0));
+        Some(request)
     }
 
     /// The number of parallel downloads. It grows with each response and shrinks with each timeout.
@@ -152,7 +181,7 @@ impl Requester {
 
     /// Fails the outstanding request to `peer`, if there is one.
     pub fn fail_request(&mut self, now: Duration, peer: ValidatorId) {
-        if let Some(request) = self.outstanding.remove(&peer) {
+        if let Some(request) = self.remove_request(peer) {
             self.record_failure(now, peer, request.task.purpose);
         }
     }
@@ -189,6 +218,12 @@ impl Requester {
             sent.transmitted_at = step.now;
             sent.retransmission_count += 1;
             let (id, request) = (sent.id, sent.task.request);
+            if matches!(request, Request::Finalization { epoch, .. } if epoch >= step.credible_epoch)
+            {
+                // Within `request_timeout`, these add up to a transition that only one peer holds.
+                self.read_grants
+                    .push((peer, get_expected_bytes(step, request) / 2));
+            }
             step.output
                 .messages
                 .push((peer, SyncMessage::Request { id, request }));
@@ -271,8 +306,7 @@ impl Requester {
             return Ok(None);
         }
         let Outstanding { task, sent_at, .. } = self
-            .outstanding
-            .remove(&peer)
+            .remove_request(peer)
             .expect("the request is outstanding");
         let record = self.records.entry((peer, task.purpose)).or_default();
         let is_truncated = match (task.request, &response) {
@@ -360,6 +394,8 @@ impl Requester {
         let peers = self.rank_peers(step, get_task, median * 2);
         for &(peer, task) in peers.iter().take(fanout) {
             let (id, request) = (self.random.next_u64(), task.request);
+            self.read_grants
+                .push((peer, get_expected_bytes(step, request)));
             step.output
                 .messages
                 .push((peer, SyncMessage::Request { id, request }));

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use saltmarsh_engine::Now;
+use saltmarsh_consensus::{Body, Message, Status};
 use saltmarsh_engine::sync::{
     RangeRequest, Request, Response, SyncConfig, SyncMessage, SyncOutput, Synchronizer,
 };
+use saltmarsh_engine::{Lane, Now, PeerEvent};
 use saltmarsh_types::{Encode, Epoch, Height, ValidatorId};
 
 use crate::cluster::{Cluster, SUBJECT, TICK};
@@ -132,9 +133,15 @@ impl TestServer {
         received_bytes.map(|byte_count| byte_count / DURATION_S)
     }
 
-    /// Stops all peers, which then have no claim, like peers that claim to have no block.
-    fn remove_claims(&mut self) {
-        (1..=PEER_COUNT).for_each(|index| self.cluster.crash_node(index));
+    /// Stops a peer, and leaves its claim to have no block.
+    fn claim_no_blocks(&mut self, peer_index: usize) {
+        self.cluster.crash_node(peer_index + 1);
+        let (status, body) = (Status::default(), Body::Status);
+        let bytes = Message { status, body }.to_bytes().into();
+        let event = PeerEvent::Message(ValidatorId(peer_index as u32 + 1), bytes);
+        let now = self.cluster.get_now();
+        let subject = self.cluster.nodes[SUBJECT].as_mut().unwrap();
+        subject.handle_event(now, Lane::Consensus, event).unwrap();
     }
 }
 
@@ -157,7 +164,7 @@ fn neither_a_stall_nor_a_claim_to_be_behind_raises_the_rate() {
             config.server.shared_bytes_per_second = 0;
         });
         if claims_to_be_behind {
-            server.remove_claims();
+            (0..PEER_COUNT).for_each(|index| server.claim_no_blocks(index));
         }
         // The first measurement includes the credit for one rejoin.
         server.measure_rates(TestServer::send_new_request);
@@ -185,7 +192,7 @@ fn peers_over_their_limit_share_one_rate_and_keep_their_own() {
 #[test]
 fn repeated_requests_get_a_fraction_of_the_shared_rate_despite_any_credit() {
     let mut server = TestServer::new(|config| config.server.shared_bytes_per_second = 18_000);
-    server.remove_claims();
+    (0..PEER_COUNT).for_each(|index| server.claim_no_blocks(index));
     let rates =
         server.measure_rates(|server, index| server.send_request(index, Request::Range(RANGE)));
     assert!(
@@ -203,7 +210,7 @@ fn credit_is_kept_from_backfill_and_refills_only_with_the_growth_of_the_chain() 
         config.server.chain_growth_factor = 1_000;
         config.server.shared_bytes_per_second = 0;
     });
-    server.cluster.crash_node(lagging_peer + 1);
+    server.claim_no_blocks(lagging_peer);
     assert!(server.download_until_busy(lagging_peer) > 50_000);
     assert!(server.download_until_busy(current_peer) < 5_000);
     assert_eq!(server.download_until_busy(lagging_peer), 0);
@@ -211,7 +218,10 @@ fn credit_is_kept_from_backfill_and_refills_only_with_the_growth_of_the_chain() 
     server.cluster.finalize_blocks(5);
     assert!(server.download_until_busy(lagging_peer) > 50_000);
     assert_eq!(server.download_until_busy(current_peer), 0);
+    // A peer that returns from a suspension can send a request before its first claim.
     server.cluster.crash_node(current_peer + 1);
+    assert_eq!(server.download_until_busy(current_peer), 0);
+    server.claim_no_blocks(current_peer);
     assert!(server.download_until_busy(current_peer) > 50_000);
 }
 
@@ -391,5 +401,41 @@ fn lead_that_propagation_explains_starts_no_catch_up_at_short_block_intervals() 
             has_requested |= !server.run_step().messages.is_empty();
         }
         assert_eq!(has_requested, is_request_expected);
+    }
+}
+
+#[test]
+fn false_claim_earns_a_read_grant_of_one_finalization_until_its_response() {
+    let mut server = TestServer::new(|_| {});
+    (
+        server.cluster.false_claimants,
+        server.cluster.claimed_lead_blocks,
+    ) = (vec![1], 1000);
+    server.cluster.finalize_blocks(2);
+    let output = std::iter::repeat_with(|| server.run_step())
+        .take(1000)
+        .find(|output| !output.messages.is_empty())
+        .unwrap();
+    let (&[(peer, SyncMessage::Request { id, .. })], &[(granted_peer, byte_count)]) =
+        (&output.messages[..], &output.read_grants[..])
+    else {
+        panic!(
+            "expected one request and one grant, got {:?}",
+            output.read_grants
+        );
+    };
+    assert_eq!(granted_peer, peer);
+    let finalization = server.cluster.get_store(SUBJECT).get_latest_finalization();
+    let finalization_bytes = finalization.unwrap().to_bytes().len();
+    assert!((finalization_bytes..finalization_bytes + 1024).contains(&byte_count));
+
+    for (id, expected_grants) in [(id ^ 1, vec![]), (id, vec![(peer, 0)])] {
+        let response = Response::Busy;
+        let bytes = SyncMessage::Response { id, response }.to_bytes().into();
+        server
+            .synchronizer
+            .handle_message(server.now, peer, bytes)
+            .unwrap();
+        assert_eq!(server.run_step().read_grants, expected_grants);
     }
 }

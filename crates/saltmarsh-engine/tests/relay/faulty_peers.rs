@@ -1,6 +1,8 @@
 //! What one peer can make a validator spend.
 
-use saltmarsh_engine::{BatchRequest, Offer, Pace, RelayMessage};
+use std::time::Duration;
+
+use saltmarsh_engine::{BatchRequest, Now, Offer, Pace, RelayMessage};
 use saltmarsh_types::testing::build_key_rotation;
 use saltmarsh_types::{Batch, BatchKey, Decode, DecodeError, Encode};
 
@@ -117,4 +119,24 @@ fn decoder_is_canonical_and_bounded() {
             Err(DecodeError::LimitExceeded { .. })
         ));
     }
+}
+
+#[test]
+fn only_the_first_copy_of_a_valid_batch_earns_a_read_grant() {
+    let mut network = Network::new(16);
+    let valid = network.sign_batch(0, 10);
+    let key = BatchKey {
+        id: network.allocate_id(),
+        ..valid.key()
+    };
+    let forged = Batch::assemble(key, valid.content(), |_| valid.signature().clone()).unwrap();
+    for (sender, batch) in [(1, &forged), (3, &valid), (3, &valid), (4, &valid)] {
+        network.deliver_message(sender, 2, &RelayMessage::Shared(vec![batch.clone()]));
+    }
+    let now = Now {
+        monotonic: Duration::from_millis(network.now_ms),
+        unix_ms: network.now_ms,
+    };
+    let output = network.nodes[2].relay.step(now);
+    assert_eq!(output.read_grants, [(get_id(3), valid.encoding().len())]);
 }

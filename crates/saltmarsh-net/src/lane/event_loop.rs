@@ -136,14 +136,32 @@ impl Lane {
         let counters = &self.transport.shared.get_lane(self.kind).counters;
         let (mut failures, mut controls, mut read_peers) = (Vec::new(), Vec::new(), Vec::new());
         let is_throttle_over = now >= self.throttled_until;
+        if is_throttle_over {
+            let waiting_peers = self.readable_peers.iter().copied().filter(|peer| {
+                let connection = &self.connections[peer];
+                connection.is_throttled && connection.may_read(now)
+            });
+            self.read_budget.start_turn(waiting_peers, now);
+        }
         self.readable_peers.retain(|&peer| {
             let Some(connection) = self.connections.get_mut(&peer) else {
                 return false;
             };
-            if is_throttle_over || !connection.is_throttled {
-                connection.is_throttled = !connection.may_read(&self.receiver, now);
-            }
+            let max_bytes =
+                match (is_throttle_over || !connection.is_throttled) && connection.may_read(now) {
+                    true => self.read_budget.get_read_limit(peer, now),
+                    false => 0,
+                };
+            // A peer that is served in every turn keeps its buffer.
+            let is_turn_missed = is_throttle_over && connection.is_throttled;
+            connection.is_throttled = max_bytes == 0;
             if connection.is_throttled {
+                if is_turn_missed {
+                    tracing::trace!(%peer, lane = ?self.kind, "throttling a peer");
+                    connection
+                        .receive_buffer
+                        .reset_size(&connection.session.stream);
+                }
                 if is_throttle_over {
                     self.throttled_until = now + THROTTLE_DURATION;
                 }
@@ -157,10 +175,10 @@ impl Lane {
                 Frame::Message(_) if is_muted => {}
                 Frame::Message(message) => self.pending_events.push(Event::Message(peer, message)),
             };
-            if let Err(error) =
-                connection.read_frames(&mut self.receiver, counters, now, &mut deliver)
+            match connection.read_frames(&mut self.receiver, max_bytes, counters, now, &mut deliver)
             {
-                failures.push((peer, error.into()));
+                Ok(byte_count) => self.read_budget.charge_bytes(peer, byte_count, now),
+                Err(error) => failures.push((peer, error.into())),
             }
             read_peers.extend(connection.is_readable.then_some(peer));
             false
@@ -218,6 +236,11 @@ impl Lane {
             now,
         );
         let connection = self.connections.entry(peer).or_insert(Box::new(connection));
+        // A request's grant precedes the dial of its connection.
+        let granted_bytes = self.read_budget.get_granted_bytes(peer);
+        connection
+            .receive_buffer
+            .record_grant(&connection.session.stream, granted_bytes, now);
         self.peers_by_distance.push(peer);
         self.readable_peers.push(peer);
         self.pending_events.push(Event::Connected(peer));
@@ -276,6 +299,9 @@ impl Lane {
         let (mut expired, mut peers_to_ping, mut peers_to_probe) =
             (Vec::new(), Vec::new(), Vec::new());
         for (&peer, connection) in &mut self.connections {
+            connection
+                .receive_buffer
+                .expire_size(&connection.session.stream, now);
             if !connection.is_readable {
                 connection.silence += elapsed;
             }

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::Poll;
 use saltmarsh_crypto::prefetch::prefetch_value;
-use saltmarsh_types::TokenBucket;
 
 pub use self::control::PeerDetails;
 pub(crate) use self::control::{PeerMonitor, ProbeState};
@@ -25,6 +24,7 @@ use crate::config::LaneKind;
 use crate::connection::{Connection, Receiver, SendQueue};
 use crate::frame::{MessageArena, encode_frame};
 use crate::key_list::{KeyList, KeyStatus};
+use crate::read_budget::ReadBudget;
 use crate::shared::Command;
 use crate::{PeerId, Transport, TransportConfig, Waker};
 
@@ -83,6 +83,7 @@ pub struct Lane {
     peers_by_distance: Vec<PeerId>,
     pending_events: Vec<Event>,
     receiver: Receiver,
+    read_budget: ReadBudget,
     /// Throttled connections are not read before this time, so that they are read in few batches.
     throttled_until: Instant,
     pacer: Option<Pacer>,
@@ -117,8 +118,8 @@ impl Lane {
             receiver: Receiver {
                 buffer: vec![0; READ_BUFFER_BYTES].into(),
                 arena: (kind == LaneKind::Consensus).then(MessageArena::default),
-                shared_byte_bucket: TokenBucket::new(limits.shared_byte_rate),
             },
+            read_budget: ReadBudget::new(&limits, now),
             throttled_until: now,
             pacer: limits.send_bytes_per_second.map(Pacer::new),
             is_corked: false,
@@ -167,6 +168,27 @@ impl Lane {
         }
     }
 
+    /// Lets the lane read `byte_count` more bytes of `peer`, which the owner expects or has found useful.
+    /// Unused grants add up to at most the burst of the peer's share plus the largest of them.
+    pub fn grant_bytes(&mut self, peer: PeerId, byte_count: usize) {
+        self.refresh_key_statuses();
+        let now = Instant::now();
+        self.read_budget.grant_bytes(peer, byte_count, now);
+        if let Some(connection) = self.connections.get_mut(&peer)
+            // A peer that uses up every grant at once keeps its small buffer.
+            && (!std::mem::take(&mut connection.is_throttled) || self.read_budget.get_granted_bytes(peer) > 0)
+        {
+            connection
+                .receive_buffer
+                .record_grant(&connection.session.stream, byte_count, now);
+        }
+    }
+
+    /// Withdraws what `peer` was granted beyond the burst of its share.
+    pub fn revoke_grant(&mut self, peer: PeerId) {
+        self.read_budget.revoke_grant(peer);
+    }
+
     /// Returns the peers whose connection has a retired key. The owner of the sync lane must restrict
     /// what it sends to them.
     pub fn list_retired_peers(&mut self) -> Vec<PeerId> {
@@ -193,6 +215,8 @@ impl Lane {
         let version = shared.key_list_version.load(Ordering::SeqCst);
         if std::mem::replace(&mut self.key_list_version, version) != version {
             self.key_list = shared.key_list.lock().clone();
+            self.read_budget
+                .set_peers(&self.key_list.list_ids(), Instant::now());
             for peer in self.peers_by_distance.clone() {
                 let connection = self
                     .connections

@@ -17,6 +17,7 @@ fn delivers_messages_of_mixed_sizes_in_order_on_every_lane() {
         rng.fill(&mut message[..]);
     }
     for lane in [CONSENSUS, BATCH, SYNC] {
+        network.get_lane(1, lane).grant_bytes(PeerId(0), usize::MAX);
         for message in &expected {
             assert!(network.get_lane(0, lane).send(PeerId(1), message));
         }
@@ -24,6 +25,13 @@ fn delivers_messages_of_mixed_sizes_in_order_on_every_lane() {
         assert!(network.get_messages(1, lane, 0) == expected);
         assert_eq!(network.get_lane(0, lane).get_queued_bytes(PeerId(1)), 0);
     }
+}
+
+#[test]
+fn delivers_message_without_a_grant_through_the_smallest_receive_buffer() {
+    Network::new(2)
+        .start_mesh()
+        .assert_delivery(0, 1, SYNC, &vec![5; 400_000]);
 }
 
 /// Framing and encryption overhead must not count against either limit.
@@ -35,6 +43,9 @@ fn delivers_maximum_size_message_on_every_lane() {
     let oversized = vec![5; (16 << 20) + 1];
     for lane in [CONSENSUS, BATCH, SYNC] {
         assert!(!network.get_lane(0, lane).send(PeerId(1), &oversized));
+        network
+            .get_lane(1, lane)
+            .grant_bytes(PeerId(0), oversized.len());
         network.assert_delivery(0, 1, lane, &oversized[1..]);
         network.assert_delivery(0, 1, lane, b"small");
         let Some(Event::Message(_, message)) = network.get_node(1).events[lane].pop() else {

@@ -193,6 +193,9 @@ fn incomplete_messages_of_all_peers_are_bounded_together() {
     network.configs[0].sync.max_buffered_bytes = 16 << 20;
     let mut network = network.start_mesh();
     for sender in 1..4 {
+        network
+            .get_lane(0, SYNC)
+            .grant_bytes(PeerId(sender as u32), 16 << 20);
         assert!(
             network
                 .get_lane(sender, SYNC)
@@ -202,4 +205,52 @@ fn incomplete_messages_of_all_peers_are_bounded_together() {
     network.wait_until(|network| network.get_statistics(0).sync.queue_overflows > 0);
     assert!((1..4).all(|sender| network.get_messages(0, SYNC, sender).is_empty()));
     assert!((1..4).all(|sender| !network.has_disconnected(0, CONSENSUS, sender)));
+}
+
+/// Node 0 reads almost nothing on the batch lane, beyond its grants and a burst of 100 KB per peer.
+fn start_throttling_mesh() -> Network {
+    let mut network = Network::new(3);
+    network.configs[0].batch.byte_rate = RateLimit::new(3, 300_000);
+    network.configs[0].batch.shared_byte_rate = RateLimit::new(1, 1);
+    network.start_mesh()
+}
+
+#[test]
+fn grant_lets_only_its_peer_exceed_the_rates_and_resumes_a_throttled_connection() {
+    const MESSAGE_BYTES: usize = 4_000_000;
+    let mut network = start_throttling_mesh();
+    for sender in [1, 2] {
+        assert!(
+            network
+                .get_lane(sender, BATCH)
+                .send(PeerId(0), &vec![7; MESSAGE_BYTES])
+        );
+    }
+    network.wait_until(|network| network.get_statistics(0).batch.bytes_received >= 200_000);
+    network.poll_for(Duration::from_millis(200));
+    network
+        .get_lane(0, BATCH)
+        .grant_bytes(PeerId(2), MESSAGE_BYTES);
+    network.wait_until(|network| network.get_messages(0, BATCH, 2) == [vec![7; MESSAGE_BYTES]]);
+    assert!(network.get_statistics(0).batch.bytes_received < MESSAGE_BYTES as u64 + 300_000);
+    assert!(!network.has_disconnected(0, BATCH, 1));
+}
+
+#[test]
+fn new_connection_does_not_renew_the_burst() {
+    let mut network = start_throttling_mesh();
+    network.assert_delivery(1, 0, BATCH, &[1; 60_000]);
+    drop(network.take_node(1));
+    network.wait_until(|network| network.has_disconnected(0, BATCH, 1));
+    network.start_node(1);
+    network.wait_for_mesh();
+    assert!(network.get_lane(1, BATCH).send(PeerId(0), &[2; 60_000]));
+    network.assert_delivery(2, 0, BATCH, &[3; 60_000]);
+    network.poll_for(Duration::from_millis(200));
+    assert!(
+        network
+            .get_messages(0, BATCH, 1)
+            .iter()
+            .all(|message| message.len() < 60_000)
+    );
 }
