@@ -17,6 +17,8 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const BORROWING_MARGIN_BYTES: usize = 64 << 10;
 /// An honest peer sends no less in a larger network, so further peers increase the total.
 const MAX_SHARE_COUNT: usize = 160;
+/// What each waiting peer gets per turn while this validator is behind.
+const BACKLOG_GRANT_BYTES: usize = 16 << 10;
 const BORROWING_HALF_LIFE: Duration = Duration::from_secs(60);
 
 struct PeerBudget {
@@ -85,6 +87,16 @@ impl ReadBudget {
         self.min_borrowed_bytes = waiting_peers
             .filter_map(|peer| Some(self.peers.get(&peer)?.borrowed_bytes))
             .fold(usize::MAX, usize::min);
+    }
+
+    /// If more than a third of the peers wait, honest ones do. Where all send alike, the owner is then
+    /// behind with its grants, and needs their bytes to catch up.
+    pub fn grant_backlog(&mut self, waiting_peers: &[PeerId], now: Instant) {
+        if 3 * waiting_peers.len() > self.peers.len() {
+            for &peer in waiting_peers {
+                self.grant_bytes(peer, BACKLOG_GRANT_BYTES, now);
+            }
+        }
     }
 
     fn has_turn(&self, peer: PeerId) -> bool {
@@ -236,6 +248,19 @@ mod tests {
         for _ in 0..100 {
             assert_eq!(read_bytes(&mut budget, 2, 100_000, now), 100_000);
             budget.grant_bytes(PeerId(2), 100_000, now);
+        }
+    }
+
+    #[test]
+    fn backlog_is_granted_only_if_an_honest_peer_must_be_waiting() {
+        for (waiting_count, is_granted) in [(50, false), (51, true)] {
+            let now = Instant::now();
+            let [mut budget, ..] = create_default_budgets(151, now);
+            for peer in 1..=waiting_count {
+                read_bytes(&mut budget, peer, usize::MAX, now);
+            }
+            budget.grant_backlog(&Vec::from_iter((1..=waiting_count).map(PeerId)), now);
+            assert_eq!(budget.get_read_limit(PeerId(1), now) > 0, is_granted);
         }
     }
 

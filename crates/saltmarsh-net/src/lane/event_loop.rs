@@ -141,7 +141,11 @@ impl Lane {
                 let connection = &self.connections[peer];
                 connection.is_throttled && connection.may_read(now)
             });
-            self.read_budget.start_turn(waiting_peers, now);
+            let waiting_peers = Vec::from_iter(waiting_peers);
+            if self.kind == LaneKind::Consensus {
+                self.read_budget.grant_backlog(&waiting_peers, now);
+            }
+            self.read_budget.start_turn(waiting_peers.into_iter(), now);
         }
         self.readable_peers.retain(|&peer| {
             let Some(connection) = self.connections.get_mut(&peer) else {
