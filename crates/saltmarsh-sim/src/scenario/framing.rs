@@ -23,6 +23,11 @@ const DUPLICATE_BYTES: usize = 28_000;
 const FLOOD_BATCHES_PER_ROUND: usize = 30;
 /// Below the size of a large batch, which has a rate limit of its own.
 const MAX_STARVED_BYTES: usize = 60_000;
+/// No multiple of the block interval, so that the bursts meet every phase of a block.
+pub(super) const BURST_INTERVAL_MS: u64 = 2150;
+/// 480 ms of a 100 Mbit/s link. With 151 validators, that is 56 KB/s for each sender.
+const BURST_BYTES: usize = 6_000_000;
+const BURST_MESSAGE_BYTES: usize = 60_000;
 const TRANSFER_BYTES: usize = 37;
 const SIGNATURE_BYTES: usize = 700;
 
@@ -113,5 +118,23 @@ pub(super) fn flood_single_transfers(cluster: &mut Cluster, roles: &Roles) {
         let batches = payers.map(|payer| cluster.build_batch(build_transfers(payer, 0)));
         let message = RelayMessage::Forwarded(batches.collect());
         send_message(cluster, roles.sender, &[roles.leader], &message);
+    }
+}
+
+/// Fills the inbound link of one voter with copies of an expired batch. While the faulty validators withhold
+/// their votes, every block needs that voter.
+pub(super) fn send_burst(cluster: &mut Cluster, roles: &Roles) {
+    if roles.faulty_nodes.contains(&roles.leader) {
+        return;
+    }
+    let batch = cluster.test_network().sign_transfers(
+        ParticipantId(DUPLICATE_PARTICIPANT),
+        build_batch_id(0, 0),
+        build_transfers(DUPLICATE_PARTICIPANT, BURST_MESSAGE_BYTES),
+    );
+    let voter = select_voters(cluster, roles)[0];
+    let senders = roles.faulty_nodes.iter().cycle();
+    for &sender in senders.take(BURST_BYTES / BURST_MESSAGE_BYTES) {
+        share_batch(cluster, sender, &[voter], batch.clone());
     }
 }
