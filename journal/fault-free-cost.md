@@ -76,6 +76,5 @@ links dropped 2,395 packets. The higher p99 on real machines was not reproduced.
 
 ## Open defects
 
-- The transport's limits do not protect a 100 Mbit/s link: 50 peers' own rates add up to 13 MB/s on the consensus lane and 26 MB/s on the
-  batch lane, beside 24 MiB/s shared on each. A flood without an offense was not tried.
+- Floods without an offense have [their own entry](inbound-capacity.md).
 - Socket priorities act only in a queueing discipline that honors them. Their effect was not measured.
