@@ -109,3 +109,71 @@ Found by reading, and not run:
 Limits of the tests: they use 13 validators and 500 transfers/s, at which `cheapest-batches`, `padded-censor` and
 `overdrawn-shares` passed, and their bound of 10 MB/s did not detect `expired-batches`. The older censoring
 attackers release their backlog every 4 s; without that, `long-censor` gave a p99 of 1,503 ms at the tests' size.
+
+## Third review: the adaptive timeout, the latency budget and V4
+
+Runs have f faulty validators, 10,000 transfers/s and seed 0 unless stated. They used builds between da0525d and
+b9a93af, and last 6 to 60 virtual seconds unless stated. None of 30 minutes was made. No run had a panic, a safety
+error or an unacknowledged batch, and the longest gap was 1.4 s. Memory was not measured.
+
+### Fixed
+
+| Attack | Cause | Before | After |
+|---|---|---|---|
+| `idle-verdicts` | A verdict scheduled a step for the time of the previous input, so idle time counted as lateness. Two fifths of the validators repeat a verdict on a faulty leader. | T reached 2,340 ms with 13 validators (500 transfers/s, 120 s), 1,356 with 31 and 1,548 with 151 | 600 ms |
+| A late batch after a key rotation, or a governance batch that waits | The latency budget also applied to batches that are not judged | 14 of 16 validators had a verdict that lasts for the term, in the relay's tests | None |
+
+### Open defects
+
+**An honest leader can lose its term.** Suspicions that last a term accumulate, and the budget covers a request or
+a pause, but not both. The faulty validators withhold their votes, so 26 honest accusers of 151 suffice.
+
+| Attack | Validators | Result | p99, ms |
+|---|---|---|---|
+| `hidden-batches` | 31 | Term kept | 835 |
+| with `--pause-one-voter --pause-duration-ms 400`, every 3.4 s | 31 | Term lost with seed 1, not with seed 3; with both before cecbac7 | 983, 987 |
+| The same, every 2.4 s, 30 s | 151 | 21 lasting suspicions; none with `withhold-votes` | 1,046 |
+| The same, every 1.9 s | 151 | Term lost 11 s after the onset | 973 |
+| with `--loss-percent 1` | 151 | Term lost within 4 s; `withhold-votes` has 4 lasting suspicions in 30 s | 1,026 |
+| `voter-bursts`, 20 s, seeds 0 and 2 | 31 | 2 and 3 honest terms lost | 1,207, 1,489 |
+| The same, 2,000 transfers/s, 400 s | 31 | 4 and 3 of 10 terms lost; faulty validators led for 15% | 1,141, 1,102 |
+| `voter-bursts` | 151 | Term lost 5 s after the onset | 1,335 |
+
+No run shows faulty validators leading for more than half of a long time. By calculation they would lead for over 70%, if
+honest terms last 11 s and theirs 60 s.
+
+Adding the request's round trip to the budget was rejected without a run: a faulty leader can request any batch, and would gain up to
+200 ms. `voter-bursts` needs no disturbance and stays within the admitted rates, but it depends on the simulator's inbound queue, which has
+no limit and is first in, first out. A real link drops packets instead. No test runs it, and it also ends terms by the finalization timeout.
+
+### Attacks that failed
+
+| Attack | Result |
+|---|---|
+| `single-transfer-flood`, 2 and 4 MB/s | No term lost with 31 or 151 validators; p99 up to 932 ms. Each validator sends up to 5.7 MB/s, for carried load. |
+| `starved-requests`, four variants, 31 to 151 validators | No term lost; p99 up to 911 ms under a leader that is not distant. The false offers leave enough grants that few batches are throttled. |
+
+With seed 2, `starved-requests` started under a distant leader that handed over to a faulty one, which lost its term. The p99 of those
+8 and 7 s was 1,963 ms with 61 validators and 2,466 ms with 151, whose maximum was 3,188 ms. This was not traced.
+
+### Noise, with f validators that accuse and nullify or withhold their votes
+
+| Disturbance | Runs with 31 validators, and the honest terms lost | With 151 | Highest p99, ms |
+|---|---|---|---|
+| Pauses of 50 to 400 ms of one voter at a time | 2 of 60 s: none | | 926 |
+| The same, always 400 ms | 3 of 20 s: none | 30 s: none | 1,022 |
+| Pauses of 50 to 400 ms of any validator, which can overlap | 3 of 60 s: one, for `censorship` | | 1,005 |
+| 0.1% loss | 2 of 60 s: none | | 876 |
+| 1% loss | 4 of 60 s: none | 30 s: none | 1,073 |
+| 25,000 transfers/s, sustained | 4 of 20 or 30 s: none | 8 s: none | 772 |
+| The first leader's syncs take 50 ms | 2 of 20 s: none | | 936 |
+| They take 100 ms | 2 of 20 s: one and two | | 2,047 |
+
+### Found by reading, and not run
+
+- Faulty validators cannot raise T through the round trip while all honest ones are connected: the quorum's is at most the longest honest one.
+- The simulator charges too little CPU time to test whether load can make steps late. A batch thread that is 40 ms late halves the speed of
+  its service clock, so peers that can make it that late double every tolerance.
+- The latency budget ignores clock skew. A batch that has just become valid counts against a leader whose clock is behind.
+- f entries and one honest suspicion make everyone reveal the next ticket, up to a term early.
+- No way was found to stall a term with V4: a validator that withholds a finalize vote nullifies in the same step.
