@@ -97,6 +97,7 @@ impl Consensus {
 
     pub(super) fn send_response(&mut self, peer: ValidatorIndex, body: Body) {
         if self.admit_response(peer, ResponseKind::Signatures, body.to_bytes().len()) {
+            self.requests.record_sent_response(peer);
             self.send_to_peer(peer, body);
         }
     }
@@ -190,6 +191,7 @@ impl Consensus {
         let path_bytes: usize = shards.iter().map(|shard| shard.path.len()).sum();
         self.budget
             .charge_bytes(self.clock.now(), peer, header.to_bytes().len() + path_bytes);
+        self.requests.record_sent_response(peer);
         self.send_to_peer(
             peer,
             Body::Shards {

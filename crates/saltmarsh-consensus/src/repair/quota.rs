@@ -1,17 +1,19 @@
-//! The number of requests that one validator sends another (C4).
+//! The number of unanswered requests that one validator sends another (C3).
 //!
-//! An honest sender keeps to half of what its peer tolerates, so exceeding that is an offense.
+//! An honest sender keeps far below what its peer tolerates, so exceeding that is an offense.
 
 use std::time::Duration;
 
 use saltmarsh_types::{RateLimit, TokenBucket};
 
-/// The sum of a validator's request rates to all peers.
-const TOTAL_REQUESTS_PER_S: u64 = 1200;
-const MIN_REQUESTS_PER_S: u64 = 8;
-const SENDER_BURST: Duration = Duration::from_secs(2);
-/// At twice the sender's rate, this covers the requests of a link that was stalled for 18 s.
-const RECEIVER_BURST: Duration = Duration::from_secs(10);
+/// The sum of a validator's rates to all peers.
+const TOTAL_REQUESTS_PER_S: u64 = 300;
+const MIN_REQUESTS_PER_S: u64 = 2;
+const SENDER_BURST: Duration = Duration::from_secs(8);
+/// The receiver also counts recovery queries and repeated obsolete votes.
+const RECEIVER_RATE_FACTOR: u64 = 8;
+/// This covers the requests of a link that was stalled for 24 s. A flood lasts until it has used this up.
+const RECEIVER_BURST: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub(crate) struct RequestQuota(TokenBucket);
@@ -26,7 +28,7 @@ impl RequestQuota {
 
     pub fn for_receiver(validator_count: usize) -> Self {
         Self(TokenBucket::new(RateLimit::with_burst_duration(
-            2 * get_requests_per_s(validator_count),
+            RECEIVER_RATE_FACTOR * get_requests_per_s(validator_count),
             RECEIVER_BURST,
         )))
     }
@@ -37,6 +39,10 @@ impl RequestQuota {
 
     pub fn record_request(&mut self, now: Duration) {
         self.0.consume_tokens(1, now);
+    }
+
+    pub fn record_response(&mut self) {
+        self.0.refund_token();
     }
 }
 

@@ -202,11 +202,16 @@ impl RepairRequests {
         Ok(())
     }
 
+    pub fn record_sent_response(&mut self, peer: ValidatorIndex) {
+        self.received_quotas[peer.as_usize()].record_response();
+    }
+
     /// Returns whether a response of `peer` answers a request (C6).
     pub fn admit_response(&mut self, peer: ValidatorIndex) -> Result<bool, Offense> {
         let source = &mut self.sources[peer.as_usize()];
         if source.unanswered_count > 0 {
             source.unanswered_count -= 1;
+            self.sent_quotas[peer.as_usize()].record_response();
             return Ok(true);
         }
         if source.excess_count > 0 {

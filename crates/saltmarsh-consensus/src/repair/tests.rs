@@ -103,9 +103,9 @@ fn large_responses_to_all_peers_share_one_rate() {
 }
 
 #[test]
-fn only_more_than_twice_the_honest_request_rate_is_an_offense() {
+fn only_a_rate_far_above_the_honest_one_is_an_offense() {
     let peer = ValidatorIndex(1);
-    for (interval_ms, expected_offense_at_ms) in [(125, None), (5, Some(870))] {
+    for (interval_ms, expected_offense_at_ms) in [(125, None), (5, Some(350))] {
         let mut requests = RepairRequests::new(151, ValidatorIndex(0));
         let mut times_ms = (0..60_000).step_by(interval_ms);
         let offense_at_ms = times_ms.find(|&time_ms| {
@@ -113,5 +113,51 @@ fn only_more_than_twice_the_honest_request_rate_is_an_offense() {
             requests.record_received_request(now, peer) == Err(Offense::RequestFlood)
         });
         assert_eq!(offense_at_ms, expected_offense_at_ms);
+    }
+}
+
+/// Returns how many requests for 20 items go to their only holder in `duration_ms`.
+fn count_requests(duration_ms: u32, has_responses: bool) -> usize {
+    let (mut requests, peer) = (
+        RepairRequests::new(151, ValidatorIndex(0)),
+        ValidatorIndex(1),
+    );
+    let items = Vec::from_iter((0..20).map(|view| Item::LastVotes(VoteKind::Finalize, View(view))));
+    let mut request_count = 0;
+    for time_ms in (0..duration_ms).step_by(10) {
+        let mut clock = Clock::new(Now {
+            monotonic: (100_000 + time_ms) * MILLISECOND,
+            unix_ms: 0,
+        });
+        for item in requests.select_due_items(&mut clock, items.clone()) {
+            for peer in requests.select_sources(&mut clock, item, vec![(peer, Duration::ZERO)]) {
+                request_count += 1;
+                if has_responses {
+                    assert_eq!(requests.admit_response(peer), Ok(true));
+                }
+            }
+        }
+    }
+    request_count
+}
+
+#[test]
+fn requests_of_a_link_that_was_stalled_for_24_s_are_no_offense() {
+    let mut receiver = RepairRequests::new(151, ValidatorIndex(1));
+    for _ in 0..count_requests(24_000, false) {
+        let result = receiver.record_received_request(Duration::from_secs(124), ValidatorIndex(0));
+        assert_eq!(result, Ok(()));
+    }
+}
+
+#[test]
+fn answered_requests_use_no_quota() {
+    let request_count = count_requests(10_000, true);
+    assert!(request_count > 600, "request_count {request_count}");
+    let mut receiver = RepairRequests::new(151, ValidatorIndex(1));
+    for _ in 0..request_count {
+        let result = receiver.record_received_request(Duration::from_secs(110), ValidatorIndex(0));
+        assert_eq!(result, Ok(()));
+        receiver.record_sent_response(ValidatorIndex(0));
     }
 }
