@@ -43,7 +43,7 @@ clients, and the new one also has the [client's changes](client-dispatch.md), so
 ## Open defects
 
 - **B7 is still missed.** In the last attempt, most failed honest terms ended for `censorship`, with the earlier service rule,
-  mostly at a T above 2 s. The lateness of the batch thread is not measured, and the relay's delivery slows down as T rises.
+  mostly at a T above 2 s. The relay has since got a [service clock](latency-budget.md#a-service-clock-for-late-validators).
 - A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.
 - A new leader pipelines three full blocks at once. In one trace, that doubled the finality from 0.7 to 1.5 s.
 - One proposal that is T / 4 late ends a term, although the handover costs more than the delay. Candidate: a budget of lateness per term.

@@ -3,7 +3,7 @@
 ## Problem
 
 Under the [first service rule](service-rule.md), the tolerances for inclusion and finality added up, and sharing started
-only after a verdict. All figures are single runs of `saltmarsh-sim scenario` of 3 to 60 s, on intermediate builds of this change.
+only after a verdict. All figures are single runs of `saltmarsh-sim scenario`, in ms. Those before the service clock are of 3 to 60 s, on intermediate builds.
 
 ## Result, 151 validators, 12 s
 
@@ -47,12 +47,152 @@ so one colluder that does the same doubles the reference load. Fair shares carry
 flooders only at 27,000/s. A quota per participant would also slow payment files. The load is therefore carried, up to a ceiling: by calculation,
 20 full blocks/s with 151 validators instead of 50.
 
+## A service clock for late validators
+
+On real machines under CPU contention, most failed honest terms ended for `censorship` ([B7](adaptive-timeout.md)). The simulator's
+shared core rarely showed that, so it got scheduling delays: each step of a thread waits for a uniform random time, and the leader's
+batch thread three times as long. That factor is an assumption, not a measurement. The delays showed two causes. The lateness of batch
+threads did not raise T at all, and a raised T added only a quarter of the raise to the tolerance. By reading, a batch that arrived under
+a high T was also judged by the low one after T fell.
+
+The relay now measures all tolerances with one clock, which slows with the raise of T or with its own thread's lateness. It is local,
+so colluders that fill mempools cannot raise T through it. Advertising that lateness was rejected on paper for this reason, and because
+T ignores medians below 120 ms.
+
+`crash`, 13 validators, 5,000 transfers/s, 24 s, disturbed from second 4 to 14. Both builds have the witnesses.
+
+| Longest delay of the batch; consensus thread, ms | Highest T | Votes for `censorship`, before | After | Failed honest terms, before | After | p99, before | After |
+|---|---|---|---|---|---|---|---|
+| 50; 0 | 600 | 0 | 0 | 0 | 0 | 860 | 860 |
+| 300; 0 | 600 | 58 | 0 | 8 | 0 | 1,637 | 1,497 |
+| 100; 60 | 600 | 14 | 0 | 2 | 0 | 1,234 | 1,059 |
+| 100; 300 | 2,700 | 0 | 0 | 0 | 0 | 1,663 | 1,794 |
+| 400; 200 | 1,500 | 30 | 0 | 4 | 0 | 2,688 | 2,079 |
+| 300; 150, with 20 SDK clients | 900 | 47 | 0 | 6 | 0 | 2,211 | 1,703 |
+| 1% of a core, 10,000/s | 4,000 | 5 | 0 | 3 | 3 | 11,275 | 11,572 |
+| 1.5% throughout, 15,000/s | 4,000 | 16 | 0 | 6 | 5 | 25,401 | 25,700 |
+
+The terms that still fail end for `proposal_timeout`. In the last row, small participants' p99 rose from 6.1 to 12.9 s, which was not
+traced. In the ten cases of the test, the relay's bytes per executed transfer are 1.00 to 1.10 times those without a disturbance. The
+price is a slower verdict on a real censor: up to 3.1 s with delays of 100 and 200 ms. No real machine has run this.
+
+A first model delayed a step's messages instead of the step. They then blocked the link for the votes, which caused false
+finalization timeouts.
+
+## Traced misses
+
+| Miss | Cause | Change | Result |
+|---|---|---|---|
+| A 13 KB batch reached a majority too late for the test of padded censorship, whose workload had been weakened | Direct copies at C/5 are slower than two hops were | C/2 | The original test passes |
+| `censor-largest`, 151 validators, 20 s: 2,017 | A withheld batch still earned queueing time, so it never exceeded its budget | It earns none | 1,456 over 62 s, with faulty leaders for 93% of the time; 1,694 over 12 s. The old build was not run for 62 s. |
+| Padding turned off the witnesses | The leader controlled the test for heavy load | Witnesses at any load, within C/10 instead of C/5 | No gain for `sustained-censor` (1,274 in both) or `many-padders` (2,000; 2,360, with the clock and the row above). At 200,000/s and 13 validators, 18.5 to 20.0 blocks/s against 18.4 to 19.8, so the earlier loss of 17% is gone. Kept, because it deletes an exemption. |
+| `expired-batches`: 6.9 times the bytes of `crash` | Every holder offered and sent them | Peers' expiring batches are not offered | 1.2 times; 1.14 at 151 validators under an honest leader |
+| `demand-flood`: one batch unacknowledged | It belonged to a flooding participant, for which a client also signed | The flooders are separate participants | None at 13 or 151 validators |
+| L8 under a distant leader: 1,811 | Not the distance, but the handover that ends such a term. Every backlogged participant has a saved deficit at a new leader, and a small one's batch lost the ties for 15 blocks. | The larger deficit wins a tie | Five runs of 3 to 6 s with handovers: 1,811, 1,629, 1,462, 1,077 and 974 became 1,440, 1,553, 927, 1,156 and 924. Over 66 s at 200,000/s (7 validators): 761, with a gap of 311. |
+
+At 151 validators, 60,000 transfers/s were carried for 6 s with a p99 of 597 before these changes and 662 after them.
+
+## Thirty minutes, 13 validators, 10,000 transfers/s
+
+| Attack | p99 | Maximum | Gap | Time under faulty leaders | Unacknowledged |
+|---|---|---|---|---|---|
+| `censor` | 689 | 1,649 | 443 | 1% | 0 |
+| `consecutive-failures` | 849 | 2,658 | 2,237 | 1% | 0 |
+| `censor-largest` | 673 | 2,237 | 460 | 46% | 0 |
+| `sustained-censor` | 1,102 | 2,753 | 445 | 44% | 0 |
+| `slow-censor` | 1,167 | 3,336 | 722 | 30% | 0 |
+| `many-padders` | **2,196** | | 445 | 44% | **12** |
+
+No honest term failed.
+
+## Every scenario, 151 validators
+
+`--duration-s 12 --onset-s 2 --faulty-leader`, seed 0. No honest term failed, and every batch was acknowledged. With this seed, the next
+two or three leaders are often faulty too, and that one run of failures sets the p99 of 12 s. The last column is the bytes per executed cost, relative
+to `crash`. When the attacker takes over a term, its first block can omit due batches, which ends that term even in attacks that do not censor.
+
+| Scenario | p99 | Maximum | Gap | Failed faulty terms | KB/s | Ratio |
+|---|---|---|---|---|---|---|
+| `none` | 698 | 711 | 448 | 0 | 1,089 | 1.14 |
+| `crash` | 838 | 1,016 | 740 | 1 | 938 | 1.00 |
+| `silent-leader` | 2,422 | 2,673 | 2,119 | 3 | 1,106 | 1.18 |
+| `next-leaders` | 1,187 | 1,332 | 997 | 1 | 1,073 | 1.13 |
+| `paused-next-leaders` | 1,141 | 1,274 | 763 | 1 | 1,395 | 1.47 |
+| `slow-leader` | 699 | 729 | 549 | 0 | 1,336 | 1.42 |
+| `slow-finality` | 1,026 | 1,094 | 827 | 0 | 1,572 | 1.68 |
+| `starve-minority` | 846 | 973 | 714 | 0 | 1,547 | 1.65 |
+| `withhold-votes` | 972 | 1,172 | 762 | 1 | 1,559 | 1.66 |
+| `withhold-shards` | 1,085 | 1,274 | 900 | 1 | 1,760 | 1.88 |
+| `nullify` | 825 | 972 | 709 | 1 | 1,557 | 1.66 |
+| `false-status` | 830 | 953 | 716 | 0 | 1,521 | 1.62 |
+| `censor` | 2,172 | 2,467 | 444 | 3 | 1,372 | 1.46 |
+| `censor-participants` | 1,887 | 2,595 | 444 | 3 | 1,244 | 1.33 |
+| `censor-undemanded` | 1,450 | 2,507 | 444 | 3 | 1,306 | 1.62 |
+| `delay-batches` | 1,226 | 1,320 | 444 | 3 | 1,355 | 1.44 |
+| `false-complaints` | 859 | 1,016 | 759 | 1 | 3,253 | 1.41 |
+| `max-delay` | 844 | 1,010 | 761 | 1 | 1,535 | 1.64 |
+| `oversized-block`, 6 s | 716 | 762 | 483 | 0 | 7,190 | 1.65 |
+| `equivocate` | 1,148 | 1,404 | 1,072 | 3 | 1,647 | 1.76 |
+| `invalid-block` | 749 | 850 | 466 | 3 | 1,136 | 1.21 |
+| `false-commitments` | 1,604 | 1,797 | 849 | 2 | 1,247 | 1.33 |
+| `junk` | 1,759 | 2,006 | 1,598 | 2 | 1,158 | 1.23 |
+| `request-flood` | 1,066 | 1,176 | 1,081 | 3 | 1,881 | 2.01 |
+| `empty-term` | 4,117 | 4,481 | 1,332 | 1 | 1,492 | 1.59 |
+| `late-failure` | 5,411 | 5,923 | 4,293 | 4 | 1,453 | 1.55 |
+| `consecutive-failures` | 3,942 | 4,297 | 2,943 | 3 | 1,563 | 1.67 |
+| `starve-voters` | 834 | 972 | 753 | 1 | 1,592 | 1.70 |
+| `flood-blocks`, 6 s | 1,102 | 1,730 | 1,014 | 0 | 5,092 | 1.21 |
+| `hide-notarization` | 825 | 972 | 709 | 1 | 1,557 | 1.66 |
+| `adaptive` | 3,050 | 3,387 | 2,586 | 3 | 1,550 | 1.65 |
+| `deep-censor` | 1,467 | 1,624 | 755 | 3 | 2,101 | 2.24 |
+| `padded-censor` | 1,787 | 2,633 | 444 | 4 | 2,177 | 1.38 |
+| `sustained-censor` | 1,282 | 2,506 | 444 | 0 | 2,273 | 1.23 |
+| `many-padders` | 1,307 | 9,978 | 444 | 0 | 2,390 | 1.37 |
+| `raise-alert` | 679 | 716 | 444 | 0 | 1,293 | 1.38 |
+| `split-handover` | 1,437 | 1,580 | 1,438 | 2 | 1,577 | 1.68 |
+| `long-censor` | 2,623 | 3,419 | 698 | 4 | 2,386 | 1.66 |
+| `unpaced-blocks`, 6 s | 716 | 716 | 444 | 0 | 4,903 | 1.22 |
+| `false-clocks` | 679 | 716 | 444 | 0 | 1,295 | 1.38 |
+| `stale-votes` | 679 | 716 | 444 | 0 | 1,292 | 1.38 |
+| `large-complaints` | 2,922 | 3,366 | 2,208 | 3 | 1,920 | 1.48 |
+| `demand-flood`, 6 s | 717 | 717 | 444 | 0 | 1,117 | 1.19 |
+| `future-batches` | 679 | 716 | 444 | 0 | 1,294 | 1.38 |
+| `expired-batches` | 679 | 716 | 444 | 0 | 1,293 | 1.38 |
+| `cheapest-batches` | 1,356 | 2,805 | 444 | 4 | 1,539 | 1.08 |
+| `early-lottery` | 679 | 716 | 444 | 0 | 1,342 | 1.43 |
+| `slow-censor` | 1,184 | 2,935 | 698 | 0 | 1,605 | 1.85 |
+| `late-votes-censor` | 1,251 | 2,378 | 868 | 2 | 1,372 | 1.58 |
+| `censor-largest` | 1,694 | 1,718 | 444 | 0 | 1,406 | 1.50 |
+| `overdrawn-shares` | 679 | 716 | 444 | 0 | 1,294 | 1.38 |
+
+The attacks on honest leaders need one, so they also ran without `--faulty-leader`. No term failed.
+
+| Scenario | p99 | Maximum | Gap | KB/s |
+|---|---|---|---|---|
+| `nullify` | 863 | 1,013 | 759 | 1,365 |
+| `false-complaints` | 883 | 1,036 | 782 | 2,926 |
+| `large-batches` | 905 | 1,055 | 806 | 6,979 |
+| `demand-flood`, 4 s, seed 1 | 629 | 680 | 440 | 4,711 |
+| `future-batches` | 699 | 716 | 444 | 1,078 |
+| `expired-batches` | 697 | 716 | 444 | 1,069 |
+| `overdrawn-shares` | 696 | 716 | 444 | 2,686 |
+
 ## Open defects
 
-- `censor-largest`: p99 1,992 at 151 validators over 20 s. No run of 30 minutes was made.
-- `sustained-censor` with ten padders, 31 validators: p99 up to 2,539, maximum 28 s. Not traced. The simulated clients also sign as the colluding
-  participants, which may explain the maximum, and the unacknowledged batches of `demand-flood`.
-- The ceiling, and 60,000 transfers/s under it, were not run with 151 validators. No test bounds the bytes of each attack.
-- At 13 validators and 500 transfers/s, `expired-batches` costs 6.9 and `request-flood` 3.1 times the bytes of `crash`, with no added load.
-- Small participants' p99 is 1.7 to 2.0 s in 3 s of deep overload that begins under a distant leader, and 0.6 to 0.9 s under a near one.
+- **`many-padders` breaks B4.** The longest waits are those of the largest honest participant, not of the padders. Rule 2 credits each
+  padder with as much as that participant was served, so eleven times its 109 KB/s and the others' load exceed 1.25 MB/s. The leader is then
+  never behind, and can omit single batches of it for the whole term, in which they expire. Its test passes only because 500 transfers/s are
+  below any fair share. Two changes were considered and not built:
+  - Crediting only a participant's older batches would end the starvation. An honest leader would have to select, defer and evict by batch ID,
+    or colluders could frame it. The participant would still get less than its rate.
+  - An expected rate that follows recent leaders' throughput, as in Aardvark, would raise the share. Colluders can pad only in faulty terms.
+- **B5 is missed in 22 of these 51 runs,** even per executed transfer, by up to 2.24 (`deep-censor`) and 2.01 (`request-flood`). `crash` is a low
+  baseline, 14% below `none`, and the faulty leaders propose up to 3 blocks/s. For `deep-censor` and `slow-censor`, most additional bytes are
+  votes and their shards, not the relay's. For `request-flood` at 13 validators, they are shards, signatures and catch-up responses.
+- **Runs of faulty leaders** exceed a p99 of 1,500 in short runs. The tests depend on their leader schedules. With thirty more participants
+  in the genesis, `silent-leader` had 1,646 over 120 s, `consecutive-failures` 1,561 and a gap of 4,110 where 4,000 are allowed, `oversized-block`
+  sent 10.8 MB/s, and the SDK needed 2.13 requests per batch under `drop`. The tests kept their genesis, except `demand-flood`'s.
+- L8 is missed for about a second around each handover. No long run with single transfers finished.
+- A new leader requests a backlogged batch from its witnesses too: six copies in one trace.
+- No run of 30 minutes has 151 validators.
 - Witnesses cost each validator about 20 received messages per second, as the sample did.
