@@ -76,15 +76,15 @@ Both sync changes rested on a wrong guess. A trace of the accounts showed that 3
 real catch-up, paid by their credit. The flood got 2.2 MB, all from the shared rate. Both are the bounds of
 [the serving budget](serving-budget.md), and a server cannot lower the first without slowing an honest validator that is as far behind.
 
-The receiver's request quota was left alone. A shorter one would suspend flooders sooner, but also an honest peer behind a stalled link.
+A shorter request quota needed [a change of the sender](repair-requests.md#the-onset-of-request_flood).
 
 ## Open defects
 
 - `byte_flood` misses B2 whenever a leader fails during it. A new leader receives up to 5 MB of bursts, the receive buffers and
   4.9 MB/s, beside the backlog. Two thirds of that rate are the relay's equal shares of 10 MB/s, so the relay's contract has to shrink first.
-- With 151 validators the minimum buffers of faulty peers total 7.4 MB, against 2.9 MB with 61. That was not measured.
+- With 151 validators the minimum buffers of faulty peers total 7.4 MB, against 2.9 MB with 61. That size ran only on real machines, whose
+  links have no fixed limit: with a faulty first leader, 762726b had a p99 of 1,497 over 60 s and a gap of 1,805.
 - False offers earn grants at the leader, within the relay's 5 MB/s. A faulty peer that is asked for bulk data can send 16 MiB per request.
   No benchmark behavior does either, or pulses its flood.
 - Small buffers were measured on loopback and the emulator only. A network card that charges more memory per packet yields smaller windows.
 - The shares are constants, and do not follow `max_payload_bytes_per_s`.
-- The long onset of `request_flood` and `junk_signatures` on real machines was not reproduced.
