@@ -89,3 +89,7 @@ the machine. One run of each kind collapsed with 400 to 700 runnable threads and
 
 The medians without the collapsed runs differ by 7.7 ms of CPU for each of 122 blocks, which is 0.9 ms per archived block. Each validator
 decodes and encodes the window to derive its catalog, even if another has uploaded the objects.
+
+That build had neither LTO nor a single codegen unit, which made the batch verifier four times slower and helped to saturate the machine. Three
+further pairs with the release profile, on a quieter machine, are in `docs/performance.md`. None collapsed. Their median p99 is 563 ms with the
+archive and 542 without, and archiving a full block takes about 0.5 ms of CPU.

@@ -43,6 +43,10 @@ The same history on eight pinned cores at real-time priority, in three runs each
 Three quarters of the profile are in the library. It meets the goal and is independent, so it stays the default, and
 `--batch-verifier` selects the other. That audit keeps only three cores busy; the sequential replay is probably its limit.
 
+A later check on 800,000 transfers and eight pinned cores, with start-up, gave 338,000, 300,000 and 349,000/s, and 365,000 to 415,000/s with
+`--batch-verifier`. Beside other work, and built incrementally without LTO, both gave only 157,000 to 250,000/s. That build does not inline the
+constant functions of the NTT, so the batch verifier took 28 µs instead of 7.
+
 ## Incremental audits
 
 The saved result is a snapshot, the transition chain and a pin. It is taken at the last certified

@@ -114,3 +114,14 @@ now stores the end of the gap, which is compared with the height of the first at
 
 In version 2 no count checks the record, and another participant's record under this one's name paid a
 reference twice. The root now names its network and signer.
+
+## A last comparison
+
+Three alternating pairs of 5 or 6 s at 50 ms, each on a new network, with about 20 other runnable threads and builds without LTO:
+
+| p99, ms | With the outbox | Without |
+|---|---|---|
+| Rust, 50,000/s | 78.1, 71.4, 70.7 | 64.1, 73.6, 62.4 |
+| Python, 10,000/s | 71.5, 69.2, 67.0 | 64.9, 63.5, 62.7 |
+
+The test with 200 kills passed again, with 66,531 rejected duplicates in 111 s.
