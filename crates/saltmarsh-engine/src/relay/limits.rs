@@ -1,15 +1,11 @@
-//! Every rate and window of the relay, derived from the timeout T and the capacity C, which is
+//! The rates and windows of delivery, derived from the timeout T and the capacity C, which is
 //! `max_payload_bytes_per_s`. The comments give the values for T = 600 ms, C = 10 MB/s and n = 151.
 
 use std::time::Duration;
 
-use saltmarsh_ledger::COST_PER_TRANSFER;
-use saltmarsh_types::{MAX_TRANSFERS, RateLimit, ValidatorSet};
+use saltmarsh_types::{RateLimit, ValidatorSet};
 
 use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
-
-/// With a third of the candidates honest, all witnesses of a batch are faulty with a probability of 0.4%.
-const MAX_WITNESS_COUNT: u64 = 12;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct RelayLimits {
@@ -17,9 +13,9 @@ pub(super) struct RelayLimits {
     pub timeout: Duration,
     /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
     pub base_timeout: Duration,
-    block_interval: Duration,
-    capacity: u64,
-    validator_count: u64,
+    pub block_interval: Duration,
+    pub capacity: u64,
+    pub validator_count: u64,
 }
 
 impl RelayLimits {
@@ -35,44 +31,9 @@ impl RelayLimits {
         }
     }
 
-    pub fn excess_timeout(self) -> Duration {
-        self.timeout - self.base_timeout
-    }
-
-    /// The time in which the effect of a late step falls by a factor of e: 2.4 s.
-    pub fn lateness_lifetime(self) -> Duration {
-        self.retention() / 2
-    }
-
     /// The time between offers: 100 ms.
     pub fn offer_interval(self) -> Duration {
         self.base_timeout / 6
-    }
-
-    /// The least time between two messages to witnesses: 50 ms.
-    pub fn sharing_interval(self) -> Duration {
-        self.base_timeout / 12
-    }
-
-    /// The time that a leader has to take a batch and build a block: 150 ms.
-    pub fn processing_time(self) -> Duration {
-        self.base_timeout / 4
-    }
-
-    /// The time that it has to send the shards of a block: 68 ms for 170 KB, and at most 75 ms.
-    pub fn get_sending_time(self, payload_bytes: usize) -> Duration {
-        let duration = RateLimit::new(self.capacity / 4, 0).get_duration(payload_bytes);
-        duration.min(self.base_timeout / 8)
-    }
-
-    /// A leader gains no more by answering probes late: 200 ms.
-    pub fn max_round_trip(self) -> Duration {
-        self.base_timeout / 3
-    }
-
-    /// How far a leader may fall behind [`Self::service_rate`], as it waits for its window: 300 ms.
-    pub fn max_service_lag(self) -> Duration {
-        self.base_timeout / 2
     }
 
     /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
@@ -80,30 +41,8 @@ impl RelayLimits {
         self.base_timeout * 8
     }
 
-    /// The time from a batch's arrival to its finality: 1.2 s. Beyond the interval and four hops, it covers
-    /// either one voter's pause of 400 ms or the leader's request for the batch.
-    pub fn latency_budget(self) -> Duration {
-        self.get_extended_budget(Duration::ZERO)
-    }
-
-    /// The same for a batch that a fair leader has to queue for `queueing_time`. Such a leader does not wait
-    /// for the interval.
-    pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
-        self.base_timeout * 4 / 3
-            + self
-                .block_interval
-                .max(self.base_timeout / 3 + queueing_time)
-    }
-
-    /// The cost per second that a leader with a backlog must serve: 1.25 MB/s.
-    pub fn service_rate(self) -> RateLimit {
-        let block_cost = (MAX_TRANSFERS * COST_PER_TRANSFER) as f64;
-        let window_rate = block_cost / (self.base_timeout / 3).as_secs_f64();
-        RateLimit::new((self.capacity / 8).min(window_rate as u64), 0)
-    }
-
     /// The burst does not grow with T, because a slow network must not send more.
-    fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
+    pub fn build_limit(self, bytes_per_s: u64, burst_timeouts: f64) -> RateLimit {
         RateLimit::with_burst_duration(bytes_per_s, self.base_timeout.mul_f64(burst_timeouts))
     }
 
@@ -168,29 +107,8 @@ impl RelayLimits {
         RateLimit::new(share.per_second, share.burst + 2 * MESSAGE_BYTES as u64)
     }
 
-    /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.
-    pub fn witness_count(self) -> usize {
-        let count = MAX_WITNESS_COUNT.min(self.validator_count.isqrt() + 2);
-        count.min(self.validator_count.div_ceil(3)) as usize
-    }
-
-    /// The own batches that get witnesses: 83 KB/s, whose copies take C / 10.
-    pub fn witnessed_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 10 / self.witness_count() as u64, 1.0)
-    }
-
     /// The chain's payload above which the load is heavy: 1 MB/s.
     pub fn heavy_load(self) -> RateLimit {
         self.build_limit(self.capacity / 10, 1.0)
-    }
-
-    /// The size up to which several withheld batches share a broadcast: 4 KB.
-    pub fn broadcast_size_bytes(self) -> usize {
-        self.equal_share().burst as usize / 10
-    }
-
-    /// The copies of a broadcast batch: 5 MB/s.
-    pub fn broadcast_bytes(self) -> RateLimit {
-        self.build_limit(self.capacity / 2, 0.02)
     }
 }
