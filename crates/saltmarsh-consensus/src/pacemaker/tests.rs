@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use saltmarsh_types::View;
+use saltmarsh_types::testing::{TestConfig, TestNetwork};
 
 use super::Pacemaker;
-use crate::testing::{build_validators, get_view};
+use crate::testing::{MILLISECOND, build_validators, get_view};
 
 fn build_pacemaker(validator_count: u32) -> Pacemaker {
     Pacemaker::new(
@@ -44,4 +45,32 @@ fn later_arrival_of_a_lower_view_does_not_restart_the_finalization_timer() {
         pacemaker.get_finalization_start(View(0)),
         Some(Duration::from_millis(100))
     );
+}
+
+#[test]
+fn rare_pauses_of_a_leader_are_tolerated_up_to_the_idle_interval() {
+    let mut config = TestConfig::default();
+    config.parameters.block_interval_ms = 50;
+    let validators = TestNetwork::new(&config).validators().clone();
+    let mut pacemaker = Pacemaker::new(&validators, View(0), get_view(1, 0), Duration::ZERO);
+    // Each row has a view, its arrival, the interval after it, and the expected timeout of its child.
+    for (view, arrived_at_ms, interval_ms, expected_ms) in [
+        (get_view(1, 0), 0, 400, 550),
+        (get_view(1, 1), 400, 50, 550),
+        (get_view(1, 2), 600, 50, 550),
+        (get_view(1, 3), 1000, 50, 350),
+        (get_view(1, 4), 1350, 50, 204),
+        (get_view(2, 0), 1950, 50, 210),
+        (get_view(3, 0), 60_000, 50, 550),
+    ] {
+        let now = arrived_at_ms * MILLISECOND;
+        pacemaker.record_arrival(view, now);
+        pacemaker.record_completion(now, view, interval_ms * MILLISECOND);
+        pacemaker.enter_view(now, view.next(), view);
+        let timeout = pacemaker.get_proposal_deadline().unwrap() - now;
+        assert!(
+            timeout.abs_diff(expected_ms * MILLISECOND) < MILLISECOND,
+            "{view:?} has a timeout of {timeout:?}"
+        );
+    }
 }
