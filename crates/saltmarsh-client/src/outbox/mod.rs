@@ -10,6 +10,7 @@
 mod database;
 mod follower;
 mod history;
+mod index;
 mod migration;
 mod payment;
 mod pending;

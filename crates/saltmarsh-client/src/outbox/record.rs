@@ -1,21 +1,24 @@
 //! The payment record: a cache of one signer's final payments, by reference.
 //!
 //! The absence of a reference permits a payment, so every read verifies itself. One row, the root,
-//! holds the [`Progress`] and the checksum of each bucket of a hash index. A file that mixes pages of
+//! holds the [`Progress`] and the description of the [`Index`]. A file that mixes pages of
 //! different times, as the backup of a running process can, fails a checksum and is discarded.
+
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
 
-use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
+use rusqlite::{Connection, TransactionBehavior, params};
 use saltmarsh_api::Cursor;
 use saltmarsh_crypto::{generate_seed, hash_parts};
-use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
     Decode, DecodeError, Encode, Guard, Height, NetworkId, ParticipantId, Reader, Reference,
     impl_struct_codec,
 };
 
 use super::database::{Database, DatabaseError};
+use super::index::{Entry, FINGERPRINT_BITS, FilterCache, Index};
 use super::{OutboxError, PaymentReceipt};
 use crate::TransferReceipt;
 
@@ -24,12 +27,7 @@ const SCHEMA: &str = "
     PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS root (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS payments (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
-    CREATE TABLE IF NOT EXISTS buckets (id INTEGER PRIMARY KEY, data BLOB) STRICT;";
-/// The number of buckets doubles when their mean length would exceed this.
-const MAX_MEAN_BUCKET_ENTRIES: u64 = 128;
-const FINGERPRINT_BYTES: usize = 7;
-/// A bucket's entry is a reference's fingerprint, then the ID of a row of `payments`.
-const ENTRY_BYTES: usize = 12;
+    CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;";
 
 type Result<T, E = DatabaseError> = std::result::Result<T, E>;
 
@@ -91,8 +89,7 @@ pub(super) type Owner = (NetworkId, ParticipantId);
 pub(super) struct Record {
     database: Database,
     owner: Owner,
-    /// The last root that was read, with its checksum.
-    cached_root: Option<(u32, Root)>,
+    filters: FilterCache,
 }
 
 impl Record {
@@ -100,7 +97,7 @@ impl Record {
         Self {
             database: Database::new(path, SCHEMA),
             owner,
-            cached_root: None,
+            filters: FilterCache::default(),
         }
     }
 
@@ -109,16 +106,18 @@ impl Record {
         &mut self,
         references: &[Reference],
     ) -> Result<(Vec<Option<PaymentReceipt>>, Progress), OutboxError> {
-        self.run_transaction(TransactionBehavior::Deferred, |connection, root| {
-            let results = references.iter().map(|reference| {
-                let fingerprint = root.compute_fingerprint(reference);
-                let bucket = root.read_bucket(connection, root.get_bucket_index(fingerprint))?;
-                let mut results = root.read_payments(connection, &bucket, fingerprint)?;
-                results.retain(|result| result.payment.reference == *reference);
-                Ok(PaymentReceipt::select_result(results))
-            });
-            Ok((results.collect::<Result<_>>()?, root.progress))
-        })
+        self.run_transaction(
+            TransactionBehavior::Deferred,
+            |connection, root, filters| {
+                let results = references.iter().map(|reference| {
+                    let fingerprint = root.compute_fingerprint(reference);
+                    let mut results = root.read_payments(connection, filters, fingerprint)?;
+                    results.retain(|result| result.payment.reference == *reference);
+                    Ok(PaymentReceipt::select_result(results))
+                });
+                Ok((results.collect::<Result<_>>()?, root.progress))
+            },
+        )
     }
 
     /// Adds those of `payments` that the record lacks, and edits the progress, atomically.
@@ -127,29 +126,28 @@ impl Record {
         payments: &[PaymentReceipt],
         edit_progress: impl Fn(&mut Progress),
     ) -> Result<(), OutboxError> {
-        let result = self.run_transaction(TransactionBehavior::Immediate, |connection, root| {
-            root.insert_payments(connection, payments)?;
-            edit_progress(&mut root.progress);
-            write_row(connection, "REPLACE INTO root VALUES (?1, ?2, ?3)", 0, root)
-        });
-        self.cached_root = None;
-        result
+        self.run_transaction(
+            TransactionBehavior::Immediate,
+            |connection, root, filters| {
+                root.insert_payments(connection, filters, payments)?;
+                edit_progress(&mut root.progress);
+                write_row(connection, "REPLACE INTO root VALUES (?1, ?2, ?3)", 0, root)
+            },
+        )
     }
 
     /// Starts again with an empty record if the file is corrupt or has another owner.
     fn run_transaction<T>(
         &mut self,
         behavior: TransactionBehavior,
-        run_queries: impl Fn(&Connection, &mut Root) -> Result<T>,
+        run_queries: impl Fn(&Connection, &mut Root, &mut FilterCache) -> Result<T>,
     ) -> Result<T, OutboxError> {
         let mut run_attempt = |database: &mut Database| {
             database.run_transaction(behavior, |connection| {
                 let mut statement = connection.prepare_cached("SELECT checksum FROM root")?;
-                let checksum = statement.query_row([], |row| row.get(0)).optional()?;
-                let mut root = match (checksum, self.cached_root.take()) {
-                    (None, _) => Root::generate(self.owner),
-                    (Some(checksum), Some((cached, root))) if checksum == cached => root,
-                    _ => read_row(
+                let mut root = match statement.exists([])? {
+                    false => Root::generate(self.owner),
+                    true => read_row(
                         connection,
                         "SELECT checksum, data FROM root WHERE id = ?1",
                         0,
@@ -160,9 +158,8 @@ impl Record {
                         DecodeError::invalid("owner", "it is another network or signer").into(),
                     );
                 }
-                let value = run_queries(connection, &mut root)?;
-                self.cached_root = checksum.zip(Some(root));
-                Ok(value)
+                self.filters.retain_runs(&root.index);
+                run_queries(connection, &mut root, &mut self.filters)
             })
         };
         let database = &mut self.database;
@@ -182,8 +179,7 @@ struct Root {
     salt: [u8; 32],
     payment_count: u64,
     progress: Progress,
-    /// Its length is a power of two.
-    bucket_checksums: Vec<u32>,
+    index: Index,
 }
 
 impl Encode for Root {
@@ -193,7 +189,7 @@ impl Encode for Root {
         self.salt.encode(output);
         self.payment_count.encode(output);
         self.progress.encode(output);
-        write_list(output, &self.bucket_checksums);
+        self.index.encode(output);
     }
 }
 
@@ -204,7 +200,7 @@ impl Decode for Root {
             salt: reader.read()?,
             payment_count: reader.read()?,
             progress: reader.read()?,
-            bucket_checksums: reader.read_list("bucket count", u32::MAX as usize)?,
+            index: reader.read()?,
         })
     }
 }
@@ -216,46 +212,26 @@ impl Root {
             salt: generate_seed(),
             payment_count: 0,
             progress: Progress::default(),
-            bucket_checksums: vec![crc32fast::hash(&[])],
+            index: Index::default(),
         }
     }
 
     fn compute_fingerprint(&self, reference: &Reference) -> u64 {
-        decode_integer(&hash_parts(&[&self.salt, reference.0.as_bytes()]).0[..FINGERPRINT_BYTES])
+        let digest = hash_parts(&[&self.salt, reference.0.as_bytes()]);
+        u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])) % (1 << FINGERPRINT_BITS)
     }
 
-    fn get_bucket_index(&self, fingerprint: u64) -> usize {
-        fingerprint as usize & (self.bucket_checksums.len() - 1)
-    }
-
-    fn read_bucket(&self, connection: &Connection, index: usize) -> Result<Vec<u8>> {
-        let mut statement = connection.prepare_cached("SELECT data FROM buckets WHERE id = ?1")?;
-        let bucket = statement
-            .query_row([index as i64], |row| row.get(0))
-            .optional()?;
-        verify_checksum(bucket.unwrap_or_default(), self.bucket_checksums[index])
-    }
-
-    fn write_bucket(&mut self, connection: &Connection, index: usize, bucket: &[u8]) -> Result<()> {
-        self.bucket_checksums[index] = crc32fast::hash(bucket);
-        let mut statement = connection.prepare_cached("REPLACE INTO buckets VALUES (?1, ?2)")?;
-        statement.execute(params![index as i64, bucket])?;
-        Ok(())
-    }
-
-    /// Returns the payments in `bucket` that have `fingerprint`.
+    /// Returns the payments that have `fingerprint`.
     fn read_payments(
         &self,
         connection: &Connection,
-        bucket: &[u8],
+        filters: &mut FilterCache,
         fingerprint: u64,
     ) -> Result<Vec<PaymentReceipt>> {
-        let entries = bucket.as_chunks().0.iter();
-        let matches = entries.filter(|entry| get_fingerprint(entry) == fingerprint);
-        let payments = matches.map(|entry| {
+        let entries = self.index.find_entries(connection, filters, fingerprint)?;
+        let payments = entries.into_iter().map(|entry| {
             let sql = "SELECT checksum, data FROM payments WHERE id = ?1";
-            let row: PaymentReceipt =
-                read_row(connection, sql, decode_integer(&entry[FINGERPRINT_BYTES..]))?;
+            let row: PaymentReceipt = read_row(connection, sql, entry.payment_id)?;
             if self.compute_fingerprint(&row.payment.reference) != fingerprint {
                 return Err(DecodeError::invalid("payment", "it differs from the index").into());
             }
@@ -264,26 +240,23 @@ impl Root {
         payments.collect()
     }
 
-    /// Writes each affected bucket once, in the order of the file.
     fn insert_payments(
         &mut self,
         connection: &Connection,
+        filters: &mut FilterCache,
         payments: &[PaymentReceipt],
     ) -> Result<()> {
-        let total_count = self.payment_count + payments.len() as u64;
-        while total_count > self.bucket_checksums.len() as u64 * MAX_MEAN_BUCKET_ENTRIES {
-            self.split_buckets(connection)?;
-        }
         let mut insertions = Vec::from_iter(payments.iter().map(|payment| {
-            let fingerprint = self.compute_fingerprint(&payment.payment.reference);
-            (self.get_bucket_index(fingerprint), fingerprint, payment)
+            (
+                self.compute_fingerprint(&payment.payment.reference),
+                payment,
+            )
         }));
-        insertions.sort_unstable_by_key(|&(index, ..)| index);
+        insertions.sort_by_key(|&(fingerprint, _)| fingerprint);
+        let mut entries = Vec::with_capacity(payments.len());
         for group in insertions.chunk_by(|left, right| left.0 == right.0) {
-            let (index, ..) = group[0];
-            let mut bucket = self.read_bucket(connection, index)?;
-            for &(_, fingerprint, payment) in group {
-                let stored = self.read_payments(connection, &bucket, fingerprint)?;
+            let mut stored = self.read_payments(connection, filters, group[0].0)?;
+            for &(fingerprint, payment) in group {
                 if stored
                     .iter()
                     .any(|row| (row.payment, row.receipt) == (payment.payment, payment.receipt))
@@ -292,54 +265,26 @@ impl Root {
                 }
                 let sql = "REPLACE INTO payments VALUES (?1, ?2, ?3)";
                 write_row(connection, sql, self.payment_count, payment)?;
-                bucket.extend(&fingerprint.to_le_bytes()[..FINGERPRINT_BYTES]);
-                bucket.extend(&self.payment_count.to_le_bytes()[..ENTRY_BYTES - FINGERPRINT_BYTES]);
+                stored.push(*payment);
+                entries.push(Entry {
+                    fingerprint,
+                    payment_id: self.payment_count,
+                });
                 self.payment_count += 1;
             }
-            self.write_bucket(connection, index, &bucket)?;
         }
-        Ok(())
+        self.index.insert_entries(connection, entries)
     }
-
-    fn split_buckets(&mut self, connection: &Connection) -> Result<()> {
-        let old_count = self.bucket_checksums.len();
-        self.bucket_checksums.resize(2 * old_count, 0);
-        for index in 0..old_count {
-            let bucket = self.read_bucket(connection, index)?;
-            let entries = bucket.as_chunks().0.iter().copied();
-            let (retained, moved): (Vec<_>, Vec<_>) =
-                entries.partition(|entry| self.get_bucket_index(get_fingerprint(entry)) == index);
-            self.write_bucket(connection, index, retained.as_flattened())?;
-            self.write_bucket(connection, index + old_count, moved.as_flattened())?;
-        }
-        Ok(())
-    }
-}
-
-#[inline]
-fn get_fingerprint(entry: &[u8; ENTRY_BYTES]) -> u64 {
-    decode_integer(&entry[..FINGERPRINT_BYTES])
-}
-
-/// Decodes at most 8 little-endian `bytes`.
-#[inline]
-fn decode_integer(bytes: &[u8]) -> u64 {
-    let mut padded = [0; 8];
-    padded[..bytes.len()].copy_from_slice(bytes);
-    u64::from_le_bytes(padded)
-}
-
-fn verify_checksum(data: Vec<u8>, expected: u32) -> Result<Vec<u8>> {
-    if crc32fast::hash(&data) != expected {
-        return Err(DecodeError::invalid("checksum", "it differs from that of the data").into());
-    }
-    Ok(data)
 }
 
 fn read_row<T: Decode>(connection: &Connection, sql: &str, id: u64) -> Result<T> {
     let mut statement = connection.prepare_cached(sql)?;
-    let (checksum, data) = statement.query_row([id.cast_signed()], |row| row.try_into())?;
-    Ok(T::from_bytes(verify_checksum(data, checksum)?)?)
+    let (checksum, data): (u32, Vec<u8>) =
+        statement.query_row([id.cast_signed()], |row| row.try_into())?;
+    if crc32fast::hash(&data) != checksum {
+        return Err(DecodeError::invalid("checksum", "it differs from that of the data").into());
+    }
+    Ok(T::from_bytes(data)?)
 }
 
 fn write_row(connection: &Connection, sql: &str, id: u64, value: &impl Encode) -> Result<()> {
