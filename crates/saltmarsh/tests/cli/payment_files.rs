@@ -29,7 +29,7 @@ fn write_payments(network: &Network, row_count: usize) {
 fn spawn_run(network: &Network) -> Child {
     build_command(network.directory.path(), COMMAND)
         .stdout(Stdio::null())
-        .stderr(Stdio::null())
+        .stderr(Stdio::piped())
         .spawn()
         .unwrap()
 }
@@ -56,10 +56,9 @@ fn pays_each_row_once_through_repeated_kills_of_concurrent_runs() {
                 || runs.iter_mut().all(|run| run.try_wait().unwrap().is_some())
         });
         std::thread::sleep(Duration::from_millis(random.random_range(0..30)));
-        for mut run in runs {
-            run.kill().unwrap();
-            run.wait().unwrap();
-        }
+        runs.iter_mut().for_each(|run| run.kill().unwrap());
+        let outputs = runs.map(|run| run.wait_with_output().unwrap());
+        println!("round {round}: {outputs:?}");
         let results = fs::read_to_string(network.get_path(RESULTS)).unwrap();
         unresolved_run_count += usize::from(results.contains(",unknown,"));
         if round % 3 == 0 {
