@@ -35,10 +35,29 @@ On four validators at 50 blocks/s with MinIO, eight proofs and status queries of
 A catalog that is built before backfill has the header of 1,025 blocks earlier estimates the span, and a window that was archived in
 parts has one catalog per part. Either can cost another request, but not an answer.
 
-## The remaining growth
+## A flat local disk
 
-Headers (317 bytes), the history index (72) and finalizations (68) stay on the disk. Moving them was rejected on paper: finding the first
-height of a batch's validity, its header and its history path would each become a request, which breaks the limit of three.
+The first version kept headers (317 bytes per block), the history index (72), finalizations (68) and catalogs: about 480 bytes per block. Moving them was
+rejected on paper, because finding the first height of a batch's validity, its header and its history path would each become a request. That was wrong: all three
+come from the same window, so they fit in the object that has its fingerprints. The count had also missed the leader states (44 and their overflow) and the
+locations of pruned blocks (60). Only the chosen column was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Headers, offsets and fingerprints | One object per window, read whole. It costs 0.8 MB per cold read, and 17 MB with single transfers. | Three objects, or ranges of one: more requests, or local offsets |
+| Time to height | The last timestamp of each window; a batch search rounds outwards to windows | A binary search over archived headers: two more requests |
+| Outliers | Local, and searched first, because after two windows' metadata an outlier's metadata and block would make four requests | Copies in the metadata of the ID's window: a window could then not be derived from its own blocks |
+| Freeing headers | Holes in the existing slot files, so the formats of 0.1.0 and 0.2.0 need no migration | A file per window |
+| Freeing long leader states | An overflow file per 65,536 heights | Holes: after a repair, headers of different windows can share an entry |
+| Which windows are pruned | Those with an intact slot. A backup copies that file after the headers, so it never has a hole without a slot. | A range in the commit, which a backup copies first |
+| Index pages | Each is stored with its Merkle path | Local page hashes: 32 bytes per 64 KiB, and a file per window. Archived hashes: another request. |
+
+A store on ext4 with a batch in every 16th block had 2,355,200 allocated bytes at height 131,072, and 2,371,584 at 262,144. The formats give 212 bytes per window.
+
+A lost slot first converged slowly: each repaired header revealed only its two neighbors as missing. The first failed read now checks the whole window.
+
+Open: a validator with a new disk still reads the whole archive once to rebuild its catalogs. Pruning follows the segments, so it stops at the last payment.
+An incremental backup restores the pruned headers from the previous one each time.
 
 ## What went wrong
 

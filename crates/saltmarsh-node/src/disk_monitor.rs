@@ -2,6 +2,7 @@
 //! that blocks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -188,6 +189,10 @@ impl File for MonitoredFile {
 
     fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
         self.track_operation("write", || self.inner.write_uncached(offset, parts))
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> Result<()> {
+        self.track_operation("write", || self.inner.punch_hole(offsets))
     }
 
     fn sync(&self) -> Result<()> {

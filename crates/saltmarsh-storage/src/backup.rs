@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use saltmarsh_types::{Genesis, Height};
 
-use crate::block_store::archive::CATALOG_DIRECTORIES;
+use crate::block_store::archive::CATALOG_DIRECTORY;
 use crate::block_store::{COMMIT_PATHS, IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY};
 use crate::error::check_argument;
-use crate::file_system::{IoContext, sync_path};
+use crate::file_system::{IoContext, copy_sparse_file, sync_path};
 use crate::{
     BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, Result, evidence_store,
     snapshot_store,
@@ -72,7 +72,7 @@ pub fn back_up_history(
     ];
     let directories = first_directories.into_iter().chain(IMMUTABLE_DIRECTORIES);
     // A catalog is written before its segments are pruned.
-    for directory in directories.chain(CATALOG_DIRECTORIES) {
+    for directory in directories.chain([CATALOG_DIRECTORY]) {
         let destination_directory = partial_directory.join(directory);
         builder
             .create(&destination_directory)
@@ -162,7 +162,7 @@ fn copy_commit_files(source: &DiskFileSystem, destination_directory: &Path) -> R
 }
 
 fn copy_file(
-    mut source: fs::File,
+    source: fs::File,
     destination_path: &Path,
     previous_path: Option<&Path>,
     size: &mut BackupSize,
@@ -176,8 +176,8 @@ fn copy_file(
         size.linked_bytes += metadata.len();
         return Ok(());
     }
-    let mut destination = fs::File::create_new(destination_path)?;
-    size.copied_bytes += io::copy(&mut source, &mut destination)?;
+    let destination = fs::File::create_new(destination_path)?;
+    size.copied_bytes += copy_sparse_file(&source, &destination)?;
     destination.set_modified(metadata.modified()?)?;
     destination.sync_all()
 }

@@ -1,55 +1,45 @@
-//! A peer's request for archived blocks. Another thread reads them, so the sync thread never waits
+//! A peer's request for archived data. Another thread reads them, so the sync thread never waits
 //! for the object store.
 
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
-use bytes::Bytes;
-use saltmarsh_storage::{BlockStore, Lookup};
-use saltmarsh_types::Height;
+use saltmarsh_storage::BlockStore;
 
-use super::message::RangeRequest;
+use super::message::{RangeRequest, Response};
+use super::server::read_range;
 use crate::Services;
 
 pub struct ArchiveRead {
     range: RangeRequest,
-    blocks: OnceLock<Vec<Bytes>>,
+    /// The value is `None` if the read failed.
+    response: OnceLock<Option<Response>>,
 }
 
 impl ArchiveRead {
-    /// Queues a read of `range`. If the queue is full, it finishes at once without blocks.
+    /// Queues a read of `range`. If the queue is full, it fails at once.
     pub(super) fn start(services: &Services, range: RangeRequest) -> Arc<Self> {
         let read = Arc::new(Self {
             range,
-            blocks: OnceLock::new(),
+            response: OnceLock::new(),
         });
         let sender = services.archive_read_sender.get();
         if sender.is_none_or(|sender| sender.try_send(Arc::downgrade(&read)).is_err()) {
-            read.blocks.get_or_init(Vec::new);
+            read.response.get_or_init(|| None);
         }
         read
     }
 
-    /// Returns the encoded first blocks of the range, or `None` until [`Self::read_blocks`] returns.
-    pub(super) fn get_blocks(&self) -> Option<&[Bytes]> {
-        self.blocks.get().map(Vec::as_slice)
+    /// Is pending until [`Self::read_blocks`] returns.
+    pub(super) fn poll_response(&self) -> Poll<Option<&Response>> {
+        let response = self.response.get().map(Option::as_ref);
+        response.map_or(Poll::Pending, Poll::Ready)
     }
 
     /// Reads from `block_store`, a handle with an archive, up to the first unavailable block.
     pub fn read_blocks(&self, block_store: &BlockStore) {
-        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-        for height in self.range.first_height.0..=self.range.last_height.0 {
-            let lookup = block_store
-                .get_encoded_block(Height(height))
-                .inspect_err(|error| tracing::debug!(%error, "cannot serve an archived block"));
-            let Ok(Lookup::Available(block)) = lookup else {
-                break;
-            };
-            size_bytes += block.len();
-            blocks.push(block);
-            if size_bytes >= self.range.max_bytes as usize {
-                break;
-            }
-        }
-        self.blocks.get_or_init(|| blocks);
+        let response = read_range(block_store, self.range)
+            .inspect_err(|error| tracing::debug!(%error, "cannot serve archived blocks"));
+        self.response.get_or_init(|| response.ok().flatten());
     }
 }

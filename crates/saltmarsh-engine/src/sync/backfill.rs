@@ -299,7 +299,8 @@ impl Backfill {
     ) -> Result<Option<Task>> {
         let (first_height, last_height) = heights.into_inner();
         let block_store = &step.services.block_store;
-        let anchor_height = last_height.next().min(block_store.get_tip().height);
+        let anchor_height = block_store.skip_pruned_headers(last_height.next());
+        let anchor_height = anchor_height.min(block_store.get_tip().height);
         let anchor = block_store.get_header(anchor_height)?.into_option();
         Ok(anchor.map(|anchor| {
             build_range_task(
@@ -325,6 +326,7 @@ impl Backfill {
         self.pruned_retry_at = step.now + self.config.pruned_retry_interval;
         let mut first_height = step.services.block_store.get_prune_height();
         for available in step.services.block_store.list_stored_ranges(true) {
+            first_height = step.services.block_store.skip_pruned_headers(first_height);
             if first_height < *available.start() {
                 let heights = first_height..=available.start().previous();
                 return self.request_range(step, requester, Purpose::BackfillBlocks, heights);

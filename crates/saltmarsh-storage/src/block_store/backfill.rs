@@ -264,6 +264,7 @@ impl BlockStore {
         blocks: Option<&[Arc<ExecutedBlock>]>,
     ) {
         let chain = self.0.state.lock().chain.clone();
+        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
         let [
             mut added_headers,
             mut added_payloads,
@@ -277,6 +278,7 @@ impl BlockStore {
             }
             let Some(blocks) = blocks else { continue };
             if height < chain.prune_height
+                || pruned_headers.contains(&height)
                 || !(chain.missing_payloads.contains(&height)
                     || chain.pruned_payloads.contains(&height))
             {

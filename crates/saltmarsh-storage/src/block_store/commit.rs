@@ -83,6 +83,20 @@ impl ChainState {
         }
     }
 
+    pub fn are_payloads_pruned(&self, heights: Range<u64>) -> bool {
+        // The genesis block has no payload.
+        let heights = heights.start.max(1)..heights.end;
+        self.pruned_payloads.gaps(&heights).next().is_none()
+    }
+
+    /// Records that only the archive has the headers and the payloads at `heights`.
+    pub fn record_pruned_headers(&mut self, heights: Range<u64>) {
+        self.missing_headers.remove(heights.clone());
+        self.missing_payloads.remove(heights.clone());
+        self.corrupt_heights.remove(heights.clone());
+        self.pruned_payloads.insert(heights);
+    }
+
     /// Adds `height` to `corrupt_heights` and to the set that `select_missing` returns.
     pub fn record_corruption(
         &mut self,

@@ -1,5 +1,6 @@
 //! Validator sets and permanent finalizations, each in its own immutable file.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
@@ -108,9 +109,10 @@ impl BlockStore {
 
     /// Returns a permanent finalization at or after `height` and in the same epoch: the nearest,
     /// unless backfill omitted it. Returns [`Lookup::AboveTip`] if there is none and the epoch has
-    /// not ended; use [`Self::get_latest_finalization`] then.
+    /// not ended; use [`Self::get_latest_finalization`] then. Returns [`Lookup::Pruned`] if the header
+    /// at `height` is pruned.
     pub fn find_permanent_finalization(&self, height: Height) -> Result<Lookup<Arc<Finalization>>> {
-        convert_to_lookup(self.read_header(height.0).and_then(|header| {
+        convert_to_lookup(self.read_local_header(height.0).and_then(|header| {
             let indexes =
                 self.get_interval_index(height)..=self.get_interval_index(self.get_tip().height);
             for index in indexes.take(MAX_SEARCHED_INTERVALS) {
@@ -301,6 +303,29 @@ impl BlockStore {
             )?;
         }
         Ok(())
+    }
+
+    /// Returns the paths of the intact checkpoint finalizations at `heights`.
+    pub(super) fn list_checkpoint_paths(&self, heights: Range<u64>) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        let first_index = self.get_interval_index(Height(heights.start));
+        for index in first_index..=self.get_interval_index(Height(heights.end - 1)) {
+            let key = FinalizationKey::Checkpoint(index);
+            if let Some(finalization) = self.read_finalization(key)?
+                && heights.contains(&finalization.header.height.0)
+            {
+                paths.push(key.get_path());
+            }
+        }
+        Ok(paths)
+    }
+
+    pub(super) fn remove_checkpoint_finalizations(&self, heights: Range<u64>) -> Result<()> {
+        let file_system = &self.0.directory.file_system;
+        for path in self.list_checkpoint_paths(heights)? {
+            file_system.remove_file(&path)?;
+        }
+        file_system.sync_directory(FINALIZATION_DIRECTORY)
     }
 
     /// Returns the highest intact finalization in the directory.

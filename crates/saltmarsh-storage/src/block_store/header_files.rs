@@ -4,6 +4,7 @@
 //! header. A state that exceeds its slot is appended to an overflow file, to which the slot points.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,7 +19,9 @@ use crate::envelope::{CHECKSUM_BYTES, DataDirectory, compute_checksum};
 use crate::{File, FileSystem, Result, reject_newer_format};
 
 const PATH: &str = "blocks/headers";
-const OVERFLOW_PATH: &str = "blocks/leader-states.overflow";
+/// Release 0.2.0 wrote the states of all heights here, so it is never removed.
+const FIRST_OVERFLOW_PATH: &str = "blocks/leader-states.overflow";
+const HEIGHTS_PER_OVERFLOW_FILE: u64 = 1 << 16;
 const INLINE_STATE_BYTES: usize = 38;
 
 #[derive(Clone, Copy)]
@@ -30,12 +33,19 @@ struct StateSlot {
 
 impl_struct_codec!(StateSlot { length, contents });
 
+fn get_overflow_path(height: u64) -> String {
+    match height / HEIGHTS_PER_OVERFLOW_FILE {
+        0 => FIRST_OVERFLOW_PATH.to_owned(),
+        file_index => format!("{FIRST_OVERFLOW_PATH}.{file_index}"),
+    }
+}
+
 pub(super) struct HeaderFiles {
     fixed_fields: SlotFile,
     states: SlotFile,
     file_system: Arc<dyn FileSystem>,
-    /// The overflow file, while it has unsynced writes.
-    unsynced_overflow: Mutex<Option<Box<dyn File>>>,
+    /// The overflow files that have unsynced writes, by path.
+    unsynced_overflow: Mutex<BTreeMap<String, Box<dyn File>>>,
     /// Receives the writes if the directory is read-only.
     overlay: Option<Mutex<BTreeMap<u64, Header>>>,
 }
@@ -76,25 +86,47 @@ impl HeaderFiles {
                 return Ok(None);
             };
             slot.length.encode(&mut encoding);
-            encoding.extend(self.read_state(&slot)?.unwrap_or_default());
+            encoding.extend(self.read_state(height, &slot)?.unwrap_or_default());
         }
         Ok(Header::from_bytes(encoding).ok())
     }
 
-    fn read_state(&self, slot: &StateSlot) -> Result<Option<Vec<u8>>> {
+    fn read_state(&self, height: u64, slot: &StateSlot) -> Result<Option<Vec<u8>>> {
         if let Some(state) = slot.contents.get(..slot.length.into()) {
             return Ok(Some(state.to_vec()));
         }
         let mut reader = Reader::new(Bytes::copy_from_slice(&slot.contents));
-        let (Some(file), Ok(offset), Ok(checksum)) = (
-            self.file_system.open_file(OVERFLOW_PATH)?,
-            reader.read(),
-            reader.read::<[u8; CHECKSUM_BYTES]>(),
-        ) else {
+        let (Ok(offset), Ok(checksum)) = (reader.read(), reader.read::<[u8; CHECKSUM_BYTES]>())
+        else {
             return Ok(None);
         };
-        let state = file.read_at(offset, slot.length.into())?;
-        Ok((compute_checksum(&[&state]) == checksum).then_some(state))
+        for path in [&get_overflow_path(height), FIRST_OVERFLOW_PATH] {
+            if let Some(file) = self.file_system.open_file(path)? {
+                let state = file.read_at(offset, slot.length.into())?;
+                if compute_checksum(&[&state]) == checksum {
+                    return Ok(Some(state));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Frees the disk space of the headers at `heights`.
+    pub fn remove_headers(&self, heights: Range<u64>) -> Result<()> {
+        let file_indexes = heights.start.div_ceil(HEIGHTS_PER_OVERFLOW_FILE)
+            ..heights.end / HEIGHTS_PER_OVERFLOW_FILE;
+        for name in self.file_system.list_directory(MUTABLE_DIRECTORY)? {
+            let path = format!("{MUTABLE_DIRECTORY}/{name}");
+            if let Some((FIRST_OVERFLOW_PATH, index)) = path.rsplit_once('.')
+                && index
+                    .parse()
+                    .is_ok_and(|index| file_indexes.contains(&index))
+            {
+                self.file_system.remove_file(&path)?;
+            }
+        }
+        let mut files = self.list_slot_files();
+        files.try_for_each(|file| file.remove_slots(heights.clone()))
     }
 
     /// Only one thread writes at a time.
@@ -104,7 +136,7 @@ impl HeaderFiles {
             return Ok(());
         }
         let (mut fixed_fields, mut states) = (BTreeMap::new(), BTreeMap::new());
-        let mut previous: Option<(&Bytes, StateSlot)> = None;
+        let mut previous = None;
         for (&height, header) in headers {
             let fixed = header.to_bytes().first_chunk::<HEADER_BYTES>().copied();
             fixed_fields.insert(
@@ -112,11 +144,12 @@ impl HeaderFiles {
                 fixed.expect("every version starts with these fields"),
             );
             if header.version != HeaderVersion::V1 {
+                let key = (height / HEIGHTS_PER_OVERFLOW_FILE, &header.leader_state);
                 let slot = match previous {
-                    Some((state, slot)) if *state == header.leader_state => slot,
-                    _ => self.store_state(&header.leader_state)?,
+                    Some((previous_key, slot)) if previous_key == key => slot,
+                    _ => self.store_state(height, &header.leader_state)?,
                 };
-                previous = Some((&header.leader_state, slot));
+                previous = Some((key, slot));
                 states.insert(height, slot);
             }
         }
@@ -124,20 +157,21 @@ impl HeaderFiles {
         self.fixed_fields.write_slots(&fixed_fields)
     }
 
-    fn store_state(&self, state: &[u8]) -> Result<StateSlot> {
+    fn store_state(&self, height: u64, state: &[u8]) -> Result<StateSlot> {
         let mut contents = state.to_vec();
         if state.len() > INLINE_STATE_BYTES {
-            let file = match self.file_system.open_file(OVERFLOW_PATH)? {
+            let path = get_overflow_path(height);
+            let file = match self.file_system.open_file(&path)? {
                 Some(file) => file,
                 None => {
-                    let file = self.file_system.create_file(OVERFLOW_PATH)?;
+                    let file = self.file_system.create_file(&path)?;
                     self.file_system.sync_directory(MUTABLE_DIRECTORY)?;
                     file
                 }
             };
             let offset = file.get_size()?;
             file.write_at(offset, state)?;
-            self.unsynced_overflow.lock().get_or_insert(file);
+            self.unsynced_overflow.lock().entry(path).or_insert(file);
             contents = [offset.to_bytes(), compute_checksum(&[state]).to_vec()].concat();
         }
         contents.resize(INLINE_STATE_BYTES, 0);
@@ -150,7 +184,7 @@ impl HeaderFiles {
     }
 
     pub fn sync(&self) -> Result<()> {
-        if let Some(file) = self.unsynced_overflow.lock().take() {
+        while let Some((_, file)) = self.unsynced_overflow.lock().pop_first() {
             file.sync()?;
         }
         self.list_slot_files().try_for_each(SlotFile::sync)

@@ -6,9 +6,13 @@ use saltmarsh_crypto::merkle::{self, Frontier};
 use saltmarsh_types::{Digest, Height, hash_history_leaf};
 
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
+use super::slot_file::SlotFile;
 use super::{BlockStore, Lookup};
-use crate::Result;
 use crate::error::check_argument;
+use crate::{IndexWindow, Result};
+
+/// The level of the subtree over one window.
+pub(super) const WINDOW_LEVEL: u32 = IndexWindow::BLOCK_COUNT.ilog2();
 
 /// Returns the post-order index of subtree `(level, index)`, so appends fill consecutive slots.
 pub(super) fn get_slot_index(level: u32, index: u64) -> u64 {
@@ -81,16 +85,53 @@ impl BlockStore {
         if let Some(root) = self.0.history.read_slot(slot_index)? {
             return Ok(root);
         }
-        let root = match level.checked_sub(1) {
-            None => hash_history_leaf(&self.read_header(index)?.compute_digest()),
-            Some(level) => merkle::hash_node(
-                &self.read_subtree_root(level, 2 * index)?,
-                &self.read_subtree_root(level, 2 * index + 1)?,
+        let retained_slot = self.locate_retained_node(level, index);
+        if let Some((file, slot_index)) = retained_slot
+            && let Some(root) = file.read_slot(slot_index)?
+        {
+            return Ok(root);
+        }
+        let last_height = ((index + 1) << level) - 1;
+        let is_pruned = self.is_header_pruned(Height(last_height));
+        let root = match level {
+            ..WINDOW_LEVEL if is_pruned => {
+                let metadata = self.read_metadata(last_height)?;
+                return Ok(metadata.get_subtree_root(level, index));
+            }
+            WINDOW_LEVEL if is_pruned => {
+                return Ok(self.read_pruned_window(last_height)?.history_root);
+            }
+            0 => hash_history_leaf(&self.read_header(index)?.compute_digest()),
+            _ => merkle::hash_node(
+                &self.read_subtree_root(level - 1, 2 * index)?,
+                &self.read_subtree_root(level - 1, 2 * index + 1)?,
             ),
         };
-        self.0
-            .history
-            .write_slots(&BTreeMap::from([(slot_index, root)]))?;
+        let retained_slot = retained_slot.filter(|_| is_pruned);
+        let (file, slot_index) = retained_slot.unwrap_or((&self.0.history, slot_index));
+        file.write_slots(&BTreeMap::from([(slot_index, root)]))?;
         Ok(root)
+    }
+
+    /// Returns the file and the slot index that subtree `(level, index)` has once its last window
+    /// is pruned.
+    fn locate_retained_node(&self, level: u32, index: u64) -> Option<(&SlotFile, u64)> {
+        let slot_index = get_slot_index(level.checked_sub(WINDOW_LEVEL + 1)?, index);
+        Some((&self.0.archive_files.as_ref()?.history, slot_index))
+    }
+
+    /// Durably copies the nodes that end with window `window_index` and cover earlier ones too.
+    pub(super) fn retain_history_nodes(&self, window_index: u64) -> Result<()> {
+        for shift in 1..=window_index.trailing_ones() {
+            let (level, index) = (WINDOW_LEVEL + shift, window_index >> shift);
+            if let Lookup::Available(root) =
+                convert_to_lookup(self.read_subtree_root(level, index))?
+                && let Some((file, slot_index)) = self.locate_retained_node(level, index)
+            {
+                file.write_slots(&BTreeMap::from([(slot_index, root)]))?;
+                file.sync()?;
+            }
+        }
+        Ok(())
     }
 }

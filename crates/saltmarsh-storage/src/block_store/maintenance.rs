@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use saltmarsh_types::{HEADER_BYTES, Height};
 
+use super::archive::get_window_heights;
 use super::flush::Writer;
 use super::lookup::{ReadResult, convert_to_lookup};
 use super::segment::{self, SegmentBoundary};
@@ -70,10 +71,7 @@ impl BlockStore {
     }
 
     pub(super) fn are_payloads_pruned(&self, heights: Range<u64>) -> bool {
-        let state = self.0.state.lock();
-        // The genesis block has no payload.
-        let heights = heights.start.max(1)..heights.end;
-        state.chain.pruned_payloads.gaps(&heights).next().is_none()
+        self.0.state.lock().chain.are_payloads_pruned(heights)
     }
 
     /// Returns the boundary before the first segment to retain.
@@ -92,12 +90,11 @@ impl BlockStore {
             };
             // A segment with a damaged header is pruned together with its predecessor.
             let Some(boundary) = boundary else { continue };
-            let last_header = self
-                .get_header(Height(boundary.end_height).previous())?
-                .into_option();
-            let is_too_old = last_header
+            let last_height = Height(boundary.end_height).previous();
+            let is_too_old = convert_to_lookup(self.read_max_timestamp_ms(last_height.0))?
+                .into_option()
                 .zip(policy.min_timestamp_ms)
-                .is_some_and(|(header, min_ms)| header.timestamp_ms < min_ms);
+                .is_some_and(|(timestamp_ms, min_ms)| timestamp_ms < min_ms);
             let is_too_large = policy.max_size_bytes.is_some_and(|max_bytes| {
                 end.total_bytes.saturating_sub(start.total_bytes) > max_bytes
             });
@@ -148,7 +145,12 @@ impl BlockStore {
         while height < durable_height && checked_bytes < max_bytes {
             height += 1;
             checked_bytes += HEADER_BYTES as u64;
-            if let Lookup::Available(record_bytes) = convert_to_lookup(self.scrub_block(height))? {
+            if self.is_header_pruned(Height(height)) {
+                convert_to_lookup(self.read_catalog(height))?;
+                height = get_window_heights(height).end - 1;
+            } else if let Lookup::Available(record_bytes) =
+                convert_to_lookup(self.scrub_block(height))?
+            {
                 checked_bytes += record_bytes;
             }
         }

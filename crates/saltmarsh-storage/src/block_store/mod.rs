@@ -37,7 +37,7 @@ use saltmarsh_types::{
 };
 
 pub use self::above_tip::BlocksAboveTip;
-use self::archive::{ArchiveReader, ArchiveState};
+use self::archive::{ArchiveFiles, ArchiveReader, ArchiveState};
 pub use self::backfill::MissingRanges;
 use self::cache::Cache;
 pub(crate) use self::commit::COMMIT_PATHS;
@@ -165,6 +165,7 @@ struct Shared {
     headers: HeaderFiles,
     locations: SlotFile,
     history: SlotFile,
+    archive_files: Option<ArchiveFiles>,
     state: Mutex<State>,
     cache: Mutex<Cache>,
     writer: Mutex<Writer>,

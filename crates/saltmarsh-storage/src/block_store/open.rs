@@ -1,11 +1,12 @@
-//! Opens a block store. Unless a file is damaged, the work is independent of the chain's length.
+//! Opens a block store. Unless a file is damaged, only the slots of pruned windows make the work
+//! depend on the chain's length.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltmarsh_types::{Digest, Genesis, ProtocolVersion};
 
-use super::archive::ArchiveState;
+use super::archive::ArchiveFiles;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
 use super::flush::Writer;
 use super::header_files::HeaderFiles;
@@ -52,6 +53,7 @@ impl BlockStore {
                 b"SM1:HIST",
                 size_of::<Digest>(),
             )?,
+            archive_files: ArchiveFiles::open(&directory, config.has_archive)?,
             state: Mutex::default(),
             cache: Mutex::default(),
             writer: Mutex::new(Writer {
@@ -63,17 +65,15 @@ impl BlockStore {
             directory,
         });
         let store = Self(shared, None);
+        store.load_pruned_windows()?;
         let mut commit = match commit {
             Some(commit) => commit,
             None => store.reconstruct_commit()?,
         };
         commit.chain.is_tip_lowered |= integrity == Integrity::Damaged;
         store.restore_locations(&mut commit)?;
+        store.load_archive_state(&mut commit.chain)?;
         store.install_commit(commit)?;
-        if config.has_archive {
-            let archive = ArchiveState::load(&store.0.directory)?;
-            store.0.state.lock().archive = archive;
-        }
         Ok(store)
     }
 

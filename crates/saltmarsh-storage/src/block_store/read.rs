@@ -5,8 +5,11 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBatch, ExecutedBlock, Header, Height};
+use saltmarsh_types::{
+    BatchKey, Decode, Digest, Encode, ExecutedBatch, ExecutedBlock, Header, Height,
+};
 
+use super::archive::get_window_heights;
 use super::commit::ChainState;
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
 use super::segment::{self, Location};
@@ -83,6 +86,16 @@ impl BlockStore {
         convert_to_lookup(self.read_header(height.0))
     }
 
+    /// The last block of a window needs no request to the archive.
+    pub(super) fn get_block_digest(&self, height: Height) -> Result<Lookup<Digest>> {
+        if self.is_header_pruned(height) && height.next().0 == get_window_heights(height.0).end {
+            let window = self.read_pruned_window(height.0);
+            return convert_to_lookup(window.map(|window| window.summary.last_block_digest));
+        }
+        let header = self.read_header(height.0);
+        convert_to_lookup(header.map(|header| header.compute_digest()))
+    }
+
     /// Returns the block at `height`. An empty block is available whenever its header is.
     pub fn get_block(&self, height: Height) -> Result<Lookup<Arc<ExecutedBlock>>> {
         convert_to_lookup(self.read_block(height.0))
@@ -131,6 +144,35 @@ impl BlockStore {
     /// Returns the lowest height whose timestamp is at least `timestamp_ms`, or
     /// [`Lookup::AboveTip`] if the tip is earlier.
     pub fn find_height_by_time(&self, timestamp_ms: u64) -> Result<Lookup<Height>> {
+        let search = || {
+            let heights = self.find_candidates_by_time(timestamp_ms)?;
+            let is_later = |height| Ok(self.read_header(height)?.timestamp_ms >= timestamp_ms);
+            find_first(*heights.start()..*heights.end(), is_later).map(Height)
+        };
+        convert_to_lookup(search())
+    }
+
+    /// Like [`Self::find_batch`] for the blocks with a timestamp in `validity_ms`, which has every
+    /// time at which `key` can execute. Returns [`Lookup::AboveTip`] unless the tip is later.
+    pub fn find_batch_by_time(
+        &self,
+        key: BatchKey,
+        validity_ms: RangeInclusive<u64>,
+    ) -> Result<Lookup<Option<FoundBatch>>> {
+        let find_heights = || {
+            let start = *self.find_candidates_by_time(*validity_ms.start())?.start();
+            let end = *self.find_candidates_by_time(validity_ms.end() + 1)?.end();
+            Ok(Height(start)..=Height(end).previous())
+        };
+        match find_heights() {
+            Ok(heights) => self.find_batch(key, heights),
+            Err(error) => convert_to_lookup(Err(error)),
+        }
+    }
+
+    /// Returns the result of [`Self::find_height_by_time`] or, if that header is pruned, the heights
+    /// of its window. It sends no request to the archive.
+    fn find_candidates_by_time(&self, timestamp_ms: u64) -> ReadResult<RangeInclusive<u64>> {
         let end_height = self.get_tip().height.next().0;
         // A missing header takes the timestamp of the next stored one. The search then ends on a
         // missing header exactly if the gap could contain the answer.
@@ -143,14 +185,31 @@ impl BlockStore {
                 .missing_headers
                 .get(&height)
                 .map(|gap| gap.end);
-            Ok(self.read_header(gap_end.unwrap_or(height))?.timestamp_ms >= timestamp_ms)
-        });
-        convert_to_lookup(height.and_then(|height| {
-            if height == end_height {
-                return Err(ReadError::AboveTip);
+            let header_ms = self.read_max_timestamp_ms(gap_end.unwrap_or(height));
+            header_ms.map(|header_ms| header_ms >= timestamp_ms)
+        })?;
+        if height == end_height {
+            return Err(ReadError::AboveTip);
+        }
+        match self.read_local_header(height) {
+            Ok(header) if header.timestamp_ms >= timestamp_ms => Ok(height..=height),
+            Err(ReadError::Pruned) if self.read_max_timestamp_ms(height)? >= timestamp_ms => {
+                Ok(height..=get_window_heights(height).end - 1)
             }
-            Ok(self.read_header(height)?.height)
-        }))
+            // Backfill has stored the header during the search.
+            Ok(_) | Err(ReadError::Pruned) => Err(ReadError::Missing),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the timestamp at `height` or, if that header is pruned, at the end of its window.
+    pub(super) fn read_max_timestamp_ms(&self, height: u64) -> ReadResult<u64> {
+        match self.read_local_header(height) {
+            Err(ReadError::Pruned) => {
+                Ok(self.read_pruned_window(height)?.summary.last_timestamp_ms)
+            }
+            result => Ok(result?.timestamp_ms),
+        }
     }
 
     /// Searches the blocks at `heights` for the batch with `key`.
@@ -162,12 +221,13 @@ impl BlockStore {
         heights: RangeInclusive<Height>,
     ) -> Result<Lookup<Option<FoundBatch>>> {
         let mut result = Ok(None);
-        let mut height = heights.start().0;
+        let (mut height, end_height) = (heights.start().0, heights.end().0.saturating_add(1));
+        if let Some(found) = self.find_archived_outlier(key, height..end_height)? {
+            return Ok(Lookup::Available(Some(found)));
+        }
         while height <= heights.end().0 {
             let search = match self.find_batch_in_block(key, height) {
-                Err(ReadError::Pruned) => {
-                    self.find_archived_batch(key, height..heights.end().0.saturating_add(1))
-                }
+                Err(ReadError::Pruned) => self.find_archived_batch(key, height..end_height),
                 search => search.map(|found| (found, height + 1)),
             };
             match search {
@@ -209,6 +269,13 @@ impl BlockStore {
     }
 
     pub(super) fn read_header(&self, height: u64) -> ReadResult<Header> {
+        match self.read_local_header(height) {
+            Err(ReadError::Pruned) => Ok(self.read_metadata(height)?.get_header(height).clone()),
+            result => result,
+        }
+    }
+
+    pub(super) fn read_local_header(&self, height: u64) -> ReadResult<Header> {
         if height == 0 {
             return Ok(self.0.genesis_header.clone());
         }
@@ -220,6 +287,9 @@ impl BlockStore {
                     .then(|| chain.tip.clone())
                     .ok_or(ReadError::AboveTip);
             }
+            if state.archive.pruned_headers.contains(&height) {
+                return Err(ReadError::Pruned);
+            }
             if let Some(header) = state.find_unflushed(|layer| layer.headers.get(&height)) {
                 return Ok(header);
             }
@@ -227,14 +297,34 @@ impl BlockStore {
                 return Err(classify_missing_height(chain, height));
             }
         }
-        self.0.headers.read_header(height)?.ok_or_else(|| {
-            self.0
-                .state
-                .lock()
-                .chain
-                .record_corruption(height, |chain| &mut chain.missing_headers);
-            ReadError::Corrupt
-        })
+        if let Some(header) = self.0.headers.read_header(height)? {
+            return Ok(header);
+        }
+        self.record_corrupt_header(height)?;
+        // If the slot of a pruned window is lost, so are all its headers.
+        let heights = get_window_heights(height);
+        if self.0.archive_files.is_some() && self.are_payloads_pruned(heights.clone()) {
+            let missing_heights = self.0.state.lock().chain.missing_headers.clone();
+            for height in missing_heights
+                .gaps(&(heights.start.max(1)..heights.end))
+                .flatten()
+            {
+                if self.0.headers.read_header(height)?.is_none() {
+                    self.record_corrupt_header(height)?;
+                }
+            }
+        }
+        Err(ReadError::Corrupt)
+    }
+
+    /// Fails if another thread has pruned the header at `height` during its read.
+    fn record_corrupt_header(&self, height: u64) -> ReadResult<()> {
+        let State { chain, archive, .. } = &mut *self.0.state.lock();
+        if archive.pruned_headers.contains(&height) {
+            return Err(ReadError::Pruned);
+        }
+        chain.record_corruption(height, |chain| &mut chain.missing_headers);
+        Ok(())
     }
 
     fn locate_block(&self, height: u64) -> ReadResult<BlockSource> {
@@ -249,7 +339,7 @@ impl BlockStore {
             }
             return Ok(BlockSource::Memory(block));
         }
-        let header = self.read_header(height)?;
+        let header = self.read_local_header(height)?;
         if header.payload_size == 0 {
             return Ok(BlockSource::Empty(header.to_bytes().into()));
         }

@@ -3,6 +3,7 @@
 //! A slot that was never written, was torn or is damaged reads as absent.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,6 +11,8 @@ use saltmarsh_types::{Decode, Encode};
 
 use crate::envelope::{CHECKSUM_BYTES, DataDirectory, ENVELOPE_BYTES, Tag, compute_checksum};
 use crate::{File, Result};
+
+const SLOTS_PER_READ: u64 = 8192;
 
 pub(super) struct SlotFile {
     /// `None` if a read-only directory lacks the file.
@@ -89,23 +92,57 @@ impl SlotFile {
     }
 
     pub fn read_slot<T: Decode>(&self, index: u64) -> Result<Option<T>> {
-        let mut value = self
-            .overlay
-            .as_ref()
-            .and_then(|overlay| overlay.lock().get(&index).cloned());
-        if value.is_none()
-            && let Some(file) = &self.file
-        {
-            let slot = Bytes::from(
-                file.read_at(self.get_offset(index), self.value_bytes + CHECKSUM_BYTES)?,
-            );
-            value = slot
-                .split_at_checked(self.value_bytes)
-                .filter(|_| slot.iter().any(|&byte| byte != 0))
-                .filter(|(value, checksum)| *checksum == self.compute_slot_checksum(index, value))
-                .map(|(value, _)| slot.slice_ref(value));
+        let overlay = self.overlay.as_ref();
+        match overlay.and_then(|overlay| overlay.lock().get(&index).cloned()) {
+            Some(value) => Ok(T::from_bytes(value).ok()),
+            None => Ok(self.read_slots(index..index + 1)?.pop().flatten()),
         }
-        Ok(value.and_then(|value| T::from_bytes(value).ok()))
+    }
+
+    /// Returns one element for each of `indexes`, after one read. It ignores the overlay.
+    pub fn read_slots<T: Decode>(&self, indexes: Range<u64>) -> Result<Vec<Option<T>>> {
+        let offset = self.get_offset(indexes.start);
+        let length = (self.get_offset(indexes.end) - offset) as usize;
+        let contents = self.file.as_ref().map(|file| file.read_at(offset, length));
+        let contents = Bytes::from(contents.transpose()?.unwrap_or_default());
+        let mut slots = contents.chunks_exact(self.value_bytes + CHECKSUM_BYTES);
+        let values = indexes.map(|index| {
+            let slot = slots
+                .next()
+                .filter(|slot| slot.iter().any(|&byte| byte != 0))?;
+            let (value, checksum) = slot.split_at(self.value_bytes);
+            let is_intact = checksum == self.compute_slot_checksum(index, value);
+            is_intact.then(|| T::from_bytes(contents.slice_ref(value)).ok())?
+        });
+        Ok(values.collect())
+    }
+
+    /// Calls `visit` with the index and the value of each intact slot of the file.
+    pub fn visit_slots<T: Decode>(&self, mut visit: impl FnMut(u64, T)) -> Result<()> {
+        for start in (0..self.get_slot_count()?).step_by(SLOTS_PER_READ as usize) {
+            for (index, value) in (start..).zip(self.read_slots(start..start + SLOTS_PER_READ)?) {
+                if let Some(value) = value {
+                    visit(index, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably makes slot `index` absent.
+    pub fn erase_slot(&self, index: u64) -> Result<()> {
+        if let Some(file) = self.get_writable_file() {
+            let zeros = vec![0; self.value_bytes + CHECKSUM_BYTES];
+            file.write_at(self.get_offset(index), &zeros)?;
+        }
+        self.sync()
+    }
+
+    /// Frees the disk space of the slots at `indexes`. A crash can restore them.
+    pub fn remove_slots(&self, indexes: Range<u64>) -> Result<()> {
+        let offsets = self.get_offset(indexes.start)..self.get_offset(indexes.end);
+        let file = self.get_writable_file();
+        file.map_or(Ok(()), |file| file.punch_hole(offsets))
     }
 
     /// Writes `values` by index, with one write per run of consecutive indexes.

@@ -2,9 +2,13 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::io::Errno;
 
 use super::sectors::{read_sectors, write_sectors};
 use super::{File, FileSystem};
@@ -40,6 +44,24 @@ pub(crate) fn sync_path(path: &Path) -> Result<()> {
     fs::File::open(path)
         .and_then(|file| file.sync_all())
         .add_context("sync", path)
+}
+
+/// Copies `source` to the empty `destination` without filling its holes. Returns the copied size.
+pub(crate) fn copy_sparse_file(source: &fs::File, mut destination: &fs::File) -> io::Result<u64> {
+    let size_bytes = source.metadata()?.len();
+    destination.set_len(size_bytes)?;
+    let (mut end, mut copied_bytes) = (0, 0);
+    while end < size_bytes {
+        let start = match seek(source, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => break,
+            result => result?,
+        };
+        end = seek(source, SeekFrom::Hole(start))?;
+        seek(source, SeekFrom::Start(start))?;
+        seek(destination, SeekFrom::Start(start))?;
+        copied_bytes += io::copy(&mut source.take(end - start), &mut destination)?;
+    }
+    Ok(copied_bytes)
 }
 
 /// Durably creates `path` and its missing ancestors with mode 0700. An existing directory keeps
@@ -290,6 +312,12 @@ impl File for DiskFile {
             remaining_bytes -= length;
         }
         Ok(())
+    }
+
+    fn punch_hole(&self, Range { start, end }: Range<u64>) -> Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let result = fallocate(&self.file, flags, start, end - start).map_err(io::Error::from);
+        result.add_context("punch a hole in", &self.path)
     }
 
     fn sync(&self) -> Result<()> {

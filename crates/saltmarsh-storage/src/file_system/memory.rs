@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -387,6 +388,15 @@ impl File for MemoryFile {
         apply_write(&mut inode.visible, offset as usize, bytes);
         inode.unsynced_writes.push((offset as usize, bytes.into()));
         Ok(())
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> Result<()> {
+        let bytes = self.read_at(offsets.start, (offsets.end - offsets.start) as usize)?;
+        let zero_count = bytes.iter().take_while(|&&byte| byte == 0).count();
+        match bytes.len() - zero_count {
+            0 => Ok(()),
+            length => self.write_at(offsets.start + zero_count as u64, &vec![0; length]),
+        }
     }
 
     fn sync(&self) -> Result<()> {

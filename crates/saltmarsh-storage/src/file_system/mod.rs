@@ -8,8 +8,10 @@ mod disk;
 mod memory;
 mod sectors;
 
+use std::ops::Range;
+
 pub use disk::{DiskFileSystem, create_private_directory};
-pub(crate) use disk::{IoContext, sync_path};
+pub(crate) use disk::{IoContext, copy_sparse_file, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;
 
@@ -36,6 +38,9 @@ pub trait File: Send + Sync {
     fn write_uncached(&self, offset: u64, parts: &[&[u8]]) -> Result<()> {
         self.write_at(offset, &parts.concat())
     }
+
+    /// Replaces the bytes at `offsets` with zeros and frees their disk space. The size is unchanged.
+    fn punch_hole(&self, offsets: Range<u64>) -> Result<()>;
 
     /// Makes the contents and the size durable.
     fn sync(&self) -> Result<()>;

@@ -1,5 +1,7 @@
 //! The archive over an object store that fails, loses writes and returns false data.
 
+mod pruned_windows;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -8,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_crypto::merkle::{Frontier, compute_root};
+use saltmarsh_crypto::merkle::{Frontier, compute_root, verify_path};
 use saltmarsh_storage::*;
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
 use saltmarsh_types::*;
@@ -21,6 +23,17 @@ const TIP: usize = 3100;
 const SEALED_END: usize = 3072;
 /// The end of the last segment within complete windows.
 const PRUNE_HEIGHT: Height = Height(3000);
+const CONFIG: BlockStoreConfig = BlockStoreConfig {
+    has_archive: true,
+    segment_size_bytes: 64 << 20,
+    segment_block_count: 100,
+    segment_block_period_ms: 0,
+    cache_size_bytes: 0,
+};
+const POLICY: PrunePolicy = PrunePolicy {
+    min_timestamp_ms: None,
+    max_size_bytes: Some(0),
+};
 
 const BLOCK_INTERVAL_MS: u64 = 50;
 /// For each batch of a block, the number of blocks from the time of its ID to its execution.
@@ -51,33 +64,44 @@ static BLOCKS: LazyLock<Vec<Arc<ExecutedBlock>>> = LazyLock::new(|| {
             })
             .map(|key| Batch::assemble(key, &content, |_| Bytes::from(signature.clone())).unwrap())
             .collect();
-        let (payload, outcomes) = (
-            encode_payload(&batches),
-            vec![Outcome::ALL[0]; batches.len()],
-        );
-        frontier.push(hash_history_leaf(&parent.digest));
-        let header = Header {
-            height: Height(height),
-            parent: parent.digest,
-            timestamp_ms,
-            payload_size: payload.len() as u32,
-            payload_digest: hash_bytes(&payload),
-            receipt_count: batches.len() as u32,
-            receipts_root: compute_root(&hash_receipts(&batches, &outcomes)),
-            history_root: frontier.root(),
-            ..parent.header.clone()
-        };
-        let digest = header.compute_digest();
-        blocks.push(Arc::new(ExecutedBlock {
-            header,
-            digest,
-            payload,
-            batches,
-            outcomes,
-        }));
+        blocks.push(build_child_block(&parent.header, &mut frontier, batches));
     }
     blocks
 });
+
+/// `frontier` covers the ancestors of `parent`. Leader states overflow their slots.
+fn build_child_block(
+    parent: &Header,
+    frontier: &mut Frontier,
+    batches: Vec<Batch>,
+) -> Arc<ExecutedBlock> {
+    let (payload, outcomes) = (
+        encode_payload(&batches),
+        vec![Outcome::ALL[0]; batches.len()],
+    );
+    let (height, parent_digest) = (parent.height.next(), parent.compute_digest());
+    frontier.push(hash_history_leaf(&parent_digest));
+    let header = Header {
+        height,
+        parent: parent_digest,
+        timestamp_ms: parent.timestamp_ms + BLOCK_INTERVAL_MS,
+        payload_size: payload.len() as u32,
+        payload_digest: hash_bytes(&payload),
+        receipt_count: batches.len() as u32,
+        receipts_root: compute_root(&hash_receipts(&batches, &outcomes)),
+        history_root: frontier.root(),
+        checkpoint_height: Height(height.0 - height.0 % 1024),
+        leader_state: vec![(height.0 / 8) as u8; 100].into(),
+        ..parent.clone()
+    };
+    Arc::new(ExecutedBlock {
+        digest: header.compute_digest(),
+        header,
+        payload,
+        batches,
+        outcomes,
+    })
+}
 
 #[derive(Default)]
 struct TestObjects {
@@ -160,15 +184,8 @@ struct Fixture {
 
 impl Fixture {
     fn open(file_system: MemoryFileSystem, objects: Arc<TestObjects>) -> Self {
-        let config = BlockStoreConfig {
-            has_archive: true,
-            segment_block_count: 100,
-            segment_block_period_ms: 0,
-            cache_size_bytes: 0,
-            ..BlockStoreConfig::default()
-        };
         let store =
-            BlockStore::open(share_file_system(&file_system), &CHAIN.genesis, config).unwrap();
+            BlockStore::open(share_file_system(&file_system), &CHAIN.genesis, CONFIG).unwrap();
         Self {
             file_system,
             store,
@@ -190,11 +207,7 @@ impl Fixture {
     }
 
     fn prune_payloads(&self) -> Result<Height> {
-        let policy = PrunePolicy {
-            min_timestamp_ms: None,
-            max_size_bytes: Some(0),
-        };
-        self.store.prune_payloads(policy, Height(TIP as u64))
+        self.store.prune_payloads(POLICY, Height(TIP as u64))
     }
 
     fn run_writer(&self) -> Result<()> {
@@ -203,10 +216,15 @@ impl Fixture {
         Ok(())
     }
 
-    fn archive_and_prune(&self) -> Result<Height> {
+    fn archive_and_prune_payloads(&self) -> Result<Height> {
         self.prune_payloads()?;
         self.run_writer()?;
         self.prune_payloads()
+    }
+
+    fn archive_and_prune(&self) -> Result<Height> {
+        let prune_height = self.archive_and_prune_payloads()?;
+        self.run_writer().map(|()| prune_height)
     }
 
     /// Returns a handle with an empty cache.
@@ -217,13 +235,32 @@ impl Fixture {
     fn assert_blocks(&self, heights: impl Iterator<Item = usize>) {
         let reader = self.open_reader();
         for expected in heights.map(|height| &BLOCKS[height]) {
-            let lookup = reader.get_block(expected.header.height).unwrap();
-            assert!(
-                lookup == Lookup::Available(expected.clone()),
-                "{}",
-                expected.header.height
-            );
+            let height = expected.header.height;
+            let lookup = reader.get_block(height).unwrap();
+            assert!(lookup == Lookup::Available(expected.clone()), "{height}");
+            assert_header(&reader, &expected.header, &BLOCKS[TIP].header);
         }
+    }
+}
+
+/// Asserts that `reader` has the header `expected`, and its history path under `descendant`.
+fn assert_header(reader: &BlockStore, expected: &Header, descendant: &Header) {
+    let (height, tree_size) = (expected.height, descendant.height.0);
+    let lookup = reader.get_header(height).unwrap();
+    assert_eq!(lookup, Lookup::Available(expected.clone()));
+    if height.0 < tree_size {
+        let lookup = reader.get_history_path(height, tree_size).unwrap();
+        let (leaf, path) = (
+            hash_history_leaf(&expected.compute_digest()),
+            lookup.into_option().unwrap(),
+        );
+        assert!(verify_path(
+            &leaf,
+            height.0,
+            tree_size,
+            &path,
+            &descendant.history_root
+        ));
     }
 }
 
@@ -279,7 +316,11 @@ fn searches_any_number_of_windows_for_a_batch_with_at_most_three_requests() {
     let mut max_request_count = 0;
     let mut find_batch = |key, heights| {
         fixture.objects.request_count.store(0, Relaxed);
-        let lookup = fixture.open_reader().find_batch(key, heights).unwrap();
+        let reader = fixture.open_reader();
+        let lookup = reader.find_batch(key, heights).unwrap();
+        if let Lookup::Available(Some(found)) = &lookup {
+            assert_header(&reader, &found.block.header, &BLOCKS[TIP].header);
+        }
         max_request_count = max_request_count.max(fixture.objects.request_count.load(Relaxed));
         lookup
     };
@@ -379,10 +420,12 @@ fn rejects_altered_blocks_and_never_reports_a_hidden_batch_as_absent() {
         );
         *fixture.objects.objects.lock() = intact.clone();
     }
-    fixture
-        .objects
-        .edit_objects(".batches", |contents| vec![0; contents.len()].into());
-    let find_batch = || reader.find_batch(BLOCKS[1].batches[0].key(), Height(0)..=Height(9));
+    // The object ends with the fingerprint of this batch.
+    let (key, reader) = (BLOCKS[1022].batches[5].key(), fixture.open_reader());
+    fixture.objects.edit_objects(".metadata", |contents| {
+        flip_bit(contents, contents.len() - 1)
+    });
+    let find_batch = || reader.find_batch(key, Height(1000)..=Height(1023));
     assert!(matches!(find_batch(), Err(StorageError::Archive { .. })));
     *fixture.objects.objects.lock() = intact;
     assert!(matches!(find_batch(), Ok(Lookup::Available(Some(_)))));
@@ -391,7 +434,8 @@ fn rejects_altered_blocks_and_never_reports_a_hidden_batch_as_absent() {
 
 #[test]
 fn rebuilds_a_damaged_catalog_from_the_archive() {
-    let fixture = Fixture::create_pruned();
+    let fixture = Fixture::create(Arc::default());
+    assert_eq!(fixture.archive_and_prune_payloads().unwrap(), PRUNE_HEIGHT);
     let (path, _) = &list_files_in(&fixture.file_system, "archived-blocks/")[1];
     fixture.file_system.corrupt_byte(path, 200, 1);
     assert_eq!(
@@ -453,11 +497,7 @@ fn validators_share_objects_and_backfill_only_authentic_ones() {
 #[test]
 fn archives_the_remaining_blocks_in_a_replaced_empty_store() {
     let fixture = Fixture::create(Arc::default());
-    let policy = PrunePolicy {
-        min_timestamp_ms: None,
-        max_size_bytes: Some(0),
-    };
-    let prune_some = || fixture.store.prune_payloads(policy, Height(1500)).unwrap();
+    let prune_some = || fixture.store.prune_payloads(POLICY, Height(1500)).unwrap();
     prune_some();
     fixture.run_writer().unwrap();
     assert_eq!(prune_some(), Height(1500));
@@ -534,14 +574,10 @@ fn merges_the_reference_index_of_pruned_blocks_and_moves_it_to_the_archive() {
         .open_reader()
         .update_reference_index(|| true)
         .unwrap();
-    let policy = PrunePolicy {
-        min_timestamp_ms: None,
-        max_size_bytes: Some(0),
-    };
     for _ in 0..2 {
         fixture
             .store
-            .prune_payloads(policy, Height(MAX_RUN_BLOCKS))
+            .prune_payloads(POLICY, Height(MAX_RUN_BLOCKS))
             .unwrap();
         fixture.run_writer().unwrap();
     }

@@ -140,7 +140,7 @@ fn audits_an_archive_and_finds_every_damaged_object() {
     let directory = update_archive(&workspace, &writer);
     for (name, expected_kind) in [
         ("000000000000-000000001023.blocks", "missing"),
-        ("000000000000-000000001023.headers", "missing"),
+        ("000000000000-000000001023.metadata", "missing"),
         ("000000000019-000000000019.transition", "missing"),
         ("000000001016-000000001016.finalization", ""),
     ] {

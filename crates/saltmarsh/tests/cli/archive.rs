@@ -107,6 +107,7 @@ impl Network {
         let proof = self.verify_proof(&format!("transfer {batch_id} --validator {index}"));
         assert!(proof.to_string().contains(batch_id));
         assert_eq!(&get_json(&format!("batch {batch_id}"))["height"], height);
+        self.verify_proof(&format!("block {height} --validator {index}"));
         assert_eq!(get_json("feed --account 700")["batch_id"], batch_id);
         let statement = get_json("statement 700");
         assert_eq!(statement["entries"].as_array().unwrap().len(), 1);
@@ -186,6 +187,10 @@ fn check_archive(archive: ArchiveConfig, audit_arguments: &str, set_unavailable:
 
     // Validator 3 loses its disk, and backfills without and then with access to the archive.
     (1..3).for_each(|index| network.wait_for_pruning(index, outage_height));
+    for index in 0..3 {
+        wait_until(|| network.get_gauge(index, "header_prune_height") > payment_height);
+    }
+    network.assert_payment(1, &payment);
     let config_path = network.generated.layout.get_node_config_file(3);
     let original_config = fs::read(&config_path).unwrap();
     network.edit_config(3, |config| {

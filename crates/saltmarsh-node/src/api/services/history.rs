@@ -111,7 +111,8 @@ impl ChainReader {
             )
         })?;
         if window.starts_above(height) {
-            let lookup = self.block_store().find_permanent_finalization(height);
+            let store = self.block_store();
+            let lookup = store.find_permanent_finalization(store.skip_pruned_headers(height));
             if let Lookup::Available(permanent) =
                 lookup.map_err(|error| self.handle_storage_error(error))?
                 && permanent.header.height < recent.header.height
@@ -172,11 +173,7 @@ impl ChainReader {
                     .genesis()
                     .parameters()
                     .get_validity_range(&key.id);
-                let first_height =
-                    self.require_available(store.find_height_by_time(*validity.start()), SUBJECT)?;
-                let end_height =
-                    self.require_available(store.find_height_by_time(validity.end() + 1), SUBJECT)?;
-                let lookup = store.find_batch(key, first_height..=end_height.previous());
+                let lookup = store.find_batch_by_time(key, validity);
                 Ok(self
                     .require_available(lookup, SUBJECT)?
                     .map_or(BatchSearch::Expired, BatchSearch::Executed))

@@ -12,6 +12,7 @@ use saltmarsh_types::{AccountId, DecodeError, Height, Reader};
 
 pub(super) use self::build::decode_contents;
 use super::BlockStore;
+use super::archive::{IndexFileId, IndexKind};
 use crate::envelope::{CHECKSUM_BYTES, compute_checksum};
 use crate::{File, Result};
 
@@ -47,6 +48,15 @@ impl IndexWindow {
         format!("{INDEX_DIRECTORY}/{}", self.format_name())
     }
 
+    pub(super) fn get_file_id(self) -> IndexFileId {
+        IndexFileId {
+            kind: IndexKind::Account,
+            path: self.get_path(),
+            first_height: self.heights().start.0,
+            slot_index: Some(self.0),
+        }
+    }
+
     fn format_name(self) -> String {
         format!("{:012}{INDEX_SUFFIX}", self.0)
     }
@@ -68,27 +78,34 @@ impl BlockStore {
         window: IndexWindow,
         account: AccountId,
     ) -> Result<Option<AccountActivity>> {
-        let path = window.get_path();
-        let Some(file) = self.open_index_file(&path)? else {
+        let id = window.get_file_id();
+        let Some(file) = self.open_index_file(&id)? else {
             return Ok(None);
         };
         let activity = self.read_activity(&*file, window, account)?;
         if activity.is_none() {
-            self.remove_index_file(&path)?;
+            self.remove_index_file(&id)?;
         }
         Ok(activity)
     }
 
     /// Returns, in ascending order, the windows that have all their blocks and no index file.
     pub fn list_unindexed_windows(&self) -> Result<Vec<IndexWindow>> {
-        let indexed = self.list_index_files(INDEX_DIRECTORY)?;
-        let complete = self.list_available_ranges().into_iter().flat_map(|range| {
+        let directory = &self.0.directory;
+        let local = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        let mut indexed = self.list_archived_files(IndexKind::Account);
+        indexed.extend(
+            local
+                .into_iter()
+                .filter_map(|number| Some(number..number.checked_add(1)?)),
+        );
+        let complete = self.list_available_ranges().into_iter().map(|range| {
             range.start().0.div_ceil(IndexWindow::BLOCK_COUNT)
                 ..range.end().next().0 / IndexWindow::BLOCK_COUNT
         });
         Ok(complete
+            .flat_map(|numbers| Vec::from_iter(indexed.gaps(&numbers).flatten()))
             .map(IndexWindow)
-            .filter(|window| indexed.binary_search(&window.format_name()).is_err())
             .collect())
     }
 
@@ -99,7 +116,7 @@ impl BlockStore {
             return Ok(());
         }
         let mut windows = self.list_pruned_index_windows()?.into_iter();
-        windows.try_for_each(|window| self.remove_index_file(&window.get_path()))
+        windows.try_for_each(|window| self.remove_index_file(&window.get_file_id()))
     }
 
     /// Returns the windows that have a local index file and whose payloads are all pruned.

@@ -1,63 +1,80 @@
-//! Index files that have moved to the archive. A local catalog has the hash of each page.
+//! Index files that have moved to the archive. Each page is stored with its Merkle path, and a local
+//! slot has the root.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::codec::write_list;
-use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Reader};
+use bytes::Bytes;
+use rangemap::RangeSet;
+use saltmarsh_crypto::merkle::{MerkleTree, hash_leaf, verify_path};
+use saltmarsh_types::{Digest, Encode, impl_struct_codec};
 
 use super::ArchiveReader;
 use super::window::get_directory;
-use crate::envelope::Tag;
+use crate::block_store::commit::get_unit_range;
 use crate::{BlockStore, File, Result, StorageError};
 
-const TAG: Tag = b"SM1:AFIL";
 const PAGE_BYTES: usize = 64 << 10;
 const PAGES_PER_OBJECT: usize = 128;
-const OBJECT_BYTES: usize = PAGES_PER_OBJECT * PAGE_BYTES;
 
-struct FileCatalog {
-    /// Selects the window whose directory has the objects.
-    first_height: u64,
-    size_bytes: u64,
-    page_digests: Vec<Digest>,
+#[derive(Clone, Copy)]
+pub(in crate::block_store) enum IndexKind {
+    Account,
+    Reference,
 }
+
+pub(in crate::block_store) struct IndexFileId {
+    pub kind: IndexKind,
+    pub path: String,
+    /// Selects the window whose directory has the objects.
+    pub first_height: u64,
+    /// `None` if the file never moves to the archive.
+    pub slot_index: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct FileCatalog {
+    size_bytes: u64,
+    /// Over the pages, followed by zero digests up to [`Self::leaf_count`].
+    root: Digest,
+}
+
+impl_struct_codec!(FileCatalog { size_bytes, root });
 
 impl FileCatalog {
+    fn page_count(&self) -> usize {
+        (self.size_bytes as usize).div_ceil(PAGE_BYTES)
+    }
+
+    /// A power of two, so that all paths are equally long.
+    fn leaf_count(&self) -> usize {
+        self.page_count().next_power_of_two()
+    }
+
+    fn path_bytes(&self) -> usize {
+        self.leaf_count().ilog2() as usize * size_of::<Digest>()
+    }
+
     /// The name depends on the contents, because index files can differ between validators.
-    fn get_object_name(&self, object_index: usize) -> String {
-        let digests = self.page_digests.chunks(PAGES_PER_OBJECT).nth(object_index);
-        let mut encoding = Vec::new();
-        write_list(&mut encoding, digests.unwrap_or_default());
-        let directory = get_directory(self.first_height);
-        format!("{directory}/{}.index", hash_bytes(&encoding))
+    fn get_object_name(&self, first_height: u64, page_index: usize) -> String {
+        let (directory, object_index) =
+            (get_directory(first_height), page_index / PAGES_PER_OBJECT);
+        format!("{directory}/{}.{object_index}.index", self.root)
     }
-}
 
-impl Encode for FileCatalog {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.first_height.encode(output);
-        self.size_bytes.encode(output);
-        write_list(output, &self.page_digests);
+    /// Returns the page of `record`, which is `path || page`, if it is authentic.
+    fn authenticate_page(&self, page_index: usize, mut record: Bytes) -> Option<Bytes> {
+        let path = record.split_to(self.path_bytes());
+        let path = Vec::from_iter(path.as_chunks().0.iter().copied().map(Digest));
+        let (leaf, leaf_count) = (hash_leaf(&record), self.leaf_count() as u64);
+        verify_path(&leaf, page_index as u64, leaf_count, &path, &self.root).then_some(record)
     }
-}
-
-impl Decode for FileCatalog {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            first_height: reader.read()?,
-            size_bytes: reader.read()?,
-            page_digests: reader.read_list("page count", reader.remaining())?,
-        })
-    }
-}
-
-fn get_catalog_path(path: &str) -> String {
-    format!("archived-{path}")
 }
 
 struct ArchivedFile {
     archive: Arc<ArchiveReader>,
+    first_height: u64,
     catalog: FileCatalog,
 }
 
@@ -75,16 +92,17 @@ impl File for ArchivedFile {
         for page_index in start / PAGE_BYTES..end.div_ceil(PAGE_BYTES) {
             let page_start = page_index * PAGE_BYTES;
             let page_bytes = PAGE_BYTES.min(size_bytes - page_start);
-            let object_offset = (page_start % OBJECT_BYTES) as u64;
-            let offsets = object_offset..object_offset + page_bytes as u64;
-            let name = self.catalog.get_object_name(page_start / OBJECT_BYTES);
+            let path_bytes = self.catalog.path_bytes();
+            let object_offset = (page_index % PAGES_PER_OBJECT * (path_bytes + PAGE_BYTES)) as u64;
+            let offsets = object_offset..object_offset + (path_bytes + page_bytes) as u64;
+            let name = self.catalog.get_object_name(self.first_height, page_index);
             let mut is_authentic = true;
             let page = self
                 .archive
-                .read_range(&name, offsets.clone(), offsets.end, |page| {
-                    is_authentic =
-                        self.catalog.page_digests.get(page_index) == Some(&hash_bytes(&page));
-                    is_authentic.then_some(page)
+                .read_range(&name, offsets.clone(), offsets.end, |record| {
+                    let page = self.catalog.authenticate_page(page_index, record);
+                    is_authentic = page.is_some();
+                    page
                 });
             if !is_authentic {
                 tracing::warn!(name, "an index file in the archive is damaged");
@@ -97,8 +115,12 @@ impl File for ArchivedFile {
     }
 
     fn write_at(&self, _offset: u64, _bytes: &[u8]) -> Result<()> {
-        let name = self.catalog.get_object_name(0);
+        let name = self.catalog.get_object_name(self.first_height, 0);
         Err(StorageError::archive(&name, "it is read-only"))
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> Result<()> {
+        self.write_at(offsets.start, &[])
     }
 
     fn sync(&self) -> Result<()> {
@@ -107,73 +129,90 @@ impl File for ArchivedFile {
 }
 
 impl BlockStore {
-    /// Opens the local index file at `path`, or else its archived copy.
+    /// Opens the local index file `id`, or else its archived copy.
     pub(in crate::block_store) fn open_index_file(
         &self,
-        path: &str,
+        id: &IndexFileId,
     ) -> Result<Option<Box<dyn File>>> {
-        let directory = &self.0.directory;
-        let file = directory.file_system.open_file(path)?;
-        let (None, Some(archive)) = (&file, self.1.clone()) else {
+        let file = self.0.directory.file_system.open_file(&id.path)?;
+        let (None, Some(archive), Some(slot_index)) = (&file, &self.1, self.find_slot(id)) else {
             return Ok(file);
         };
-        let catalog_path = get_catalog_path(path);
-        if directory.file_system.open_file(&catalog_path)?.is_none() {
-            return Ok(None);
-        }
-        match directory.read_value(&catalog_path, TAG)? {
-            Some(catalog) => Ok(Some(Box::new(ArchivedFile { archive, catalog }))),
-            None => self.remove_index_file(path).map(|()| None),
+        match self.get_archive_files().index_files[id.kind as usize].read_slot(slot_index)? {
+            Some(catalog) => Ok(Some(Box::new(ArchivedFile {
+                archive: archive.clone(),
+                first_height: id.first_height,
+                catalog,
+            }))),
+            None => self.remove_index_file(id).map(|()| None),
         }
     }
 
-    /// Returns the sorted names of the local and the archived index files in `directory`.
-    pub(in crate::block_store) fn list_index_files(&self, directory: &str) -> Result<Vec<String>> {
-        let file_system = &self.0.directory.file_system;
-        let mut names = file_system.list_directory(directory)?;
-        if self.has_archive() {
-            names.extend(file_system.list_directory(&get_catalog_path(directory))?);
-            names.sort_unstable();
-        }
-        Ok(names)
+    /// Returns the slot index of `id` if it is archived.
+    fn find_slot(&self, id: &IndexFileId) -> Option<u64> {
+        let indexes = &self.0.state.lock().archive.index_files[id.kind as usize];
+        id.slot_index.filter(|index| indexes.contains(index))
     }
 
-    /// Removes the index file at `path` and the catalog of its archived copy, so that it is rebuilt.
-    pub(in crate::block_store) fn remove_index_file(&self, path: &str) -> Result<()> {
+    /// Returns the [`IndexFileId::slot_index`] of each archived file of `kind`.
+    pub(in crate::block_store) fn list_archived_files(&self, kind: IndexKind) -> RangeSet<u64> {
+        self.0.state.lock().archive.index_files[kind as usize].clone()
+    }
+
+    /// Removes the index file `id` and the catalog of its archived copy, so that it is rebuilt.
+    pub(in crate::block_store) fn remove_index_file(&self, id: &IndexFileId) -> Result<()> {
         let file_system = &self.0.directory.file_system;
         if file_system.is_read_only() {
             return Ok(());
         }
-        if self.has_archive() {
-            file_system.remove_file(&get_catalog_path(path))?;
+        if let Some(slot_index) = self.find_slot(id) {
+            self.get_archive_files().index_files[id.kind as usize].erase_slot(slot_index)?;
+            let indexes = &mut self.0.state.lock().archive.index_files[id.kind as usize];
+            indexes.remove(get_unit_range(slot_index));
         }
-        file_system.remove_file(path)
+        file_system.remove_file(&id.path)
     }
 
-    /// Replaces the local index file at `path` with a catalog, after `store_object` has stored and
+    /// Replaces the local index file `id` with a catalog, after `store_object` has stored and
     /// verified each of its objects.
     pub(super) fn move_index_file(
         &self,
-        path: &str,
-        first_height: u64,
+        id: &IndexFileId,
         mut store_object: impl FnMut(&str, Vec<u8>) -> Result<()>,
     ) -> Result<()> {
-        let directory = &self.0.directory;
-        let Some(file) = directory.file_system.open_file(path)? else {
+        let file_system = &self.0.directory.file_system;
+        let (Some(file), Some(slot_index)) = (file_system.open_file(&id.path)?, id.slot_index)
+        else {
             return Ok(());
         };
         let mut catalog = FileCatalog {
-            first_height,
             size_bytes: file.get_size()?,
-            page_digests: Vec::new(),
+            root: Digest::ZERO,
         };
-        for (object_index, offset) in (0..catalog.size_bytes).step_by(OBJECT_BYTES).enumerate() {
-            let contents = file.read_at(offset, OBJECT_BYTES)?;
-            let digests = contents.chunks(PAGE_BYTES).map(hash_bytes);
-            catalog.page_digests.extend(digests);
-            store_object(&catalog.get_object_name(object_index), contents)?;
+        let read_page = |page_index| file.read_at((page_index * PAGE_BYTES) as u64, PAGE_BYTES);
+        let leaves = (0..catalog.page_count()).map(|index| Ok(hash_leaf(&read_page(index)?)));
+        let mut leaves = leaves.collect::<Result<Vec<_>>>()?;
+        leaves.resize(catalog.leaf_count(), Digest::ZERO);
+        let tree = MerkleTree::new(leaves);
+        catalog.root = tree.root();
+        for first_index in (0..catalog.page_count()).step_by(PAGES_PER_OBJECT) {
+            let mut contents = Vec::new();
+            for page_index in (first_index..catalog.page_count()).take(PAGES_PER_OBJECT) {
+                for digest in tree.get_path(page_index) {
+                    digest.encode(&mut contents);
+                }
+                contents.extend(read_page(page_index)?);
+            }
+            store_object(
+                &catalog.get_object_name(id.first_height, first_index),
+                contents,
+            )?;
         }
-        directory.write_value(&get_catalog_path(path), TAG, &catalog)?;
-        directory.file_system.remove_file(path)
+        let slots = &self.get_archive_files().index_files[id.kind as usize];
+        slots.write_slots(&BTreeMap::from([(slot_index, catalog)]))?;
+        slots.sync()?;
+        let slot_indexes = get_unit_range(slot_index);
+        self.0.state.lock().archive.index_files[id.kind as usize].insert(slot_indexes);
+        file_system.remove_file(&id.path)
     }
 }

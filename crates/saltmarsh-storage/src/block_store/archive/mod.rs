@@ -1,12 +1,15 @@
 //! The archive: sealed history in an untrusted object store. `docs/archive.md` specifies the format.
 //!
 //! Invariants:
-//! - A payload is pruned only after this process has read its archived copy back.
-//! - Local headers authenticate archived blocks, and local catalogs everything else that is served.
+//! - A payload or header is pruned only after this process has read its archived copy back.
+//! - A local catalog authenticates a metadata object, whose headers authenticate the blocks.
 //! - Only a handle from [`BlockStore::with_archive`] sends requests, and it holds no lock meanwhile.
 
 mod catalog;
+mod files;
 mod index_file;
+mod metadata;
+mod pruned_windows;
 mod read;
 mod snapshot;
 mod window;
@@ -20,13 +23,15 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use saltmarsh_types::Height;
 
-pub(crate) use self::catalog::CATALOG_DIRECTORIES;
+pub(crate) use self::catalog::CATALOG_DIRECTORY;
+pub(super) use self::files::ArchiveFiles;
+pub(super) use self::index_file::{IndexFileId, IndexKind};
 pub(super) use self::read::ArchiveReader;
 pub use self::snapshot::{ArchivedSnapshot, SnapshotUploader};
 pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, list_archived_windows};
 pub use self::write::ArchiveWriter;
 use super::{BlockStore, State};
-use crate::Result;
+use crate::{IndexWindow, Result};
 
 /// A directory or bucket with one network's objects. Names are relative and separated by `/`.
 ///
@@ -45,9 +50,15 @@ pub trait ObjectStore: Send + Sync {
 
 #[derive(Default)]
 pub(super) struct ArchiveState {
-    /// The end height of each catalog by its first height.
+    /// The end height of each catalog file by its first height.
     catalogs: BTreeMap<u64, u64>,
-    /// The union of `catalogs`.
+    /// The heights of the pruned windows.
+    pub pruned_headers: RangeSet<u64>,
+    /// The number of slots of [`ArchiveFiles::outliers`] that pruned windows have reserved.
+    outlier_count: u64,
+    /// The intact slots of each of [`ArchiveFiles::index_files`].
+    index_files: [RangeSet<u64>; 2],
+    /// The union of `catalogs` and `pruned_headers`, if the store has an archive.
     pub heights: RangeSet<u64>,
     /// The heights whose objects this process has read back.
     verified_heights: RangeSet<u64>,
@@ -74,12 +85,17 @@ impl State {
     }
 }
 
+pub(super) fn get_window_heights(height: u64) -> Range<u64> {
+    let heights = IndexWindow::from_height(Height(height)).heights();
+    heights.start.0..heights.end.0
+}
+
 fn get_first_absent(heights: &RangeSet<u64>) -> u64 {
     heights.get(&0).map_or(0, |range| range.end)
 }
 
 impl BlockStore {
-    /// Returns a handle to this store that reads pruned blocks and index files from `objects`.
+    /// Returns a handle to this store that reads pruned headers, blocks and index files from `objects`.
     pub fn with_archive(&self, objects: Arc<dyn ObjectStore>) -> Self {
         Self(self.0.clone(), Some(Arc::new(ArchiveReader::new(objects))))
     }

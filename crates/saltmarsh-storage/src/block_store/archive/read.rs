@@ -1,4 +1,4 @@
-//! Authenticated reads of archived blocks and batches.
+//! Authenticated reads of archived headers, blocks and batches.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -7,16 +7,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{BatchKey, Decode, ExecutedBlock, Height, Reader};
+use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, Height, Reader};
 
-use super::ObjectStore;
-use super::catalog::{BlockEntry, Catalog};
-use super::window::{BATCHES_SUFFIX, BLOCKS_SUFFIX, get_object_name, read_block_record};
-use crate::block_store::lookup::{ReadError, ReadResult};
+use super::catalog::Catalog;
+use super::metadata::{BlockEntry, Metadata};
+use super::window::{BLOCKS_SUFFIX, METADATA_SUFFIX, get_object_name, read_block_record};
+use super::{ObjectStore, get_window_heights};
+use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::block_store::segment::compute_fingerprint;
-use crate::envelope::CHECKSUM_BYTES;
-use crate::{BlockStore, FoundBatch, Result, StorageError};
+use crate::{BlockStore, FoundBatch, Lookup, Result, StorageError};
 
+const MISMATCH_REASON: &str = "its contents differ from the finalized history";
+/// Applies to the ranges and to the metadata separately.
 const MAX_CACHED_BYTES: usize = 32 << 20;
 const MAX_CACHED_RANGES: usize = 256;
 /// A read that continues a cached range is twice as long as that range, up to this size.
@@ -28,10 +30,17 @@ struct CachedRange {
     contents: Bytes,
 }
 
-/// An object store with a first-in, first-out cache.
+struct CachedMetadata {
+    heights: Range<u64>,
+    size_bytes: usize,
+    metadata: Arc<Metadata>,
+}
+
+/// An object store with first-in, first-out caches.
 pub(in crate::block_store) struct ArchiveReader {
     objects: Arc<dyn ObjectStore>,
     cached_ranges: Mutex<VecDeque<CachedRange>>,
+    cached_metadata: Mutex<VecDeque<CachedMetadata>>,
 }
 
 impl ArchiveReader {
@@ -39,7 +48,41 @@ impl ArchiveReader {
         Self {
             objects,
             cached_ranges: Mutex::default(),
+            cached_metadata: Mutex::default(),
         }
+    }
+
+    fn get_cached_metadata(&self, heights: &Range<u64>) -> Option<Arc<Metadata>> {
+        let entries = self.cached_metadata.lock();
+        let entry = entries.iter().find(|entry| entry.heights == *heights);
+        entry.map(|entry| entry.metadata.clone())
+    }
+
+    /// Returns the metadata of `catalog` after at most one request.
+    fn read_metadata(&self, catalog: &Catalog) -> Result<Arc<Metadata>> {
+        let heights = catalog.heights.clone();
+        if let Some(metadata) = self.get_cached_metadata(&heights) {
+            return Ok(metadata);
+        }
+        let name = get_object_name(&heights, METADATA_SUFFIX);
+        let size_bytes = catalog.summary.metadata_bytes as usize;
+        let contents = self.objects.read_object(&name, 0..size_bytes as u64)?;
+        let metadata = catalog.authenticate_metadata(contents).map(Arc::new);
+        let metadata = metadata.ok_or_else(|| StorageError::archive(&name, MISMATCH_REASON))?;
+        let mut entries = self.cached_metadata.lock();
+        entries.retain(|entry| entry.heights != heights);
+        let mut cached_bytes: usize = entries.iter().map(|entry| entry.size_bytes).sum();
+        while cached_bytes + size_bytes > MAX_CACHED_BYTES
+            && let Some(evicted) = entries.pop_front()
+        {
+            cached_bytes -= evicted.size_bytes;
+        }
+        entries.push_back(CachedMetadata {
+            heights,
+            size_bytes,
+            metadata: metadata.clone(),
+        });
+        Ok(metadata)
     }
 
     /// Passes the bytes at `offsets` to `authenticate`, after at most one request, which may
@@ -54,7 +97,7 @@ impl ArchiveReader {
         let contents = self.read_unauthenticated_range(name, offsets, max_offset)?;
         authenticate(contents).ok_or_else(|| {
             self.cached_ranges.lock().retain(|range| range.name != name);
-            StorageError::archive(name, "its contents differ from the finalized history")
+            StorageError::archive(name, MISMATCH_REASON)
         })
     }
 
@@ -97,28 +140,56 @@ fn sum_record_bytes(blocks: &[BlockEntry]) -> u64 {
     sizes.sum()
 }
 
-fn sum_fingerprint_bytes(blocks: &[BlockEntry]) -> usize {
-    let batch_counts = blocks.iter().map(|block| block.batch_count as usize);
-    batch_counts.sum::<usize>() * CHECKSUM_BYTES
+impl Catalog {
+    /// Returns `None` unless `contents` are this catalog's metadata object.
+    pub(super) fn authenticate_metadata(&self, contents: Bytes) -> Option<Metadata> {
+        let block_count = (self.heights.end - self.heights.start) as usize;
+        let is_authentic = hash_bytes(&contents) == self.summary.metadata_digest;
+        is_authentic.then(|| Metadata::decode(contents, block_count).ok())?
+    }
+
+    /// Returns those of `heights` that have an outlier with the fingerprint of `key`.
+    fn find_outliers(&self, key: BatchKey, heights: &Range<u64>) -> Vec<u64> {
+        let fingerprint = compute_fingerprint(key);
+        let outliers = self.outliers.iter();
+        outliers
+            .filter(|outlier| outlier.fingerprint == fingerprint)
+            .map(|outlier| outlier.height)
+            .filter(|height| heights.contains(height))
+            .collect()
+    }
 }
 
 impl BlockStore {
-    /// Returns the nonempty block at `height` after at most one request.
+    fn get_archive_reader(&self) -> ReadResult<&ArchiveReader> {
+        self.1.as_deref().ok_or(ReadError::Pruned)
+    }
+
+    /// Returns the metadata that covers `height` after at most one request.
+    pub(in crate::block_store) fn read_metadata(&self, height: u64) -> ReadResult<Arc<Metadata>> {
+        let archive = self.get_archive_reader()?;
+        match archive.get_cached_metadata(&get_window_heights(height)) {
+            Some(metadata) => Ok(metadata),
+            None => Ok(archive.read_metadata(&self.read_catalog(height)?)?),
+        }
+    }
+
+    /// Returns the block at `height` after at most one request besides that for its metadata.
     pub(in crate::block_store) fn read_archived_block(
         &self,
         height: u64,
     ) -> ReadResult<Arc<ExecutedBlock>> {
-        let archive = self.1.as_ref().ok_or(ReadError::Pruned)?;
-        let catalog = self.read_catalog(height)?;
+        let (archive, metadata) = (self.get_archive_reader()?, self.read_metadata(height)?);
         if let Some(block) = self.0.cache.lock().get_block(Height(height)) {
             return Ok(block);
         }
-        let header = self.read_header(height)?;
-        let (heights, object) = catalog
-            .list_objects()
-            .find(|(heights, _)| heights.contains(&height))
-            .ok_or(ReadError::Corrupt)?;
-        let (blocks, index) = (&object.blocks, (height - heights.start) as usize);
+        let header = metadata.get_header(height);
+        if header.payload_size == 0 {
+            let block = ExecutedBlock::from_bytes(header.to_bytes());
+            return block.map(Arc::new).or(Err(ReadError::Corrupt));
+        }
+        let (heights, blocks) = metadata.find_object(height).ok_or(ReadError::Corrupt)?;
+        let index = (height - heights.start) as usize;
         // Including the preceding empty blocks makes the reads of a scan adjacent.
         let first_index = blocks[..index]
             .iter()
@@ -133,7 +204,8 @@ impl BlockStore {
                 // The copy prevents a cached block from retaining the whole range.
                 let mut reader = Reader::new(Bytes::copy_from_slice(record));
                 let block = ExecutedBlock::from_bytes(read_block_record(&mut reader).ok()?).ok()?;
-                (block.header == header && block.verify_contents().is_ok()).then(|| Arc::new(block))
+                (block.header == *header && block.verify_contents().is_ok())
+                    .then(|| Arc::new(block))
             },
         )?)
     }
@@ -145,62 +217,60 @@ impl BlockStore {
         key: BatchKey,
         heights: Range<u64>,
     ) -> ReadResult<(Option<FoundBatch>, u64)> {
-        let archive = self.1.as_ref().ok_or(ReadError::Pruned)?;
+        let archive = self.get_archive_reader()?;
         let catalog = self.read_catalog(heights.start)?;
-        let end_height = heights.end.min(catalog.heights.end);
-        for height in find_candidate_heights(archive, &catalog, key, &heights)? {
-            if let Some(found) = FoundBatch::find(self.read_block(height)?, key) {
-                return Ok((Some(found), end_height));
-            }
-        }
-        Ok((None, end_height))
+        let candidates = if catalog
+            .summary
+            .id_times_ms()
+            .contains(&key.id.timestamp_ms())
+        {
+            let metadata = archive.read_metadata(&catalog)?;
+            metadata.find_fingerprint(compute_fingerprint(key), &heights)
+        } else {
+            catalog.find_outliers(key, &heights)
+        };
+        let found = self.find_batch_in_candidates(key, candidates)?;
+        Ok((found, heights.end.min(catalog.heights.end)))
     }
-}
 
-/// Returns those of `heights` whose blocks in `catalog` have the fingerprint of `key`.
-fn find_candidate_heights(
-    archive: &ArchiveReader,
-    catalog: &Catalog,
-    key: BatchKey,
-    heights: &Range<u64>,
-) -> Result<Vec<u64>> {
-    let fingerprint = compute_fingerprint(key);
-    if !catalog.id_times_ms.contains(&key.id.timestamp_ms()) {
-        let outliers = catalog.outliers.iter();
-        return Ok(outliers
-            .filter(|outlier| outlier.fingerprint.to_be_bytes() == fingerprint)
-            .map(|outlier| outlier.height)
-            .filter(|height| heights.contains(height))
-            .collect());
-    }
-    let (mut offsets, mut objects) = (0..0, Vec::new());
-    for (object_heights, object) in catalog.list_objects() {
-        if object_heights.start < heights.end {
-            offsets.end += sum_fingerprint_bytes(&object.blocks) as u64;
-            match object_heights.end <= heights.start {
-                true => offsets.start = offsets.end,
-                false => objects.push((object_heights, object)),
-            }
+    /// Returns the batch with `key` if it is an outlier in a pruned block of `heights`. A search
+    /// starts with this, because two windows' fingerprints would leave one request for the outlier.
+    pub(in crate::block_store) fn find_archived_outlier(
+        &self,
+        key: BatchKey,
+        heights: Range<u64>,
+    ) -> Result<Option<FoundBatch>> {
+        if self.1.is_none() {
+            return Ok(None);
         }
-    }
-    let (name, end_offset) = (
-        get_object_name(&catalog.heights, BATCHES_SUFFIX),
-        offsets.end,
-    );
-    archive.read_range(&name, offsets, end_offset, |mut contents| {
-        let mut candidates = Vec::new();
-        for (object_heights, object) in objects {
-            let mut section = contents.split_to(sum_fingerprint_bytes(&object.blocks));
-            if hash_bytes(&section) != object.fingerprints_digest {
-                return None;
-            }
-            for (height, block) in object_heights.zip(&object.blocks) {
-                let fingerprints = section.split_to(block.batch_count as usize * CHECKSUM_BYTES);
-                if heights.contains(&height) && fingerprints.as_chunks().0.contains(&fingerprint) {
-                    candidates.push(height);
+        let mut height = heights.start;
+        while height < heights.end.min(self.get_durable_height().0) {
+            let mut end_height = get_window_heights(height).end;
+            if self.is_only_archived(Height(height.max(1)))
+                && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(height))?
+            {
+                let search =
+                    self.find_batch_in_candidates(key, catalog.find_outliers(key, &heights));
+                if let Lookup::Available(Some(found)) = convert_to_lookup(search)? {
+                    return Ok(Some(found));
                 }
+                end_height = catalog.heights.end;
+            }
+            height = end_height;
+        }
+        Ok(None)
+    }
+
+    fn find_batch_in_candidates(
+        &self,
+        key: BatchKey,
+        heights: Vec<u64>,
+    ) -> ReadResult<Option<FoundBatch>> {
+        for height in heights {
+            if let Some(found) = FoundBatch::find(self.read_block(height)?, key) {
+                return Ok(Some(found));
             }
         }
-        Some(candidates)
-    })
+        Ok(None)
+    }
 }

@@ -12,8 +12,7 @@ use super::ObjectStore;
 use crate::{IndexWindow, Lookup, Result};
 
 pub(super) const BLOCKS_SUFFIX: &str = ".blocks";
-pub(super) const HEADERS_SUFFIX: &str = ".headers";
-pub(super) const BATCHES_SUFFIX: &str = ".batches";
+pub(super) const METADATA_SUFFIX: &str = ".metadata";
 pub(super) const FINALIZATION_SUFFIX: &str = ".finalization";
 pub(super) const TRANSITION_SUFFIX: &str = ".transition";
 /// Exceeds every valid object. A larger one is cut off, which makes it corrupt.
@@ -135,7 +134,7 @@ impl ArchiveWindow {
 
     pub fn get_header(&mut self, height: Height) -> Result<Lookup<Header>> {
         if !self.headers.contains_key(&height.0) {
-            let headers = self.read_items(height, HEADERS_SUFFIX, Reader::read)?;
+            let headers = self.read_items(height, METADATA_SUFFIX, Reader::read)?;
             self.headers.extend(headers);
         }
         Ok(self

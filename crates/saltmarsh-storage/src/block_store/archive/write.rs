@@ -1,4 +1,4 @@
-//! Decides what to upload, to verify and to recover from the archive next.
+//! Decides what to upload, to verify, to prune and to recover from the archive next.
 
 mod upload;
 
@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use saltmarsh_types::Height;
 
 use self::upload::Upload;
-use super::{ArchiveWindow, ObjectStore, list_archived_windows};
+use super::{ArchiveWindow, IndexFileId, ObjectStore, get_window_heights, list_archived_windows};
 use crate::block_store::BlockStore;
 use crate::block_store::lookup::{ReadResult, convert_to_lookup};
 use crate::{IndexWindow, Result};
@@ -22,11 +22,6 @@ pub struct ArchiveWriter {
     incomplete_heights: RangeSet<u64>,
     /// Pruned or missing heights that the archive could not supply.
     unrecoverable_heights: RangeSet<u64>,
-}
-
-fn get_window_heights(height: u64) -> Range<u64> {
-    let heights = IndexWindow::from_height(Height(height)).heights();
-    heights.start.0..heights.end.0
 }
 
 /// Removes from `heights` every window that overlaps `gaps`.
@@ -56,7 +51,7 @@ impl ArchiveWriter {
     /// nothing, and a later step repeats the work.
     ///
     /// Missing payloads below `min_retained_height` that the archive has become pruned, so that
-    /// backfill does not download them.
+    /// backfill does not download them. A window below it is pruned once all its payloads are.
     pub fn step(&mut self, min_retained_height: Height) -> Result<bool> {
         if let Some(heights) = self.select_heights_to_verify() {
             if !self.archive_heights(heights.clone(), true)? {
@@ -70,12 +65,17 @@ impl ArchiveWriter {
             if !self.archive_heights(heights.clone(), false)? {
                 self.incomplete_heights.insert(heights);
             }
-        } else if let Some((path, first_height)) = self.store.find_pruned_index_file()? {
-            let mut upload = self.start_upload(first_height, true)?;
+        } else if let Some(file) = self.store.find_pruned_index_file()? {
+            let mut upload = self.start_upload(file.first_height, true)?;
             self.store
-                .move_index_file(&path, first_height, |name, contents| {
-                    upload.store_object(name, contents)
-                })?;
+                .move_index_file(&file, |name, contents| upload.store_object(name, contents))?;
+        } else if let Some(heights) = self.select_window_to_prune(min_retained_height) {
+            let mut upload = self.start_upload(heights.start, true)?;
+            let is_pruned = upload.prune_window(&heights)?
+                || (upload.archive_heights(heights.clone())? && upload.prune_window(&heights)?);
+            if !is_pruned {
+                self.incomplete_heights.insert(heights);
+            }
         } else if let Some(range) = absent_heights.last() {
             let start = range.start.max(get_window_heights(range.end - 1).start);
             self.recover_heights(start..range.end, &absent_heights)?;
@@ -91,6 +91,21 @@ impl ArchiveWriter {
         let height = state.get_first_unverified_height();
         let heights = state.archive.find_catalog(height);
         heights.filter(|_| height < state.archive.requested_prune_height)
+    }
+
+    /// Returns the heights of a window that has one catalog file and no local payload.
+    fn select_window_to_prune(&self, min_retained_height: Height) -> Option<Range<u64>> {
+        let state = self.store.0.state.lock();
+        let end_height = min_retained_height.min(state.durable_tip.height).0;
+        let catalogs = state.archive.catalogs.iter();
+        catalogs
+            .map(|(&start, &end)| start..end)
+            .take_while(|heights| heights.end <= end_height)
+            .find(|heights| {
+                *heights == get_window_heights(heights.start)
+                    && state.chain.are_payloads_pruned(heights.clone())
+                    && !self.incomplete_heights.overlaps(heights)
+            })
     }
 
     /// Returns the heights of durable windows that have no catalog: those whose payloads are
@@ -177,10 +192,10 @@ impl ArchiveWriter {
 }
 
 impl BlockStore {
-    /// Returns the path and the first height of a local index file whose blocks are all pruned.
-    fn find_pruned_index_file(&self) -> Result<Option<(String, u64)>> {
+    /// Returns a local index file whose blocks are all pruned.
+    fn find_pruned_index_file(&self) -> Result<Option<IndexFileId>> {
         match self.list_pruned_index_windows()?.first() {
-            Some(window) => Ok(Some((window.get_path(), window.heights().start.0))),
+            Some(window) => Ok(Some(window.get_file_id())),
             None => self.find_pruned_reference_file(),
         }
     }

@@ -42,7 +42,7 @@ impl BlockStore {
     pub(crate) fn merge_history(
         &self,
         previous: &Self,
-        add_file: impl FnMut(&str) -> Result<()>,
+        mut add_file: impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
         let height = self.get_tip().height.min(previous.get_tip().height);
         let [own, other] =
@@ -52,6 +52,7 @@ impl BlockStore {
             "back up the history",
             "the previous backup has another block at height {height}"
         );
+        self.restore_pruned_windows(previous, &mut add_file)?;
         self.adopt_segments(previous, add_file)?;
         for range in self.list_gained_heights(previous) {
             let (mut blocks, mut size_bytes) = (Vec::new(), 0);
@@ -135,6 +136,9 @@ impl BlockStore {
         heights.remove(self.get_tip().height.0 + 1..u64::MAX);
         for range in self.list_available_ranges() {
             heights.remove(convert_range(range));
+        }
+        for range in self.0.state.lock().archive.pruned_headers.iter() {
+            heights.remove(range.clone());
         }
         heights
     }

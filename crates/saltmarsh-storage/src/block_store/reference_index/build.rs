@@ -9,6 +9,7 @@ use saltmarsh_types::{BatchContent, Height};
 use super::pages::{RunFile, RunWriter, get_temporary_path};
 use super::{DIRECTORY, FAN_OUT_BITS, Run, RunError, compute_fingerprint, convert_to_option};
 use crate::block_store::account_index::decode_contents;
+use crate::block_store::archive::IndexKind;
 use crate::{BlockStore, Result};
 
 const ENTRIES_PER_STEP: u64 = 1 << 15;
@@ -20,11 +21,13 @@ impl BlockStore {
     /// `should_continue` is called between steps of a few milliseconds, and `false` ends the work.
     pub fn update_reference_index(&self, should_continue: impl FnMut() -> bool) -> Result<()> {
         let file_system = &self.0.directory.file_system;
-        let names = self.list_index_files(DIRECTORY)?;
-        if file_system.list_directory(DIRECTORY)?.is_empty() {
+        let names = file_system.list_directory(DIRECTORY)?;
+        if names.is_empty() {
             file_system.create_directory(DIRECTORY)?;
         }
-        let stored_runs = names.iter().filter_map(|name| Run::parse_name(name));
+        let local_runs = names.iter().filter_map(|name| Run::parse_name(name));
+        let slot_indexes = self.list_archived_files(IndexKind::Reference).into_iter();
+        let stored_runs = local_runs.chain(slot_indexes.flatten().map(Run::from_slot_index));
         let mut builder = IndexBuilder {
             store: self,
             stored_runs: stored_runs.collect(),
@@ -51,7 +54,7 @@ impl<F: FnMut() -> bool> IndexBuilder<'_, F> {
     }
 
     fn remove_run(&self, run: Run) -> Result<()> {
-        self.store.remove_index_file(&run.get_path())
+        self.store.remove_index_file(&run.get_file_id())
     }
 
     /// Returns the height below which no file is needed.

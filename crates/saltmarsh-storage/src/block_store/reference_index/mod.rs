@@ -14,6 +14,7 @@ use saltmarsh_types::{Height, Reference};
 
 use self::pages::RunFile;
 use super::BlockStore;
+use super::archive::{IndexFileId, IndexKind};
 use crate::{Result, StorageError};
 
 pub(crate) const DIRECTORY: &str = "reference-index";
@@ -60,6 +61,22 @@ impl Run {
 
     fn get_path(self) -> String {
         format!("{DIRECTORY}/{}", self.format_name())
+    }
+
+    /// Only a run of the last level, which no merge needs, moves to the archive.
+    fn get_file_id(self) -> IndexFileId {
+        let is_last_level = self.level == LEVEL_COUNT - 1;
+        IndexFileId {
+            kind: IndexKind::Reference,
+            path: self.get_path(),
+            first_height: self.first_height,
+            slot_index: is_last_level.then_some(self.first_height >> self.offset_bits()),
+        }
+    }
+
+    fn from_slot_index(slot_index: u64) -> Self {
+        let run = Self::from_height(0, LEVEL_COUNT - 1);
+        Self::from_height(slot_index << run.offset_bits(), run.level)
     }
 
     fn offset_bits(self) -> u32 {
@@ -119,14 +136,13 @@ pub struct ReferenceCandidates {
 }
 
 impl BlockStore {
-    /// Returns the path and the first height of a local file that no merge needs and whose blocks
-    /// are all pruned.
-    pub(super) fn find_pruned_reference_file(&self) -> Result<Option<(String, u64)>> {
+    /// Returns a local file that no merge needs and whose blocks are all pruned.
+    pub(super) fn find_pruned_reference_file(&self) -> Result<Option<IndexFileId>> {
         let names = self.0.directory.file_system.list_directory(DIRECTORY)?;
         let mut runs = names.iter().filter_map(|name| Run::parse_name(name));
         Ok(runs
             .find(|run| run.level == LEVEL_COUNT - 1 && self.are_payloads_pruned(run.heights()))
-            .map(|run| (run.get_path(), run.first_height)))
+            .map(Run::get_file_id))
     }
 
     /// Searches the blocks from `from_height` to the end of the largest intact index file that

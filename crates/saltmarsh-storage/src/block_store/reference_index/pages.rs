@@ -31,17 +31,16 @@ pub(super) struct RunFile<'a> {
 
 impl<'a> RunFile<'a> {
     pub fn open(store: &'a BlockStore, run: Run) -> Result<Self, RunError> {
-        let file = store.open_index_file(&run.get_path())?;
+        let file = store.open_index_file(&run.get_file_id())?;
         Self::new(store, run, file.ok_or(RunError::Unavailable)?)
     }
 
     fn new(store: &'a BlockStore, run: Run, file: Box<dyn File>) -> Result<Self, RunError> {
-        let header = store.get_header(Height(run.heights().end - 1))?;
-        let header = header.into_option().ok_or(RunError::Unavailable)?;
+        let block_digest = store.get_block_digest(Height(run.heights().end - 1))?;
         Ok(Self {
             store,
             run,
-            block_digest: header.compute_digest(),
+            block_digest: block_digest.into_option().ok_or(RunError::Unavailable)?,
             page_count: file.get_size()?.div_ceil(PAGE_BYTES as u64).max(1),
             file,
         })
@@ -73,7 +72,7 @@ impl<'a> RunFile<'a> {
         {
             return Ok(entries);
         }
-        self.store.remove_index_file(&self.run.get_path())?;
+        self.store.remove_index_file(&self.run.get_file_id())?;
         Err(RunError::Unavailable)
     }
 

@@ -50,6 +50,10 @@ impl Source for BlockStore {
         Ok(self.get_header(height)?)
     }
 
+    fn skip_missing_headers(&self, height: Height) -> Height {
+        self.skip_pruned_headers(height).max(height.next())
+    }
+
     fn get_encoded_block(&self, height: Height) -> Result<Lookup<bytes::Bytes>> {
         Ok(self.get_encoded_block(height)?)
     }

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{
-    Batch, Decode, Digest, Encode, ExecutedBlock, Finalization, Header, Height, Transition,
+    Batch, Decode, Encode, ExecutedBlock, Finalization, Header, Height, Transition,
     VerifiedFinalization,
 };
 
 use crate::block_store::archive::ArchiveWindow;
-use crate::block_store::archive::catalog::{BlockEntry, Catalog, ObjectEntry, Outlier};
+use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
+use crate::block_store::archive::metadata::{BlockEntry, Metadata};
 use crate::block_store::archive::window::{
-    BATCHES_SUFFIX, BLOCKS_SUFFIX, FINALIZATION_SUFFIX, HEADERS_SUFFIX, TRANSITION_SUFFIX,
-    get_object_name,
+    BLOCKS_SUFFIX, FINALIZATION_SUFFIX, METADATA_SUFFIX, TRANSITION_SUFFIX, get_object_name,
 };
 use crate::block_store::commit::get_unit_range;
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
@@ -48,19 +48,39 @@ impl Upload {
         Ok(true)
     }
 
+    /// Prunes the window at `heights` after reading back its metadata and certificates. Returns
+    /// `false` if some of that data is missing or damaged.
+    pub fn prune_window(&mut self, heights: &Range<u64>) -> Result<bool> {
+        let mut verify_and_prune = || {
+            let catalog = self.store.read_catalog(heights.start)?;
+            let name = get_object_name(heights, METADATA_SUFFIX);
+            let contents = self.window.read_object(&name)?.unwrap_or_default();
+            let metadata = catalog.authenticate_metadata(contents);
+            let metadata = metadata.ok_or(ReadError::Corrupt)?;
+            self.store_certificates(&metadata.headers)?;
+            Ok(self.store.prune_window(catalog, &metadata)?)
+        };
+        Ok(convert_to_lookup(verify_and_prune())?.is_available())
+    }
+
     /// Certificates are last, so a reader that finds one finds the blocks below it.
     fn store_objects(&mut self, heights: Range<u64>) -> ReadResult<Catalog> {
+        let last_header = self.store.read_header(heights.end - 1)?;
         let mut catalog = Catalog {
             heights: heights.clone(),
-            last_block_digest: Digest::ZERO,
-            objects: Vec::new(),
-            id_times_ms: self.compute_id_times_ms(&heights)?,
+            summary: CatalogSummary {
+                last_block_digest: last_header.compute_digest(),
+                last_timestamp_ms: last_header.timestamp_ms,
+                min_id_time_ms: self.compute_min_id_time_ms(heights.start, &last_header)?,
+                ..CatalogSummary::default()
+            },
             outliers: Vec::new(),
         };
-        let (mut headers, mut fingerprints) = (Vec::new(), Vec::new());
+        let id_times_ms = catalog.summary.id_times_ms();
+        let mut metadata = Metadata::default();
         let mut height = heights.start;
         while height < heights.end {
-            let (first_height, fingerprints_offset) = (height, fingerprints.len());
+            let first_height = height;
             let (mut records, mut blocks) = (Vec::new(), Vec::new());
             while height < heights.end && records.len() < MIN_BLOCKS_OBJECT_BYTES {
                 let block = self.read_block(Height(height))?;
@@ -73,48 +93,44 @@ impl Upload {
                 });
                 for key in block.batches.iter().map(Batch::key) {
                     let fingerprint = compute_fingerprint(key);
-                    fingerprints.extend(fingerprint);
-                    if !catalog.id_times_ms.contains(&key.id.timestamp_ms()) {
+                    metadata.fingerprints.push(fingerprint);
+                    if !id_times_ms.contains(&key.id.timestamp_ms()) {
                         catalog.outliers.push(Outlier {
                             height,
-                            fingerprint: u32::from_be_bytes(fingerprint),
+                            fingerprint,
                         });
                     }
                 }
-                headers.push(block.header.clone());
-                catalog.last_block_digest = block.digest;
+                // Unlike `block.header`, this header does not retain the block's encoding.
+                metadata.headers.push(self.store.read_header(height)?);
                 height += 1;
             }
             self.store_object(
                 &get_object_name(&(first_height..height), BLOCKS_SUFFIX),
                 records,
             )?;
-            catalog.objects.push(ObjectEntry {
-                fingerprints_digest: hash_bytes(&fingerprints[fingerprints_offset..]),
-                blocks,
-            });
+            metadata.objects.push(blocks);
         }
-        if !fingerprints.is_empty() {
-            self.store_object(&get_object_name(&heights, BATCHES_SUFFIX), fingerprints)?;
-        }
-        let encoded_headers = headers.iter().flat_map(Encode::to_bytes).collect();
-        self.store_object(&get_object_name(&heights, HEADERS_SUFFIX), encoded_headers)?;
-        self.store_certificates(&headers)?;
+        let contents = metadata.to_bytes();
+        catalog.summary.metadata_digest = hash_bytes(&contents);
+        catalog.summary.metadata_bytes = contents.len() as u32;
+        self.store_object(&get_object_name(&heights, METADATA_SUFFIX), contents)?;
+        self.store_certificates(&metadata.headers)?;
         Ok(catalog)
     }
 
-    /// Returns [`Catalog::id_times_ms`]. Searches are correct with any value.
-    fn compute_id_times_ms(&self, heights: &Range<u64>) -> ReadResult<Range<u64>> {
-        let end_ms = self.store.read_header(heights.end - 1)?.timestamp_ms + 1;
-        let Some(height) = heights.start.checked_sub(IndexWindow::BLOCK_COUNT + 1) else {
-            return Ok(0..end_ms);
+    /// Returns [`CatalogSummary::min_id_time_ms`]. Searches are correct with any value.
+    fn compute_min_id_time_ms(&self, first_height: u64, last_header: &Header) -> ReadResult<u64> {
+        let Some(height) = first_height.checked_sub(IndexWindow::BLOCK_COUNT + 1) else {
+            return Ok(0);
         };
-        if let Lookup::Available(header) = self.store.get_header(Height(height))? {
-            return Ok(header.timestamp_ms + 1..end_ms);
+        let lookup = convert_to_lookup(self.store.read_max_timestamp_ms(height))?;
+        if let Lookup::Available(timestamp_ms) = lookup {
+            return Ok(timestamp_ms + 1);
         }
         // Backfill has not reached that header, so both windows are assumed to be equally long.
-        let first_ms = self.store.read_header(heights.start)?.timestamp_ms;
-        Ok(first_ms.saturating_sub(end_ms.saturating_sub(first_ms))..end_ms)
+        let first_ms = self.store.read_header(first_height)?.timestamp_ms;
+        Ok(first_ms.saturating_sub((last_header.timestamp_ms + 1).saturating_sub(first_ms)))
     }
 
     /// Returns the local block at `height`, or else the archived one if it is authentic.

@@ -1,0 +1,107 @@
+//! The slot files that replace pruned windows and archived index files.
+
+use saltmarsh_types::{Digest, Encode};
+
+use super::ArchiveState;
+use super::catalog::Outlier;
+use super::index_file::FileCatalog;
+use super::pruned_windows::PrunedWindow;
+use crate::block_store::commit::ChainState;
+use crate::block_store::slot_file::SlotFile;
+use crate::envelope::{DataDirectory, Tag};
+use crate::{BlockStore, IndexWindow, Result};
+
+/// A backup copies in reverse order of names: this file after the headers and before the outliers.
+const WINDOWS_PATH: &str = "blocks/archived-windows";
+
+pub(in crate::block_store) struct ArchiveFiles {
+    pub(super) windows: SlotFile,
+    pub(super) outliers: SlotFile,
+    /// The history nodes above the level of a window whose last leaf is in a pruned window.
+    pub history: SlotFile,
+    /// By [`super::IndexKind`].
+    pub(super) index_files: [SlotFile; 2],
+}
+
+fn open_slot_file<T: Default + Encode>(
+    directory: &DataDirectory,
+    path: &str,
+    tag: Tag,
+) -> Result<SlotFile> {
+    let file = SlotFile::open(directory, path, tag, T::default().to_bytes().len())?;
+    match file.was_initialized {
+        // A killed process may have left a slot unsynced.
+        true => file.sync()?,
+        false => file.set_initialized(true)?,
+    }
+    Ok(file)
+}
+
+impl ArchiveFiles {
+    /// Returns `None` if the store has never had an archive.
+    pub fn open(directory: &DataDirectory, has_archive: bool) -> Result<Option<Self>> {
+        if !has_archive && directory.file_system.open_file(WINDOWS_PATH)?.is_none() {
+            return Ok(None);
+        }
+        let open_catalogs = |path, tag| open_slot_file::<FileCatalog>(directory, path, tag);
+        Ok(Some(Self {
+            windows: open_slot_file::<PrunedWindow>(directory, WINDOWS_PATH, b"SM3:AWIN")?,
+            outliers: open_slot_file::<Outlier>(
+                directory,
+                "blocks/archived-outliers",
+                b"SM3:AOUT",
+            )?,
+            history: open_slot_file::<Digest>(
+                directory,
+                "blocks/archived-history.index",
+                b"SM3:AHIS",
+            )?,
+            index_files: [
+                open_catalogs("blocks/archived-account-index", b"SM3:AACC")?,
+                open_catalogs("blocks/archived-reference-index", b"SM3:AREF")?,
+            ],
+        }))
+    }
+}
+
+impl BlockStore {
+    pub(super) fn get_archive_files(&self) -> &ArchiveFiles {
+        let files = self.0.archive_files.as_ref();
+        files.expect("only a store with has_archive moves data to an archive")
+    }
+
+    /// The first step of opening the archive's state, which reads of the history need.
+    pub(in crate::block_store) fn load_pruned_windows(&self) -> Result<()> {
+        if let Some(files) = &self.0.archive_files {
+            let mut archive = ArchiveState::default();
+            files.windows.visit_slots(|index, window: PrunedWindow| {
+                let start = index * IndexWindow::BLOCK_COUNT;
+                archive
+                    .pruned_headers
+                    .insert(super::get_window_heights(start));
+                archive.outlier_count = archive.outlier_count.max(window.outlier_indexes().end);
+            })?;
+            self.0.state.lock().archive = archive;
+        }
+        Ok(())
+    }
+
+    /// The second step. `chain` can be older than the pruned windows, after damage or in a backup.
+    pub(in crate::block_store) fn load_archive_state(&self, chain: &mut ChainState) -> Result<()> {
+        let mut archive = std::mem::take(&mut self.0.state.lock().archive);
+        let tip_window = super::get_window_heights(chain.tip.height.0);
+        archive.pruned_headers.remove(tip_window.start..u64::MAX);
+        for heights in archive.pruned_headers.iter() {
+            chain.record_pruned_headers(heights.clone());
+        }
+        if self.has_archive() {
+            archive.load_catalogs(&self.0.directory)?;
+            let files = &self.get_archive_files().index_files;
+            for (file, indexes) in files.iter().zip(&mut archive.index_files) {
+                file.visit_slots(|index, _: FileCatalog| indexes.insert(index..index + 1))?;
+            }
+        }
+        self.0.state.lock().archive = archive;
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! Pruned windows: those whose headers, history nodes and checkpoint finalizations are only in the
+//! archive. One slot replaces all that and the window's catalog file.
+//!
+//! A window is pruned exactly if its slot is intact. The slot is durable before any header is
+//! removed, and if it is damaged, the headers are missing and backfill supplies them again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use saltmarsh_types::{Digest, Height, impl_struct_codec};
+
+use super::catalog::{Catalog, CatalogSummary, Outlier, get_catalog_path};
+use super::metadata::Metadata;
+use super::{ArchiveFiles, get_window_heights};
+use crate::block_store::history::{WINDOW_LEVEL, get_slot_index};
+use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
+use crate::{BlockStore, IndexWindow, Lookup, Result};
+
+/// The value in [`ArchiveFiles::windows`].
+#[derive(Default)]
+pub(in crate::block_store) struct PrunedWindow {
+    pub summary: CatalogSummary,
+    /// The root of the history's subtree over this window.
+    pub history_root: Digest,
+    /// The index of the catalog's first outlier in [`ArchiveFiles::outliers`].
+    first_outlier_index: u64,
+    outlier_count: u32,
+}
+
+impl_struct_codec!(PrunedWindow {
+    summary,
+    history_root,
+    first_outlier_index,
+    outlier_count
+});
+
+impl PrunedWindow {
+    pub(super) fn outlier_indexes(&self) -> Range<u64> {
+        self.first_outlier_index..self.first_outlier_index + u64::from(self.outlier_count)
+    }
+}
+
+impl BlockStore {
+    /// Whether the header at `height` is only in the archive.
+    pub fn is_header_pruned(&self, height: Height) -> bool {
+        self.skip_pruned_headers(height) > height
+    }
+
+    /// Returns the lowest height from `height` on whose header is not pruned.
+    pub fn skip_pruned_headers(&self, height: Height) -> Height {
+        let state = self.0.state.lock();
+        let heights = state.archive.pruned_headers.get(&height.0);
+        heights.map_or(height, |heights| Height(heights.end))
+    }
+
+    /// Returns the slot of the pruned window that contains `height`.
+    pub(in crate::block_store) fn read_pruned_window(
+        &self,
+        height: u64,
+    ) -> ReadResult<PrunedWindow> {
+        let windows = &self.get_archive_files().windows;
+        let window = windows.read_slot(height / IndexWindow::BLOCK_COUNT)?;
+        window.ok_or_else(|| self.record_corrupt_window(height))
+    }
+
+    pub(super) fn read_pruned_catalog(&self, height: u64) -> ReadResult<Catalog> {
+        let window = self.read_pruned_window(height)?;
+        let indexes = window.outlier_indexes();
+        let outliers = self.get_archive_files().outliers.read_slots(indexes)?;
+        let heights = get_window_heights(height);
+        let outliers = outliers
+            .into_iter()
+            .map(|slot| slot.filter(|outlier: &Outlier| heights.contains(&outlier.height)))
+            .collect::<Option<_>>();
+        Ok(Catalog {
+            heights,
+            summary: window.summary,
+            outliers: outliers.ok_or_else(|| self.record_corrupt_window(height))?,
+        })
+    }
+
+    /// Makes the headers of the pruned window that contains `height` missing.
+    fn record_corrupt_window(&self, height: u64) -> ReadError {
+        let state = &mut *self.0.state.lock();
+        if state.archive.pruned_headers.contains(&height) {
+            let Range { start, end } = get_window_heights(height);
+            state.archive.pruned_headers.remove(start..end);
+            state.archive.heights.remove(start..end);
+            state.chain.missing_headers.insert(start.max(1)..end);
+            state.chain.corrupt_heights.insert(start.max(1)..end);
+        }
+        ReadError::Corrupt
+    }
+
+    /// Prunes the window of `catalog`, whose `metadata` and certificates were just read back.
+    pub(super) fn prune_window(&self, catalog: Catalog, metadata: &Metadata) -> Result<()> {
+        let heights = catalog.heights.clone();
+        self.run_write(|writer| {
+            // Backfill may have stored some payloads meanwhile.
+            if !self.are_payloads_pruned(heights.clone()) {
+                return Ok(());
+            }
+            self.flush_layers(writer)?;
+            self.remove_checkpoint_finalizations(heights.clone())?;
+            self.write_pruned_window(catalog, metadata)?;
+            let state = &mut *self.0.state.lock();
+            state.chain.record_pruned_headers(heights.clone());
+            state.archive.catalogs.remove(&heights.start);
+            state.archive.heights.insert(heights.clone());
+            state.archive.pruned_headers.insert(heights.clone());
+            Ok(())
+        })?;
+        self.free_pruned_window(heights)
+    }
+
+    fn write_pruned_window(&self, catalog: Catalog, metadata: &Metadata) -> Result<()> {
+        let ArchiveFiles {
+            windows, outliers, ..
+        } = self.get_archive_files();
+        let index = catalog.heights.start / IndexWindow::BLOCK_COUNT;
+        let window = PrunedWindow {
+            summary: catalog.summary,
+            history_root: metadata.get_subtree_root(WINDOW_LEVEL, index),
+            first_outlier_index: self.0.state.lock().archive.outlier_count,
+            outlier_count: catalog.outliers.len() as u32,
+        };
+        let indexes = window.outlier_indexes();
+        self.0.state.lock().archive.outlier_count = indexes.end;
+        outliers.write_slots(&indexes.zip(catalog.outliers).collect())?;
+        outliers.sync()?;
+        self.retain_history_nodes(index)?;
+        windows.write_slots(&BTreeMap::from([(index, window)]))?;
+        windows.sync()
+    }
+
+    /// Frees the disk space of the window at `heights`, if it is pruned. The holes also cover the
+    /// adjacent pruned windows, which frees shared pages and completes interrupted calls.
+    fn free_pruned_window(&self, heights: Range<u64>) -> Result<()> {
+        let shared = &*self.0;
+        let _writer = shared.writer.lock();
+        let pruned_headers = shared.state.lock().archive.pruned_headers.clone();
+        let Some(&Range { start, end }) = pruned_headers.get(&heights.start) else {
+            return Ok(());
+        };
+        let file_system = &shared.directory.file_system;
+        file_system.remove_file(&get_catalog_path(&heights))?;
+        shared.headers.remove_headers(start..end)?;
+        shared.locations.remove_slots(start..end)?;
+        let slot_indexes = get_slot_index(0, start)..get_slot_index(0, end);
+        shared.history.remove_slots(slot_indexes)
+    }
+
+    /// Takes the headers and finalizations of pruned windows from `previous`, so that this store
+    /// can hold their payloads again. It is not atomic. `add_file` is that of [`Self::merge_history`].
+    pub(in crate::block_store) fn restore_pruned_windows(
+        &self,
+        previous: &Self,
+        add_file: &mut impl FnMut(&str) -> Result<()>,
+    ) -> Result<()> {
+        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
+        let ranges = pruned_headers.into_iter();
+        for start in ranges.flat_map(|range| range.step_by(IndexWindow::BLOCK_COUNT as usize)) {
+            let heights = get_window_heights(start);
+            let headers = heights.clone().map(|height| previous.read_header(height));
+            let headers = convert_to_lookup(headers.collect::<ReadResult<Vec<_>>>())?;
+            if let Lookup::Available(headers) = headers
+                && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(start))?
+                && catalog.summary.last_block_digest == headers[headers.len() - 1].compute_digest()
+            {
+                let windows = &self.get_archive_files().windows;
+                windows.erase_slot(start / IndexWindow::BLOCK_COUNT)?;
+                self.record_corrupt_window(start);
+                self.write_catalog(&catalog, false)?;
+                for path in previous.list_checkpoint_paths(heights)? {
+                    add_file(&path)?;
+                }
+                self.backfill_headers_of_missing_payloads(&headers)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,286 @@
+//! Windows whose headers, history nodes and finalizations are only in the archive.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_header};
+use tempfile::TempDir;
+
+use super::*;
+
+/// The end of the last window whose payloads are all pruned.
+const HEADER_PRUNE_HEIGHT: Height = Height(2048);
+
+fn list_headers(heights: Range<usize>) -> Vec<Header> {
+    let blocks = BLOCKS[heights].iter();
+    blocks.map(|block| block.header.clone()).collect()
+}
+
+#[test]
+fn finds_pruned_blocks_by_time_and_proves_a_batch_with_at_most_three_requests() {
+    let fixture = Fixture::create_pruned();
+    assert_eq!(
+        fixture.store.skip_pruned_headers(Height(1)),
+        HEADER_PRUNE_HEIGHT
+    );
+    assert_eq!(fixture.store.get_header(Height(1)).unwrap(), Lookup::Pruned);
+    for block in [1, 500, 1022, 1024, 1025, 2047, 2048, 2050].map(|height| &BLOCKS[height]) {
+        let header = &block.header;
+        for timestamp_ms in [header.timestamp_ms - 1, header.timestamp_ms] {
+            let lookup = fixture.open_reader().find_height_by_time(timestamp_ms);
+            assert_eq!(lookup.unwrap(), Lookup::Available(header.height));
+        }
+        let descendant = &BLOCKS[header.height.0 as usize + 7].header;
+        assert_header(&fixture.open_reader(), header, descendant);
+        for key in block.batches.iter().map(Batch::key) {
+            let [first_ms, last_ms] = [1, TIP - 1].map(|height| BLOCKS[height].header.timestamp_ms);
+            for validity_ms in [
+                first_ms..=last_ms,
+                header.timestamp_ms..=header.timestamp_ms,
+            ] {
+                fixture.objects.request_count.store(0, Relaxed);
+                let reader = fixture.open_reader();
+                let lookup = reader.find_batch_by_time(key, validity_ms).unwrap();
+                assert!(lookup.into_option().flatten().unwrap().block == *block);
+                assert_header(&reader, header, &BLOCKS[TIP].header);
+                assert!(fixture.objects.request_count.load(Relaxed) <= 3);
+            }
+        }
+    }
+    assert!(fixture.store.scrub(u64::MAX).unwrap().is_pass_complete);
+    assert!(fixture.store.list_missing_ranges().is_empty());
+}
+
+#[test]
+fn serves_no_header_or_path_from_altered_metadata() {
+    let fixture = Fixture::create_pruned();
+    let (reader, objects) = (fixture.open_reader(), &fixture.objects);
+    objects.edit_objects(".metadata", |contents| flip_bit(contents, 400));
+    assert!(reader.get_header(Height(1)).is_err());
+    assert!(reader.get_block(Height(3)).is_err());
+    assert!(reader.get_history_path(Height(1), TIP as u64).is_err());
+    assert!(
+        reader
+            .find_height_by_time(BLOCKS[9].header.timestamp_ms)
+            .is_err()
+    );
+}
+
+#[test]
+fn verifies_and_repairs_metadata_before_pruning_headers() {
+    let fixture = Fixture::create(Arc::default());
+    fixture.archive_and_prune_payloads().unwrap();
+    let objects = &fixture.objects;
+    objects.edit_objects("1023.metadata", |contents| flip_bit(contents, 400));
+    objects.corrupts_writes.store(true, Relaxed);
+    assert!(fixture.run_writer().is_err());
+    assert_header(&fixture.store, &BLOCKS[1].header, &BLOCKS[TIP].header);
+
+    objects.corrupts_writes.store(false, Relaxed);
+    fixture.run_writer().unwrap();
+    assert_eq!(
+        fixture.store.skip_pruned_headers(Height(1)),
+        HEADER_PRUNE_HEIGHT
+    );
+    fixture.assert_blocks(0..=TIP);
+}
+
+#[test]
+fn rebuilds_a_damaged_slot_from_backfilled_headers() {
+    for path in ["blocks/archived-windows", "blocks/archived-outliers"] {
+        for should_restart in [false, true] {
+            let mut fixture = Fixture::create_pruned();
+            let (_, size_bytes) = list_files_in(&fixture.file_system, path)[0];
+            fixture.file_system.corrupt_byte(path, size_bytes - 1, 1);
+            if should_restart {
+                fixture = Fixture::open(fixture.file_system, fixture.objects);
+            }
+            let (key, heights) = (BLOCKS[1501].batches[0].key(), Height(1400)..=Height(1600));
+            let lookup = fixture.open_reader().find_batch(key, heights).unwrap();
+            assert!(!lookup.is_available());
+            let store = &fixture.store;
+            assert_eq!(
+                store.list_missing_ranges().heights,
+                [Height(1024)..=Height(2047)]
+            );
+
+            store.backfill_headers(&list_headers(1024..2048)).unwrap();
+            fixture.run_writer().unwrap();
+            assert_eq!(store.skip_pruned_headers(Height(1)), HEADER_PRUNE_HEIGHT);
+            fixture.assert_blocks((0..=TIP).step_by(50));
+        }
+    }
+}
+
+#[test]
+fn recomputes_a_lost_history_index_without_the_archive() {
+    let fixture = Fixture::create_pruned();
+    for path in ["blocks/history.index", "blocks/archived-history.index"] {
+        fixture.file_system.remove_file(path).unwrap();
+    }
+    let store = crate::chain::open_store(&fixture.file_system).unwrap();
+    assert_header(&store, &BLOCKS[2048].header, &BLOCKS[2500].header);
+    assert_eq!(
+        store
+            .get_history_frontier(1024)
+            .unwrap()
+            .into_option()
+            .unwrap()
+            .root(),
+        BLOCKS[1024].header.history_root
+    );
+    assert_eq!(store.get_header(Height(2047)).unwrap(), Lookup::Pruned);
+    store.scrub(u64::MAX).unwrap();
+    assert!(store.list_missing_ranges().is_empty());
+}
+
+/// A validator on disk whose every 16th block has a batch, and every window a finalization.
+struct DiskFixture {
+    directory: TempDir,
+    genesis: Genesis,
+    store: BlockStore,
+    objects: Arc<TestObjects>,
+    frontier: Frontier,
+}
+
+impl DiskFixture {
+    fn create() -> Self {
+        let config = TestConfig {
+            validator_count: 1,
+            ..TestConfig::default()
+        };
+        let (directory, genesis) = (TempDir::new().unwrap(), TestNetwork::new(&config).genesis);
+        Self {
+            store: open_disk_store(&directory.path().join("data"), &genesis),
+            directory,
+            genesis,
+            objects: Arc::default(),
+            frontier: Frontier::default(),
+        }
+    }
+
+    fn append_window(&mut self) -> Vec<Arc<ExecutedBlock>> {
+        let (mut parent, mut blocks) = (self.store.get_tip(), Vec::new());
+        for height in (parent.height.0 + 1..).take(1024) {
+            let key = BatchKey {
+                id: build_batch_id(parent.timestamp_ms, height),
+                participant: ParticipantId(0),
+            };
+            let batch = (height % 16 == 1).then(|| {
+                let content = BatchContent::Transfers(BLOCKS[1].batches[0].transfers().to_vec());
+                Batch::assemble(key, &content, |_| Bytes::new()).unwrap()
+            });
+            let block = build_child_block(&parent, &mut self.frontier, Vec::from_iter(batch));
+            parent = block.header.clone();
+            blocks.push(block);
+        }
+        let finalization = Arc::new(certify_header(self.genesis.validator_set(), &parent));
+        self.store
+            .append_blocks(&blocks, Some(finalization))
+            .unwrap();
+        self.store.flush().unwrap();
+        blocks
+    }
+
+    fn index_and_prune(&self) {
+        let reader = self.store.with_archive(self.objects.clone());
+        reader.update_reference_index(|| true).unwrap();
+        for window in reader.list_unindexed_windows().unwrap() {
+            assert!(reader.build_account_index(window, 10, || true).unwrap());
+        }
+        let (mut writer, tip) = (
+            ArchiveWriter::new(&self.store, self.objects.clone()),
+            self.store.get_tip(),
+        );
+        for _ in 0..2 {
+            self.store.prune_payloads(POLICY, tip.height).unwrap();
+            while writer.step(tip.height).unwrap() {}
+        }
+    }
+
+    fn back_up(&self, name: &str, previous_name: Option<&str>) -> BlockStore {
+        let get_path = |name| self.directory.path().join(name);
+        let (path, previous_path) = (get_path(name), previous_name.map(get_path));
+        back_up_history(
+            &self.genesis,
+            &get_path("data"),
+            &path,
+            previous_path.as_deref(),
+        )
+        .unwrap();
+        open_disk_store(&path, &self.genesis)
+    }
+}
+
+fn open_disk_store(path: &Path, genesis: &Genesis) -> BlockStore {
+    BlockStore::open(
+        Arc::new(DiskFileSystem::open(path).unwrap()),
+        genesis,
+        CONFIG,
+    )
+    .unwrap()
+}
+
+fn measure_allocated_bytes(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).into_iter().flatten();
+    let sizes = entries.map(|entry| measure_allocated_bytes(&entry.unwrap().path()));
+    path.metadata().unwrap().blocks() * 512 + sizes.sum::<u64>()
+}
+
+#[test]
+fn local_disk_grows_by_less_than_half_a_byte_per_block() {
+    /// After this many windows, the reference index has moved to the archive again.
+    const PERIOD_WINDOWS: u64 = 128;
+    let mut fixture = DiskFixture::create();
+    let (mut sizes, mut sampled_blocks) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        for index in 0..PERIOD_WINDOWS as usize {
+            sampled_blocks.push(fixture.append_window().swap_remove(8 * index));
+        }
+        fixture.index_and_prune();
+        let size_bytes = measure_allocated_bytes(&fixture.directory.path().join("data"));
+        println!(
+            "height {}: {size_bytes} bytes",
+            fixture.store.get_tip().height
+        );
+        sizes.push(size_bytes);
+    }
+    assert!(sizes[1] < sizes[0] + PERIOD_WINDOWS * 1024 / 2, "{sizes:?}");
+
+    let reader = fixture
+        .back_up("backup", None)
+        .with_archive(fixture.objects.clone());
+    assert!(measure_allocated_bytes(&fixture.directory.path().join("backup")) < 2 * sizes[1]);
+    for block in sampled_blocks {
+        assert_header(&reader, &block.header, &reader.get_tip());
+        assert!(reader.get_block(block.header.height).unwrap() == Lookup::Available(block));
+    }
+}
+
+#[test]
+fn incremental_backup_keeps_the_windows_pruned_since_the_previous_one() {
+    let mut fixture = DiskFixture::create();
+    let blocks = [(); 2].map(|()| fixture.append_window()).concat();
+    drop(fixture.back_up("first", None));
+    let later_blocks = [(); 3].map(|()| fixture.append_window()).concat();
+    fixture.index_and_prune();
+    assert!(fixture.store.is_header_pruned(Height(3071)));
+
+    let backup = fixture.back_up("second", Some("first"));
+    for block in &blocks[..2047] {
+        assert_header(&backup, &block.header, &backup.get_tip());
+        assert!(backup.get_block(block.header.height).unwrap() == Lookup::Available(block.clone()));
+    }
+    assert!(
+        backup
+            .get_checkpoint_finalization(Height(1024))
+            .unwrap()
+            .is_available()
+    );
+    let reader = backup.with_archive(fixture.objects.clone());
+    for block in later_blocks {
+        assert!(reader.get_block(block.header.height).unwrap() == Lookup::Available(block));
+    }
+    assert!(backup.list_missing_ranges().is_empty());
+}
