@@ -66,7 +66,8 @@ impl PublicKey {
 
 impl PartialEq for PublicKey {
     fn eq(&self, other: &Self) -> bool {
-        self.scheme() == other.scheme() && self.as_bytes() == other.as_bytes()
+        Arc::ptr_eq(&self.0, &other.0)
+            || (self.scheme() == other.scheme() && self.as_bytes() == other.as_bytes())
     }
 }
 
