@@ -2,12 +2,14 @@
 //!
 //! An empty payload has no shards, and its shard root is zero.
 
+mod engine;
+#[cfg(target_arch = "x86_64")]
+mod gfni;
 mod interpolation;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{EncoderWork, HighRateEncoder, RateEncoder};
 use saltmarsh_crypto::merkle::{self, MerkleTree};
 use saltmarsh_types::codec::{write_bytes, write_varint};
@@ -16,6 +18,7 @@ use saltmarsh_types::{
     ProtocolVersion, Reader, ValidatorIndex, ValidatorSet,
 };
 
+use self::engine::FieldEngine;
 use self::interpolation::Interpolator;
 
 const MAX_PATH_LENGTH: usize = MAX_VALIDATORS.next_power_of_two().ilog2() as usize;
@@ -168,7 +171,7 @@ impl Coder {
 
         let parity_count = self.shard_count - self.data_shard_count;
         if parity_count > 0 {
-            let (engine, work) = (DefaultEngine::new(), self.encoder_work.take());
+            let (engine, work) = (FieldEngine::detect(), self.encoder_work.take());
             let mut encoder = HighRateEncoder::new(
                 self.data_shard_count,
                 parity_count,

@@ -4,24 +4,20 @@
 //! the shard root would take a further encoding (`journal/dispersal.md`). The points are those of
 //! "Shards" in `docs/protocol.md`.
 
-use reed_solomon_simd::engine::utils::xor_within;
-use reed_solomon_simd::engine::{
-    DefaultEngine, Engine, GF_MODULUS, GfElement, ShardsRefMut, tables,
-};
+use reed_solomon_simd::engine::{Engine, GF_MODULUS, GfElement, ShardsRefMut, tables};
 
-const CHUNK_BYTES: usize = 64;
+use super::engine::{CHUNK_BYTES, Chunk, FieldEngine};
+
 /// The same range of every shard is transformed at a time, so that the work buffer stays in the cache.
 const STRIPE_BYTES: usize = 16 * CHUNK_BYTES;
 
-type Chunk = [u8; CHUNK_BYTES];
-
 pub(super) struct Interpolator {
-    engine: DefaultEngine,
+    engine: FieldEngine,
     /// The point of each shard.
     points: Vec<usize>,
     /// The polynomial is zero from this point up to the next power of two.
     end_point: usize,
-    work: Vec<Chunk>,
+    work: Vec<u8>,
 }
 
 impl Interpolator {
@@ -30,8 +26,8 @@ impl Interpolator {
         let first_data_point = parity_count.next_power_of_two();
         let end_point = first_data_point + data_shard_count;
         Self {
-            // This builds the library's tables, which would delay the first block by 15 ms.
-            engine: DefaultEngine::new(),
+            // This builds the engine's tables, which would otherwise delay the first block.
+            engine: FieldEngine::detect(),
             points: (first_data_point..end_point)
                 .chain(0..parity_count)
                 .collect(),
@@ -49,8 +45,11 @@ impl Interpolator {
             let chunk_count = stripe.len().div_ceil(CHUNK_BYTES);
             self.work.clear();
             self.work
-                .resize(point_count * chunk_count, [0; CHUNK_BYTES]);
-            let mut work = ShardsRefMut::new(point_count, chunk_count, &mut self.work);
+                .resize((point_count * chunk_count + 1) * CHUNK_BYTES, 0);
+            // Each chunk is one cache line.
+            let padding_bytes = self.work.as_ptr().addr().wrapping_neg() % CHUNK_BYTES;
+            let chunks = self.work[padding_bytes..].as_chunks_mut().0;
+            let mut work = ShardsRefMut::new(point_count, chunk_count, chunks);
             for (index, &point) in self.points.iter().enumerate() {
                 if is_known[index] {
                     load_symbols(&shards[index][stripe.clone()], &mut work[point]);
@@ -59,11 +58,7 @@ impl Interpolator {
             }
             self.engine
                 .ifft(&mut work, 0, point_count, self.end_point, 0);
-            // The formal derivative.
-            for point in 1..point_count {
-                let width = 1 << point.trailing_zeros();
-                xor_within(&mut work, point - width, point, width);
-            }
+            self.engine.add_derivative(&mut work);
             self.engine
                 .fft(&mut work, 0, point_count, self.end_point, 0);
             for (index, &point) in self.points.iter().enumerate() {
