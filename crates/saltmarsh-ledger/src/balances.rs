@@ -12,8 +12,8 @@ use saltmarsh_types::AccountId;
 /// Accounts per page of [`Balances::opened_pages`].
 const PAGE_ACCOUNTS: usize = 1024;
 
-/// The balances after one block, for the accounts that it accessed.
-pub(crate) type Overlay = foldhash::HashMap<AccountId, u64>;
+/// The balances after one block, once for each existing account that its transfers name.
+pub(crate) type Overlay = Vec<(AccountId, u64)>;
 
 type Page = Arc<[AtomicU64; PAGE_ACCOUNTS]>;
 
@@ -112,7 +112,7 @@ impl Balances {
         let undo_records: Vec<_> = self.list_undo_records().collect();
         let undone = undo_records.into_iter().rev().flatten().copied();
         let speculative = overlays.iter().rev().flat_map(|overlay| overlay.iter());
-        for (account, balance) in undone.chain(speculative.map(|(&key, &value)| (key, value))) {
+        for (account, balance) in undone.chain(speculative.copied()) {
             let index = account.0 as usize;
             if index < account_count {
                 chunks[index / chunk_accounts][index % chunk_accounts] = balance;
@@ -130,8 +130,8 @@ impl Balances {
         next.undo_link = Arc::default();
         let record = UndoRecord {
             previous_balances: overlay
-                .keys()
-                .map(|&account| (account, self.load_latest(account)))
+                .iter()
+                .map(|&(account, _)| (account, self.load_latest(account)))
                 .collect(),
             next: next.undo_link.clone(),
         };
@@ -139,7 +139,7 @@ impl Balances {
             self.undo_link.set(record).is_ok(),
             "only the latest version accepts an overlay"
         );
-        for (&account, &balance) in overlay {
+        for &(account, balance) in overlay {
             next.allocate_cell(account)
                 .store(balance, Ordering::Release);
         }

@@ -78,6 +78,32 @@ fn eligibility_follows_the_parent_block() {
 }
 
 #[test]
+fn batch_is_pending_outside_the_chain_of_the_tip_and_held_until_it_is_final() {
+    let mut fixture = Fixture::default();
+    let (mempool, genesis) = (fixture.create_mempool(), fixture.get_head());
+    let batches = [(); 3].map(|()| fixture.submit_sized_batch(&mempool, 0, 1));
+    let first = fixture.extend_chain(&genesis, &batches[..1]).digest;
+    let second = fixture.extend_chain(&first, &batches[1..2]).digest;
+    let fork = fixture.extend_chain(&first, &batches[2..]).digest;
+    let keys = batches.each_ref().map(Batch::key);
+    for (tip, expected) in [
+        (second, [false, false, true]),
+        (fork, [false, true, false]),
+        (first, [false, true, true]),
+        (second, [false, false, true]),
+    ] {
+        mempool.set_tip(&fixture.ledger, &tip);
+        assert_eq!(keys.map(|key| mempool.is_pending(&key)), expected);
+    }
+    for (finalized, expected) in [(first, [false, true, true]), (fork, [false, true, false])] {
+        fixture.ledger.finalize_block(&finalized);
+        mempool.set_tip(&fixture.ledger, &second);
+        assert_eq!(keys.map(|key| mempool.contains_batch(&key)), expected);
+    }
+    assert!(mempool.is_pending(&keys[1]));
+}
+
+#[test]
 fn omits_and_then_removes_batches_that_became_invalid() {
     let mut fixture = Fixture::default();
     let mempool = fixture.create_mempool();

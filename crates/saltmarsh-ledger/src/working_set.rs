@@ -1,0 +1,139 @@
+//! The balances that one payload accesses, in a dense array.
+//!
+//! The caches are cold when a block arrives. Each pass here reads memory in order or makes
+//! independent loads, so its cache and TLB misses overlap.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use saltmarsh_types::{AccountId, Batch};
+
+use crate::balances::{Balances, Overlay};
+
+/// The index of an account in a [`WorkingSet`].
+pub(crate) type Slot = u16;
+
+struct SlotIndex {
+    hasher: RandomState,
+    table: HashTable<Slot>,
+    /// By slot.
+    accounts: Vec<AccountId>,
+}
+
+impl SlotIndex {
+    #[inline]
+    fn find_slot(&self, account: AccountId) -> Option<Slot> {
+        let is_match = |&slot: &Slot| self.accounts[usize::from(slot)] == account;
+        self.table
+            .find(self.hasher.hash_one(account), is_match)
+            .copied()
+    }
+
+    #[inline]
+    fn assign_slot(&mut self, account: AccountId) -> Slot {
+        self.find_slot(account).unwrap_or_else(|| {
+            let slot = Slot::try_from(self.accounts.len())
+                .expect("a payload has at most MAX_TRANSFERS transfers");
+            self.accounts.push(account);
+            let hash_slot = |&slot: &Slot| self.hasher.hash_one(self.accounts[usize::from(slot)]);
+            self.table.insert_unique(hash_slot(&slot), slot, hash_slot);
+            slot
+        })
+    }
+}
+
+/// Every field is indexed by slot. An account that does not exist has a slot too, with a balance of 0.
+pub(crate) struct WorkingSet {
+    accounts: Vec<AccountId>,
+    balances: Vec<u64>,
+}
+
+impl WorkingSet {
+    /// Loads the accounts of `batches` from the latest version `finalized_balances` with
+    /// `ancestor_overlays`, newest first. Also returns the slots of each transfer's payer and payee.
+    pub fn load(
+        finalized_balances: &Balances,
+        ancestor_overlays: &[Arc<Overlay>],
+        batches: &[Batch],
+    ) -> (Self, Vec<[Slot; 2]>) {
+        let receipt_count: usize = batches.iter().map(Batch::receipt_count).sum();
+        let mut index = SlotIndex {
+            hasher: RandomState::default(),
+            table: HashTable::with_capacity(2 * receipt_count),
+            accounts: Vec::with_capacity(2 * receipt_count),
+        };
+        let mut transfer_slots = Vec::with_capacity(receipt_count);
+        for transfer in batches.iter().flat_map(Batch::transfers) {
+            transfer_slots.push([
+                index.assign_slot(transfer.payer),
+                index.assign_slot(transfer.payee),
+            ]);
+        }
+        let load_balance = |&account: &AccountId| finalized_balances.load_latest(account);
+        let mut balances: Vec<u64> = index.accounts.iter().map(load_balance).collect();
+        for overlay in ancestor_overlays.iter().rev().filter(|_| receipt_count > 0) {
+            for &(account, balance) in overlay.iter() {
+                if let Some(slot) = index.find_slot(account) {
+                    balances[usize::from(slot)] = balance;
+                }
+            }
+        }
+        let accounts = index.accounts;
+        (Self { accounts, balances }, transfer_slots)
+    }
+
+    #[inline]
+    pub fn get_balance_mut(&mut self, slot: Slot) -> &mut u64 {
+        &mut self.balances[usize::from(slot)]
+    }
+
+    /// Returns the balances of the accounts below `account_count`.
+    pub fn into_overlay(self, account_count: u32) -> Overlay {
+        let mut overlay = Overlay::with_capacity(self.accounts.len());
+        let entries = self.accounts.into_iter().zip(self.balances);
+        overlay.extend(entries.filter(|(account, _)| account.0 < account_count));
+        overlay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::testing::build_transfer;
+    use saltmarsh_types::{BatchContent, BatchId, BatchKey, ParticipantId};
+
+    use super::*;
+
+    #[test]
+    fn overlay_has_the_newest_balance_of_each_existing_account_once() {
+        let key = BatchKey {
+            id: BatchId::new(0, [0; 10]),
+            participant: ParticipantId(0),
+        };
+        let transfers =
+            [(2, 0), (0, 4), (1, u32::MAX)].map(|(payer, payee)| build_transfer(payer, payee, 1));
+        let batch =
+            Batch::from_parts(key, None, &BatchContent::Transfers(transfers.into()), &[]).unwrap();
+        let build_overlay = |entries: &[(u32, u64)]| {
+            Overlay::from_iter(
+                entries
+                    .iter()
+                    .map(|&(account, balance)| (AccountId(account), balance)),
+            )
+        };
+        let ancestor_overlays = [
+            build_overlay(&[(1, 31), (3, 33)]),
+            build_overlay(&[(1, 21), (2, 22)]),
+        ]
+        .map(Arc::new);
+        let balances = Balances::new(vec![10, 11, 12, 13]);
+        let (working_set, transfer_slots) =
+            WorkingSet::load(&balances, &ancestor_overlays, &[batch]);
+        assert_eq!(transfer_slots, [[0, 1], [1, 2], [3, 4]]);
+        assert_eq!(
+            working_set.into_overlay(4),
+            build_overlay(&[(2, 22), (0, 10), (1, 31)])
+        );
+    }
+}
