@@ -11,6 +11,7 @@ mod pages;
 use std::ops::Range;
 
 use saltmarsh_types::{Height, Reference};
+use siphasher::sip::SipHasher13;
 
 use self::pages::RunFile;
 use super::BlockStore;
@@ -121,9 +122,9 @@ fn convert_to_option<T>(result: Result<T, RunError>) -> Result<Option<T>> {
     }
 }
 
+/// The hash needs no secret key: a signer that could cause a collision can also repeat the reference.
 fn compute_fingerprint(reference: Reference) -> u64 {
-    let digest = saltmarsh_crypto::hash_bytes(reference.0.as_bytes());
-    u64::from_be_bytes(std::array::from_fn(|index| digest.0[index])) >> (64 - FINGERPRINT_BITS)
+    SipHasher13::new().hash(reference.0.as_bytes()) >> (64 - FINGERPRINT_BITS)
 }
 
 /// The result of searching one index file.

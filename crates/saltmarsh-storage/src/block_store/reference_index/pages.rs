@@ -10,7 +10,7 @@ use crate::envelope::{CHECKSUM_BYTES, compute_checksum};
 use crate::{BlockStore, File, Result};
 
 /// Part of every checksum, so a file of another format version is rebuilt.
-const INDEX_TAG: &[u8; 8] = b"SM1:RIDX";
+const INDEX_TAG: &[u8; 8] = b"SM3:RIDX";
 const PAGE_BYTES: usize = 4096;
 const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
 /// An entry has at most 53 bits.
