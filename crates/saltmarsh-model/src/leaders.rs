@@ -1,4 +1,4 @@
-//! One term: its lottery, suspicions that can be withdrawn, and its end (V5 and the leader rules).
+//! One term: its lottery, suspicions that can be withdrawn, and its end (V4, V5, L1 and L3).
 //!
 //! The thresholds f + 1, n / 2 and q differ only from n = 7 on, so this model takes f as a
 //! parameter. The f Byzantine validators reveal tickets, propose, accuse and vote selectively at any
@@ -8,7 +8,7 @@
 use stateright::{Model, Property};
 
 use crate::view_set::ViewSet;
-use crate::{LEADER_RETENTION, Rule, SymmetricModel, TERM_END};
+use crate::{LEADER_REPLACEMENT, LEADER_RETENTION, Rule, SymmetricModel, TERM_END};
 
 /// The rank of a ticket, which identifies its holder and that holder's blocks. The lowest wins.
 type Ticket = u8;
@@ -26,6 +26,10 @@ pub struct LeaderModel {
     /// Start before the lottery. Otherwise all validators start with the same leader.
     #[arg(long = "lottery")]
     pub has_lottery: bool,
+    /// A Byzantine leader has votes for all its views. Suspicions last for the term, and validators
+    /// act on them without delay.
+    #[arg(long = "censorship", conflicts_with = "has_lottery")]
+    pub has_censorship: bool,
     #[arg(long)]
     pub removed_rule: Option<Rule>,
 }
@@ -71,6 +75,8 @@ pub struct State {
     /// An honest validator has the lowest ticket, honest messages arrive before any timer expires,
     /// and the false suspicions at any moment, with f accusations, are no majority.
     is_timely: bool,
+    /// With censorship, the highest honest finalize vote when the last honest validator nullified.
+    max_finalizable_view: Option<u8>,
     validators: Vec<Validator>,
 }
 
@@ -90,6 +96,7 @@ pub enum Action {
     CloseLottery(Ticket),
     VoteNotarize(u8, Ticket),
     CompleteView(u8, Ticket),
+    VoteFinalize(u8),
     ReceiveFinalization(u8),
     SuspectLeader,
     WithdrawSuspicion,
@@ -144,13 +151,15 @@ impl LeaderModel {
         } else if !self.has_left_term(validator) {
             self.add_lottery_results(state, validator, &mut enabled);
             self.add_notarize_votes(state, validator, &mut enabled);
+            self.add_finalize_votes(state, validator, &mut enabled);
             self.add_nullify_votes(state, validator, &mut enabled);
             self.add_certificates(state, validator, &mut enabled);
         }
         enabled
     }
 
-    /// Late entries, a missing commitment or another seed can give a validator any result.
+    /// Late entries, a missing commitment, another seed, or a parent that names a returning leader
+    /// can give a validator any result.
     fn add_lottery_results(
         &self,
         state: &State,
@@ -205,6 +214,51 @@ impl LeaderModel {
         }
     }
 
+    /// Whether V5 makes `validator` abandon the term, if `byzantine_count` Byzantine peers nullify.
+    fn has_cause_to_abandon(
+        &self,
+        state: &State,
+        validator: &Validator,
+        byzantine_count: usize,
+    ) -> bool {
+        let is_nullifier = |peer: &Validator| peer.has_nullified_above(validator.finalized_view);
+        let accuser_count = state.count_validators(|peer| {
+            peer.suspects_leader || (is_nullifier(peer) && self.has_rule(Rule::NullifiersAccuse))
+        });
+        let min_nullifiers =
+            self.get_faulty_count() + usize::from(self.has_rule(Rule::NullifierCount));
+        let min_accusers = self.get_majority() - usize::from(!self.has_rule(Rule::AccuserCount));
+        state.count_validators(is_nullifier) + byzantine_count >= min_nullifiers
+            || accuser_count + byzantine_count >= min_accusers
+    }
+
+    /// V4 and S2. Byzantine accusations can suppress a vote for any time, without a nullify vote,
+    /// which permits more than the protocol.
+    fn add_finalize_votes(
+        &self,
+        state: &State,
+        validator: &Validator,
+        enabled: &mut EnabledActions,
+    ) {
+        let view = validator.complete_view;
+        let open_views = validator.finalized_view + 1..=view;
+        if open_views.is_empty()
+            || validator.finalize_votes.contains(view)
+            || validator.nullify_votes.find_lowest(open_views).is_some()
+        {
+            return;
+        }
+        let is_suppressed = |byzantine_count| {
+            self.has_rule(Rule::FinalizeUnlessAbandoning)
+                && self.has_cause_to_abandon(state, validator, byzantine_count)
+        };
+        enabled.add_action(
+            Action::VoteFinalize(view),
+            !(self.has_censorship && is_suppressed(0)),
+            !is_suppressed(self.get_faulty_count()),
+        );
+    }
+
     /// V5.
     fn add_nullify_votes(
         &self,
@@ -227,19 +281,10 @@ impl LeaderModel {
             }
             return;
         }
-        let is_nullifier = |peer: &Validator| peer.has_nullified_above(validator.finalized_view);
-        let nullifier_count = state.count_validators(is_nullifier);
-        let accuser_count = state.count_validators(|peer| {
-            peer.suspects_leader || (is_nullifier(peer) && self.has_rule(Rule::NullifiersAccuse))
-        });
-        let faulty_count = self.get_faulty_count();
-        let min_nullifiers = faulty_count + usize::from(self.has_rule(Rule::NullifierCount));
-        let min_accusers = self.get_majority() - usize::from(!self.has_rule(Rule::AccuserCount));
         enabled.add_action(
             Action::VoteNullify(first_view),
-            nullifier_count + faulty_count >= min_nullifiers
-                || accuser_count + faulty_count >= min_accusers,
-            nullifier_count >= min_nullifiers || accuser_count >= min_accusers,
+            self.has_cause_to_abandon(state, validator, self.get_faulty_count()),
+            self.has_cause_to_abandon(state, validator, 0),
         );
     }
 
@@ -310,18 +355,17 @@ impl LeaderModel {
     }
 
     /// Whether all honest messages are handled, all timers have expired, and all other suspicions
-    /// are withdrawn.
+    /// are withdrawn unless they last for the term.
     fn is_quiescent(&self, state: &State) -> bool {
-        state
-            .validators
-            .iter()
-            .all(|validator| validator.suspects_leader == self.has_running_timer(validator))
-            && !self.has_pending_message(state)
+        state.validators.iter().all(|validator| {
+            validator.suspects_leader == (self.has_censorship || self.has_running_timer(validator))
+        }) && !self.has_pending_message(state)
     }
 
     fn build_state(&self, is_timely: bool, build_validator: impl Fn(Ticket) -> Validator) -> State {
         State {
             is_timely,
+            max_finalizable_view: None,
             validators: self.list_tickets().skip(1).map(build_validator).collect(),
         }
     }
@@ -333,6 +377,18 @@ impl Model for LeaderModel {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
+        if self.has_censorship {
+            let mut validator = Validator {
+                ticket: LOWEST_HONEST_TICKET,
+                has_sent_entry: true,
+                has_entered_term: true,
+                leader: Some(BYZANTINE_TICKET),
+                first_vote: Some(BYZANTINE_TICKET),
+                ..Validator::default()
+            };
+            (1..=self.view_count).for_each(|view| validator.notarize_votes.insert(view));
+            return vec![self.build_state(false, |_| validator)];
+        }
         if !self.has_lottery {
             let starts = [
                 (true, LOWEST_HONEST_TICKET),
@@ -370,10 +426,19 @@ impl Model for LeaderModel {
             state.count_validators(|peer| peer.suspects_leader) + self.get_faulty_count();
         let may_suspect_falsely = !state.is_timely || accuser_count + 1 < self.get_majority();
         let may_time_out = may_suspect_falsely || !self.has_pending_message(state);
+        let nullifier_index = state.validators.iter().position(|validator| {
+            self.has_censorship
+                && self.may_suspect(validator)
+                && self.has_cause_to_abandon(state, validator, 0)
+        });
         for (index, validator) in state.validators.iter().enumerate() {
+            // No other validator acts until that one has nullified.
+            if nullifier_index.is_some_and(|nullifier_index| nullifier_index != index) {
+                continue;
+            }
             let mut enabled = self.list_message_actions(state, validator).actions;
             if validator.suspects_leader {
-                enabled.push(Action::WithdrawSuspicion);
+                enabled.extend((!self.has_censorship).then_some(Action::WithdrawSuspicion));
             } else if may_time_out && self.may_suspect(validator) {
                 enabled.push(Action::SuspectLeader);
             }
@@ -401,12 +466,8 @@ impl Model for LeaderModel {
             Action::CompleteView(view, proposer) => {
                 validator.complete_view = view;
                 validator.leader = Some(proposer);
-                // S2.
-                let open_views = validator.finalized_view + 1..=view;
-                if validator.nullify_votes.find_lowest(open_views).is_none() {
-                    validator.finalize_votes.insert(view);
-                }
             }
+            Action::VoteFinalize(view) => validator.finalize_votes.insert(view),
             Action::ReceiveFinalization(view) => {
                 validator.finalized_view = view;
                 validator.complete_view = validator.complete_view.max(view);
@@ -421,19 +482,51 @@ impl Model for LeaderModel {
             Action::VoteNullify(view) => validator.nullify_votes.insert(view),
             Action::ReceiveNullification => validator.has_nullification = true,
         }
-        validator.suspects_leader &= self.may_suspect(validator);
+        validator.suspects_leader &= self.has_censorship || self.may_suspect(validator);
+        let validators = state.validators.iter();
+        if self.has_censorship
+            && state.max_finalizable_view.is_none()
+            && validators
+                .clone()
+                .all(|peer| peer.suspects_leader && peer.has_nullified_above(0))
+        {
+            state.max_finalizable_view = validators
+                .map(|peer| peer.finalize_votes.get_highest())
+                .max();
+        }
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let term_end = Property::<Self>::always(TERM_END, |model, state| {
+            state
+                .validators
+                .iter()
+                .all(|validator| model.has_left_term(validator))
+                || !model.is_quiescent(state)
+        });
+        if self.has_censorship {
+            return vec![
+                term_end,
+                Property::<Self>::always(LEADER_REPLACEMENT, |_, state| {
+                    state.max_finalizable_view.is_none_or(|max_view| {
+                        state
+                            .validators
+                            .iter()
+                            .all(|validator| validator.finalized_view <= max_view)
+                    })
+                }),
+                Property::<Self>::sometimes(
+                    "a finalization lifts S2 after all have nullified",
+                    |_, state| {
+                        state.max_finalizable_view.is_some()
+                            && !state.validators.iter().all(Validator::has_abandoned_term)
+                    },
+                ),
+            ];
+        }
         vec![
-            Property::<Self>::always(TERM_END, |model, state| {
-                state
-                    .validators
-                    .iter()
-                    .all(|validator| model.has_left_term(validator))
-                    || !model.is_quiescent(state)
-            }),
+            term_end,
             Property::<Self>::always(LEADER_RETENTION, |_, state| {
                 !state.is_timely || !state.validators.iter().any(Validator::has_abandoned_term)
             }),

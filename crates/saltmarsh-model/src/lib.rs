@@ -42,3 +42,6 @@ pub const PROGRESS: &str = "progress is reachable";
 pub const TERM_END: &str = "every term ends";
 /// Property: no honest validator nullifies the term of an honest, timely winner of the lottery.
 pub const LEADER_RETENTION: &str = "an honest, timely leader keeps its term";
+/// Property: once all honest validators have a lasting suspicion and have nullified, no view above
+/// their finalize votes becomes final.
+pub const LEADER_REPLACEMENT: &str = "an abandoned leader finalizes no further view";

@@ -40,6 +40,8 @@ pub enum Rule {
     /// E3: after the upgrade, a nullification of release 0.1.0 skips the rest of a longer term.
     SingleViewTerms,
 
+    /// V4: a validator votes to finalize although V5 would abandon the term.
+    FinalizeUnlessAbandoning,
     /// V5: half of the validators, rounded down, end a term by their suspicions.
     AccuserCount,
     /// V5: f nullify votes end a term.

@@ -4,8 +4,9 @@ use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
 use saltmarsh_model::{
-    AGREEMENT, Bounds, EPOCH_END, LEADER_RETENTION, LeaderModel, NO_SECOND_VOTE, PROGRESS,
-    RecoveryModel, RepairModel, Report, Rule, SearchOptions, TERM_END, VotingModel, check_model,
+    AGREEMENT, Bounds, EPOCH_END, LEADER_REPLACEMENT, LEADER_RETENTION, LeaderModel,
+    NO_SECOND_VOTE, PROGRESS, RecoveryModel, RepairModel, Report, Rule, SearchOptions, TERM_END,
+    VotingModel, check_model,
 };
 
 /// One thread makes the search, and so the first violated property, deterministic.
@@ -81,6 +82,7 @@ fn check_suspicions(removed_rule: Option<Rule>) -> Report {
         faulty_count: 2,
         view_count: 1,
         has_lottery: false,
+        has_censorship: false,
         removed_rule,
     };
     check_model(model, build_options(false))
@@ -91,9 +93,22 @@ fn check_lottery(removed_rule: Option<Rule>) -> Report {
         faulty_count: 1,
         view_count: 1,
         has_lottery: true,
+        has_censorship: false,
         removed_rule,
     };
     check_model(model, build_options(removed_rule.is_some()))
+}
+
+/// Staggered finalizations need three views.
+fn check_censorship(removed_rule: Option<Rule>) -> Report {
+    let model = LeaderModel {
+        faulty_count: 1,
+        view_count: 3,
+        has_lottery: false,
+        has_censorship: true,
+        removed_rule,
+    };
+    check_model(model, build_options(false))
 }
 
 fn assert_properties_hold(report: Report) {
@@ -131,6 +146,11 @@ fn withdrawn_suspicions_and_selective_accusations_stall_no_term() {
 #[test]
 fn disagreement_on_the_lottery_winner_stalls_no_term() {
     assert_properties_hold(check_lottery(None));
+}
+
+#[test]
+fn staggered_finalizations_do_not_prolong_an_abandoned_term() {
+    assert_properties_hold(check_censorship(None));
 }
 
 #[test]
@@ -184,6 +204,7 @@ fn removing_any_rule_yields_a_counterexample() {
                 (check_suspicions(Some(rule)), TERM_END)
             }
             AdoptSupportedBlock | EntryAtTermStart => (check_lottery(Some(rule)), LEADER_RETENTION),
+            FinalizeUnlessAbandoning => (check_censorship(Some(rule)), LEADER_REPLACEMENT),
             AdvertiserCount => (check_repair(1, Some(rule)), AGREEMENT),
             CompleteNullifiedView
             | FollowNullify
