@@ -93,6 +93,43 @@ impl Client {
             .swap_remove(0))
     }
 
+    /// Returns the result of `check_response` on which `confirmation_count` validators agree. After a
+    /// disagreement, it asks enough of them to outvote the faulty ones. The client must not be pinned.
+    pub(crate) async fn read_confirmed<T: PartialEq, F>(
+        &self,
+        request: &Request,
+        check_response: impl Fn(Response) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let required = self.get_confirmation_count();
+        let endpoint_count = self.shared.dispatch.pool.list_endpoints().len();
+        let (mut response_count, mut actual) = (required, endpoint_count);
+        while response_count <= endpoint_count {
+            let policy = ReadPolicy {
+                response_count,
+                ..ReadPolicy::default()
+            };
+            let mut results = self
+                .collect_responses(request, policy, &check_response)
+                .await?;
+            let count_votes = |result| results.iter().filter(|&other| other == result).count();
+            let index;
+            (actual, index) = results
+                .iter()
+                .map(count_votes)
+                .zip(0..)
+                .max()
+                .unwrap_or_default();
+            if actual >= required {
+                return Ok(results.swap_remove(index));
+            }
+            response_count += required - actual;
+        }
+        Err(ClientError::Unconfirmed { actual, required })
+    }
+
     /// Returns `policy.response_count` results from different validators; one if the client is pinned.
     pub(crate) async fn collect_responses<T, F>(
         &self,

@@ -7,7 +7,6 @@ use saltmarsh_api::{OwnerRange, OwnersQuery, OwnersResponse, paths};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::hedge::ReadPolicy;
 use crate::reads::MAX_BULK_RESPONSE_BYTES;
 use crate::{Client, ClientError, Request, Response};
 
@@ -146,7 +145,7 @@ impl Client {
     }
 
     /// Returns the first page of the accounts `start..end` on which `confirmation_count` validators
-    /// agree. After a disagreement, it asks enough of them to outvote the faulty ones.
+    /// agree.
     async fn download_owners(&self, start: u32, end: u32) -> Result<Vec<OwnerRange>, ClientError> {
         let query = OwnersQuery {
             first_account: AccountId(start),
@@ -168,31 +167,7 @@ impl Client {
                 ))),
             }
         };
-        let required = self.get_confirmation_count();
-        let endpoint_count = self.shared.dispatch.pool.list_endpoints().len();
-        let (mut response_count, mut actual) = (required, endpoint_count);
-        while response_count <= endpoint_count {
-            let policy = ReadPolicy {
-                response_count,
-                ..ReadPolicy::default()
-            };
-            let mut pages = self
-                .collect_responses(&request, policy, check_response)
-                .await?;
-            let count_votes = |page| pages.iter().filter(|&other| other == page).count();
-            let index;
-            (actual, index) = pages
-                .iter()
-                .map(count_votes)
-                .zip(0..)
-                .max()
-                .unwrap_or_default();
-            if actual >= required {
-                return Ok(pages.swap_remove(index));
-            }
-            response_count += required - actual;
-        }
-        Err(ClientError::Unconfirmed { actual, required })
+        self.read_confirmed(&request, check_response).await
     }
 }
 

@@ -85,6 +85,28 @@ impl Client {
             .await
     }
 
+    /// Returns the result of [`Self::get_authority`] on which `confirmation_count` validators agree.
+    /// Its `finalized_height` is [`Self::min_height`], at or above which each of them answered.
+    pub async fn confirm_authority(
+        &self,
+        proposal_digest: Option<Digest>,
+    ) -> Result<AuthorityResponse, ClientError> {
+        let finalized_height = self.min_height();
+        let query = AuthorityQuery {
+            proposal_digest,
+            min_height: Some(finalized_height),
+        };
+        let parse_body = |response: Response| async move {
+            Ok(AuthorityResponse {
+                finalized_height,
+                ..response.parse_json()?
+            })
+        };
+        self.unpin_validator()
+            .read_confirmed(&Request::new(paths::AUTHORITY, &[], query), parse_body)
+            .await
+    }
+
     pub async fn get_supply(&self) -> Result<SupplyResponse, ClientError> {
         let request = Request::new(paths::SUPPLY, &[], self.build_read_query());
         self.read_json(request, |body: &SupplyResponse| body.finalized_height)

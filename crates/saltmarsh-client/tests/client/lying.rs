@@ -216,3 +216,29 @@ async fn outvotes_a_false_owner_and_caches_the_true_one() {
     client.confirm_payee(account, "Bank 98").await.unwrap();
     client.confirm_payee(AccountId(0), "0").await.unwrap();
 }
+
+#[tokio::test]
+async fn outvotes_a_false_claim_that_a_proposal_has_executed() {
+    let fixture = Fixture::start_near_first().await;
+    let (id, digest) = (generate_batch_id(), Some(saltmarsh_types::Digest([1; 32])));
+    fixture
+        .network
+        .set_behavior([0], Behavior::FalseProposalBatch(id));
+    let client = fixture.client.pin_validator(ValidatorId(0));
+    assert_eq!(
+        client
+            .get_authority(digest)
+            .await
+            .unwrap()
+            .proposal_batch_id,
+        Some(id)
+    );
+    assert_eq!(
+        client
+            .confirm_authority(digest)
+            .await
+            .unwrap()
+            .proposal_batch_id,
+        None
+    );
+}

@@ -92,6 +92,14 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
             .count(),
         1
     );
+    network.wait_for_validator_height(0, &results[0]["height"]);
+    // One validator could name the batch of another proposal with the same content.
+    let sections = Vec::from_iter(config.split("[[endpoint]]").take(2));
+    workspace.write_file("one-endpoint.toml", sections.join("[[endpoint]]"));
+    workspace.assert_failure(
+        &format!("{issue} --config one-endpoint.toml"),
+        "cannot confirm a validator's claim",
+    );
 
     workspace
         .run_command("participant set-offline-key --public-key offline.key.pub --config bank.toml");

@@ -71,6 +71,8 @@ pub enum Behavior {
     FalseStatement,
     /// Reports another owner for the accounts that were opened after genesis.
     FalseOwner,
+    /// Names a batch for every proposal of the authority, although none has executed.
+    FalseProposalBatch(saltmarsh_types::BatchId),
 }
 
 pub struct MockValidator {

@@ -34,6 +34,7 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::NETWORK, get(get_network))
         .route(paths::SUPPLY, get(get_supply))
         .route(paths::OWNERS, get(list_owners))
+        .route(paths::AUTHORITY, get(get_authority))
         .route(paths::FEED, get(get_feed))
         .route(paths::FINALIZATION, get(get_finalization))
         .route(paths::TRANSITION, get(get_transition))
@@ -365,6 +366,19 @@ async fn list_owners(validator: Validator, query: Query<OwnersQuery>) -> Json<Ow
             owner,
             name: format!("Bank {owner}"),
         }],
+        finalized_height: validator.ledger.state().get_height(),
+    })
+}
+
+async fn get_authority(validator: Validator) -> Json<AuthorityResponse> {
+    Json(AuthorityResponse {
+        threshold: 1,
+        keys: Vec::new(),
+        authority_revision: 0,
+        proposal_batch_id: match validator.get_behavior() {
+            Behavior::FalseProposalBatch(id) => Some(id),
+            _ => None,
+        },
         finalized_height: validator.ledger.state().get_height(),
     })
 }

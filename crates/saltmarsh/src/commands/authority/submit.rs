@@ -1,17 +1,20 @@
 //! `saltmarsh authority submit`. The ledger executes a proposal once, so repeating it is safe.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{AuthorityResponse, Execution};
 use saltmarsh_client::{Client, SubmitError};
-use saltmarsh_types::{Authority, Batch, BatchId, BatchKey, ParticipantId};
+use saltmarsh_types::{Authority, Batch, BatchId, BatchKey, Digest, ParticipantId};
 use serde_json::json;
 
 use super::proposal::Proposal;
 use crate::commands::governance::read_approvals;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,27 +32,56 @@ pub struct Arguments {
 pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
     let proposal = Proposal::read_file(&arguments.proposal, client.genesis())?;
-    let digest = Some(proposal.compute_digest());
-    let current = client.get_authority(digest).await?;
-    let executed_id = match current.proposal_batch_id {
+    let digest = proposal.compute_digest();
+    let current = client.get_authority(None).await?;
+    let executed_id = match find_executed_id(&client, digest).await? {
         Some(id) => id,
         None => {
             let batch = build_batch(&client, &proposal, &arguments.approvals, current).await?;
-            let error = match client.submit_batch(&batch).await {
-                Ok(execution) => {
-                    return report_execution(&arguments, batch.key(), &execution, false);
-                }
-                Err(error) => error,
-            };
-            // Another submission of the proposal may have executed first.
-            let latest = client.get_authority(digest).await.ok();
-            latest.and_then(|latest| latest.proposal_batch_id).ok_or(error).context(
-                "the proposal is not confirmed; submitting the same files again is safe, and a new proposal is not",
-            )?
+            tokio::select! {
+                id = wait_for_other_batch(&client, digest, batch.key().id) => id,
+                result = client.submit_batch(&batch) => match result {
+                    Ok(execution) => {
+                        return report_execution(&arguments, batch.key(), &execution, false);
+                    }
+                    Err(error) => {
+                        let executed_id = find_executed_id(&client, digest).await.ok().flatten();
+                        executed_id.ok_or(error).context(
+                            "the proposal is not confirmed; submitting the same files again is safe, and a new proposal is not",
+                        )?
+                    }
+                },
+            }
         }
     };
     let (key, execution) = verify_execution(&client, &proposal, executed_id).await?;
     report_execution(&arguments, key, &execution, true)
+}
+
+/// Returns the batch that executed the proposal with `digest`. A proof does not distinguish
+/// proposals with equal content, so `confirmation_count` validators must name that batch.
+async fn find_executed_id(client: &Client, digest: Digest) -> Result<Option<BatchId>> {
+    let response = client.get_authority(Some(digest)).await?;
+    if response.proposal_batch_id.is_none() {
+        return Ok(None);
+    }
+    client.raise_min_height(response.finalized_height);
+    let confirmed = client.confirm_authority(Some(digest)).await;
+    Ok(confirmed
+        .context("cannot confirm a validator's claim that the proposal has executed")?
+        .proposal_batch_id)
+}
+
+/// Waits until a concurrent submission has executed the proposal, which makes batch `own_id` invalid.
+async fn wait_for_other_batch(client: &Client, digest: Digest, own_id: BatchId) -> BatchId {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if let Ok(Some(id)) = find_executed_id(client, digest).await
+            && id != own_id
+        {
+            return id;
+        }
+    }
 }
 
 async fn build_batch(
@@ -86,7 +118,7 @@ async fn build_batch(
     Ok(batch)
 }
 
-/// Returns the proven execution of batch `id`, which one validator has named for `proposal`.
+/// Returns the proven execution of batch `id`, which validators have named for `proposal`.
 async fn verify_execution(
     client: &Client,
     proposal: &Proposal,
@@ -100,7 +132,7 @@ async fn verify_execution(
     let expected = Batch::assemble(key, &proposal.build_content(), |_| Default::default())?;
     ensure!(
         execution.digest == expected.digest(),
-        "a validator named batch {id} for the proposal, but it has other content; try another --validator"
+        "validators named batch {id} for the proposal, but it has other content"
     );
     Ok((key, execution))
 }

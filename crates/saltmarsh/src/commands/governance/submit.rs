@@ -147,7 +147,7 @@ async fn check_authority(client: &Client, change: &ValidatorChange, height: Heig
         && let Some(expected) = &proposal.authority
     {
         client.raise_min_height(height);
-        let actual = client.get_authority(None).await?;
+        let actual = client.confirm_authority(None).await?;
         ensure!(
             actual.threshold == expected.threshold() && actual.keys == expected.keys(),
             "membership_revision {} ended at height {height}, and the authority is not the proposed one: another proposal executed, or the authority has changed since",
