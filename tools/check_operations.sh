@@ -20,20 +20,36 @@ export BACKUP=$work_directory/backup MAX_BYTES=1000000000 SALTMARSH_CONFIG=$work
 umask 077
 cd "$work_directory"
 
-# Starts or stops the validator of the current directory.
+# Starts or stops the validator of the current directory. It fails if that validator has exited by
+# itself, unless the exit code is PERMITTED_EXIT_CODE.
 systemctl() {
     if [[ $1 =~ stop|disable|restart && -f node.pid ]]; then
-        kill "$(< node.pid)" || [[ -f data/fork-evidence.json ]]
+        kill "$(< node.pid)" || assert_exit_code "${PERMITTED_EXIT_CODE:-none}"
         rm node.pid
-        flock --timeout 60 process.lock true
+        wait_until test -s exit-code
     fi
     if [[ $1 =~ start|enable ]]; then
         local environment=()
         [[ ! -f clock-offset ]] || environment=("LD_PRELOAD=/usr/\$LIB/faketime/libfaketimeMT.so.1"
             DONT_FAKE_MONOTONIC=1 "FAKETIME=$(< clock-offset)")
-        flock --no-fork process.lock env "${environment[@]}" saltmarsh node --config node.toml >> node.log 2>&1 &
-        echo $! > node.pid
+        rm -f exit-code node.pid
+        (
+            set +e
+            exec >> node.log 2>&1
+            env "${environment[@]}" saltmarsh node --config node.toml &
+            echo $! > node.pid
+            wait $!
+            echo $? > exit-code
+        ) &
+        wait_until test -s node.pid
     fi
+}
+
+# Usage: assert_exit_code EXPECTED
+# Waits for the exit of the validator in the current directory.
+assert_exit_code() {
+    wait_until test -s exit-code || return
+    [[ $(< exit-code) == "$1" ]] || { echo "$PWD: exit code $(< exit-code), expected $1" >&2 && return 1; }
 }
 
 curl() {

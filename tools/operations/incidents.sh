@@ -171,40 +171,51 @@ fork_chain() {
     run_block 'Losing more than f disks' 4 0 1 2
 }
 
-has_exited() {
-    ! kill -0 "$1" 2> /dev/null
+# Usage: read_evidence_digest VALIDATOR_INDEX stored|other
+read_evidence_digest() {
+    grep --after-context 1 "\"$2\"" "bank-$1/data/fork-evidence.json" | grep --only-matching --extended-regexp '[0-9a-f]{64}'
 }
 
-has_fork_evidence() {
-    compgen -G 'bank-*/data/fork-evidence.json' > /dev/null
+# Usage: assert_block_digest HEIGHT DIGEST VALIDATOR_INDEX
+assert_block_digest() {
+    HEIGHT=$1 assert_output "$2" run_block 'A forked chain' 2 "$3"
 }
 
-# The quorum's chain is longer, so validator 3 downloads it and exits.
+# Usage: resolve_fork DETECTOR_INDEX [RESTARTED_INDEX...]
+# Checks the exit code and the evidence of the detector, and that all end with the chain of validators 0 to 2.
+resolve_fork() {
+    local index height digest chosen_chain=stored
+    (cd "bank-$1" && assert_exit_code 76)
+    (($1 != 3)) || chosen_chain=other
+    height=$(run_block 'A forked chain' 1 "$1" | read_height)
+    digest=$(read_evidence_digest "$1" $chosen_chain)
+    [[ $(read_evidence_digest "$1" stored) != "$(read_evidence_digest "$1" other)" ]]
+    PERMITTED_EXIT_CODE=76 run_block 'A forked chain' 3 3
+    PERMITTED_EXIT_CODE=76 run_block 'A forked chain' 4 "${@:2}"
+    check_network
+    for index in 0 1 2; do assert_block_digest "$height" "$digest" "$index"; done
+    # It may still backfill that block.
+    wait_until assert_block_digest "$height" "$digest" 3
+}
+
+# The quorum's chain is longer, so validator 3 downloads it and exits. The others must keep running.
 check_fork_with_longer_chain() {
-    local index height
+    local height
     fork_chain 0
     height=$(get_stored_height 3)
     wait_until extend_chain $((height + 1))
-    (cd bank-3 && systemctl start && wait_until has_exited $! && { wait $! || (($? == 76)); } && rm node.pid)
-
-    height=$(run_block 'A forked chain' 1 3 | read_height)
-    for index in 0 1 2; do
-        HEIGHT=$height run_block 'A forked chain' 2 "$index" | grep --only-matching --extended-regexp '[0-9a-f]{64}' > digests
-        grep --after-context 1 '"other"' bank-3/data/fork-evidence.json | grep --quiet --file digests
-    done
-    run_block 'A forked chain' 3 3
-    check_network
+    (cd bank-3 && systemctl start)
+    resolve_fork 3
 }
 
 # The quorum's chain is shorter, so its validators usually exit before validator 3 notices.
 check_fork_with_shorter_chain() {
+    local path
     fork_chain 40
     wait_until extend_chain 0
     (cd bank-3 && systemctl start)
-    wait_until has_fork_evidence
-    FORK_COPY=second-forked-data run_block 'A forked chain' 3 3
-    run_block 'A forked chain' 4 0 1 2
-    check_network
+    path=$(wait_until compgen -G 'bank-*/exit-code' | sed -n 1p)
+    FORK_COPY=second-forked-data resolve_fork "${path//[!0-9]/}" 0 1 2
 }
 
 check_double_signing() {
