@@ -43,6 +43,8 @@ pub enum BatchKind {
     Withheld,
     /// Has a guard from the feed, or occasionally a wrong or obsolete one.
     Guarded,
+    /// Belongs to a burst of the overloading participant.
+    Overload,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -32,6 +32,8 @@ pub fn build_client(ca_pem: Option<&[u8]>) -> Result<Client> {
 pub enum Lane {
     Interactive,
     Download,
+    /// A download that asks for the binary form of a JSON response.
+    BinaryDownload,
 }
 
 pub struct Endpoint {
@@ -57,7 +59,9 @@ impl Endpoint {
     ) -> Result<HttpResponse> {
         let (client, head_timeout) = match lane {
             Lane::Interactive => (&self.interactive_client, Duration::from_millis(1500)),
-            Lane::Download => (&self.download_client, Duration::from_secs(5)),
+            Lane::Download | Lane::BinaryDownload => {
+                (&self.download_client, Duration::from_secs(5))
+            }
         };
         let url = format!("{}{path}", self.url.trim_end_matches('/'));
         let mut request = match body {
@@ -67,6 +71,9 @@ impl Endpoint {
                 .body(body),
             None => client.get(url),
         };
+        if matches!(lane, Lane::BinaryDownload) {
+            request = request.header("accept", "application/octet-stream");
+        }
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }

@@ -16,9 +16,12 @@ use saltmarsh_witness::event::{
     BatchKind, BatchStatus, Exchange, Execution, ProofTarget, Record, Request, Response,
     ValidatorBitmap,
 };
-use saltmarsh_witness::format::batch::{INSUFFICIENT_FUNDS, SETTLED};
+use saltmarsh_witness::format::batch::{
+    AUTHORITY_PARTICIPANT, Batch, BatchKey, INSUFFICIENT_FUNDS, SETTLED,
+};
 use saltmarsh_witness::format::block::Block;
 use saltmarsh_witness::format::codec::Reader;
+use saltmarsh_witness::format::operation::{Authorization, Operation};
 use saltmarsh_witness::network::load_genesis;
 
 const LEDGER_FILE: &[u8] = include_bytes!("data/ledger.bin");
@@ -289,7 +292,7 @@ fn reports_a_wrong_balance_or_supply() {
     let record = alter_exchange!({ response: Response::Account(state) } => state.balance += 1);
     assert_violation(&record, Promise::MonotonicReads, "differs from the model");
     let record = alter_exchange!({ response: Response::Supply(supply) } => *supply += 1);
-    assert_violation(&record, Promise::Execution, "genesis supply");
+    assert_violation(&record, Promise::Execution, "issued minus redeemed");
 }
 
 #[test]
@@ -384,6 +387,64 @@ fn reports_an_executed_batch_that_is_unsigned_or_expired() {
         Promise::Execution,
         "validity period",
     );
+}
+
+#[test]
+fn reports_a_transfer_that_ignores_a_suspension_or_a_guard_policy() {
+    for (signer, operation, is_effective) in [
+        (
+            AUTHORITY_PARTICIPANT,
+            Operation::Suspend { participant: 0 },
+            true,
+        ),
+        (0, Operation::SetGuardPolicy { is_required: true }, true),
+        (0, Operation::SetGuardPolicy { is_required: false }, false),
+    ] {
+        let report = replay_altered_blocks(|blocks| {
+            let batch = Batch {
+                key: BatchKey {
+                    participant: signer,
+                    batch_id: [0; 16],
+                },
+                digest: [0; 32],
+                transfers: Vec::new(),
+                operation: Some(operation),
+                guard: None,
+                proposal: None,
+                signature: Vec::new(),
+            };
+            blocks[0].batches.push((batch, vec![SETTLED]));
+        });
+        let violations = report.list_violations(Promise::Execution);
+        assert_eq!(
+            violations
+                .iter()
+                .any(|text| text.contains("differ from the model")),
+            is_effective,
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn reports_a_proposal_that_is_unapproved_or_repeated() {
+    let report = replay_altered_blocks(|blocks| {
+        for block in &mut blocks[..2] {
+            let mut authorization = Reader::decode_all(&[0; 81], Authorization::decode).unwrap();
+            authorization.network_id = load_record().info.network_id;
+            authorization.valid_until_ms = u64::MAX;
+            let batch = &mut block.batches[0].0;
+            batch.key.participant = AUTHORITY_PARTICIPANT;
+            batch.signature.clear();
+            batch.proposal = Some(([1; 32], authorization));
+        }
+    });
+    assert_reported(
+        &report,
+        Promise::Execution,
+        "invalid signature or authorization",
+    );
+    assert_reported(&report, Promise::Execution, "repeats a proposal");
 }
 
 #[test]

@@ -218,11 +218,14 @@ impl AnswerChecker<'_> {
             }
             Response::Account(state) => self.check_account(Promise::MonotonicReads, state),
             Response::Supply(supply) => {
-                let expected = self.ledger.genesis_supply;
+                let height = exchange.finalized_height.unwrap_or(0);
+                let expected = self.ledger.supplies.get(height as usize);
                 self.check_condition(
                     Promise::Execution,
-                    *supply == expected,
-                    format_args!("supply {supply} differs from the genesis supply {expected}"),
+                    Some(supply) == expected,
+                    format_args!(
+                        "supply {supply} differs from issued minus redeemed, {expected:?}"
+                    ),
                 );
             }
             Response::Blocks(blocks) => {
@@ -347,6 +350,12 @@ impl AnswerChecker<'_> {
                 _,
             ) => true,
             ("invalid_signature" | "batch_not_yet_valid", Request::Submit { .. }) => true,
+            ("participant_suspended", Request::Submit { key, .. }) => {
+                let execution = self.ledger.executions.get(&key);
+                execution.is_none_or(|execution| execution.height > known_height)
+                    && (known_height..=self.exchange.finalized_height.unwrap_or(0))
+                        .any(|height| self.ledger.registry.is_suspended(key.participant, height))
+            }
             ("height_not_reached", Request::Statement { from_height, .. }) => {
                 known_height.max(from_height) > self.floor_height
             }

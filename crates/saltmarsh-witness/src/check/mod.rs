@@ -5,6 +5,7 @@ pub mod download;
 mod liveness;
 mod model;
 pub mod queries;
+mod registry;
 pub mod replay;
 pub mod report;
 mod statistics;

@@ -1,12 +1,12 @@
-//! The sequential ledger model of `docs/ledger.md`, for participants' transfers.
+//! The sequential ledger model of `docs/ledger.md`, for transfers.
 
 use std::collections::HashMap;
 
 use crate::event::{FeedEntry, FeedFilter};
 use crate::format::batch::{
-    DUPLICATE_REFERENCE, GUARD_MISMATCH, Guard, INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT,
-    NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED, SETTLED, STALE_GUARD, Transfer,
-    UNKNOWN_ACCOUNT,
+    AUTHORITY_PARTICIPANT, Batch, DUPLICATE_REFERENCE, GUARD_MISMATCH, GUARD_REQUIRED, Guard,
+    INSUFFICIENT_FUNDS, ISSUANCE_ACCOUNT, NOT_AUTHORIZED, OVERFLOW, Outcome, PAYER_NOT_OWNED,
+    SETTLED, STALE_GUARD, Transfer, UNKNOWN_ACCOUNT,
 };
 use crate::format::validators::Genesis;
 
@@ -15,18 +15,29 @@ const GUARD_WINDOW_BLOCKS: u64 = 64;
 /// One signer's whole reference log.
 #[derive(Default)]
 pub struct ReferenceLog {
+    pub is_guard_required: bool,
     entry_heights: Vec<u64>,
     last_heights: HashMap<[u8; 16], u64>,
 }
 
 impl ReferenceLog {
+    pub fn check_policy(&self, batch: &Batch) -> Result<(), Outcome> {
+        if self.is_guard_required && batch.guard.is_none() && batch.proposal.is_none() {
+            return Err(GUARD_REQUIRED);
+        }
+        Ok(())
+    }
+
     /// Returns the guard rejection of a transfer at `height`, or else logs its `reference`.
     pub fn append_reference(
         &mut self,
         height: u64,
         guard: Option<Guard>,
-        reference: [u8; 16],
+        reference: Option<[u8; 16]>,
     ) -> Result<(), Outcome> {
+        let Some(reference) = reference else {
+            return Ok(());
+        };
         if let Some(mut guard) = guard {
             guard.height = guard.height.min(height.saturating_sub(1));
             let checked_count = self
@@ -80,7 +91,15 @@ impl Accounts {
             amount,
             ..
         } = *transfer;
+        let is_authority = signer == AUTHORITY_PARTICIPANT;
         match (self.get_balance(payer), self.get_balance(payee)) {
+            (_, None) if is_authority && payer == ISSUANCE_ACCOUNT => UNKNOWN_ACCOUNT,
+            (_, Some(balance)) if is_authority && payer == ISSUANCE_ACCOUNT => {
+                self.set_balance(payee, balance.checked_add(amount), OVERFLOW)
+            }
+            (Some(balance), _) if is_authority && payee == ISSUANCE_ACCOUNT => {
+                self.set_balance(payer, balance.checked_sub(amount), INSUFFICIENT_FUNDS)
+            }
             _ if payer == ISSUANCE_ACCOUNT => PAYER_NOT_OWNED,
             (None, _) => UNKNOWN_ACCOUNT,
             _ if self.get_owner(payer) != Some(signer) => PAYER_NOT_OWNED,
@@ -98,6 +117,13 @@ impl Accounts {
                 SETTLED
             }
         }
+    }
+
+    fn set_balance(&mut self, account: u32, balance: Option<u64>, rejection: Outcome) -> Outcome {
+        balance.map_or(rejection, |balance| {
+            self.balances[account as usize] = balance;
+            SETTLED
+        })
     }
 
     pub fn matches_filter(&self, filter: FeedFilter, entry: &FeedEntry) -> bool {
@@ -138,7 +164,7 @@ mod tests {
                 reference_count,
             });
             assert_eq!(
-                log.append_reference(height, guard, [reference; 16]),
+                log.append_reference(height, guard, Some([reference; 16])),
                 expected
             );
         }

@@ -1,20 +1,25 @@
 //! Verifies a ledger file from genesis (P1), and executes it on the model (P6).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::Read;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use rayon::prelude::*;
 
 use super::model::{Accounts, ReferenceLog};
 use super::queries::Queries;
+use super::registry::Registry;
 use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
-use crate::format::batch::{Batch, BatchKey, GOVERNANCE_PARTICIPANT, OUTCOME_NAMES};
+use crate::format::batch::{
+    Batch, BatchKey, ISSUANCE_ACCOUNT, OUTCOME_NAMES, Outcome, PARTICIPANT_SUSPENDED, SETTLED,
+    Transfer,
+};
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
 use crate::format::merkle::{Accumulator, hash_leaf};
+use crate::format::operation::Operation;
 use crate::format::validators::Genesis;
 use crate::format::{Digest, hash_parts};
 
@@ -29,9 +34,12 @@ pub struct Ledger<'a> {
     /// Indexed by height.
     pub digests: Vec<Digest>,
     pub executions: HashMap<BatchKey, Execution>,
-    pub genesis_supply: u128,
+    /// Indexed by height.
+    pub supplies: Vec<u128>,
+    pub(super) registry: Registry<'a>,
     pub queries: Queries,
     accounts: Accounts,
+    executed_proposals: HashSet<Digest>,
     /// By signer.
     reference_logs: HashMap<u32, ReferenceLog>,
     /// The first epoch with protocol version 3, in which the logs start.
@@ -42,15 +50,16 @@ pub struct Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     pub fn new(genesis: &'a Genesis, queries: Queries) -> Self {
-        let accounts = Accounts::new(genesis);
         Self {
             genesis,
             headers: Vec::new(),
             digests: Vec::new(),
             executions: HashMap::new(),
-            genesis_supply: accounts.compute_supply(),
+            supplies: Vec::new(),
+            registry: Registry::new(genesis),
             queries,
-            accounts,
+            accounts: Accounts::new(genesis),
+            executed_proposals: HashSet::new(),
             reference_logs: HashMap::new(),
             first_logged_epoch: 0,
             history: Accumulator::default(),
@@ -120,8 +129,13 @@ impl<'a> Ledger<'a> {
         let signature_results: Vec<_> = block
             .batches
             .par_iter()
-            .map(|(batch, _)| verify_batch_signature(self.genesis, batch))
+            .map(|(batch, _)| self.registry.is_authorized(batch, timestamp_ms))
             .collect();
+        let mut supply = self
+            .supplies
+            .last()
+            .copied()
+            .unwrap_or_else(|| self.accounts.compute_supply());
         let (mut entries, mut first_index) = (Vec::new(), 0);
         for ((batch, outcomes), is_signed) in block.batches.iter().zip(signature_results) {
             let key = batch.key;
@@ -130,7 +144,13 @@ impl<'a> Ledger<'a> {
                     format!("batch {key} in block {height} {problem}")
                 })
             };
-            check_batch(is_signed?, "has an invalid signature");
+            check_batch(is_signed, "has an invalid signature or authorization");
+            if let Some((proposal_digest, _)) = batch.proposal {
+                check_batch(
+                    self.executed_proposals.insert(proposal_digest),
+                    "repeats a proposal",
+                );
+            }
             let validity = key
                 .get_time_ms()
                 .saturating_sub(parameters.max_clock_skew_ms)
@@ -150,18 +170,21 @@ impl<'a> Ledger<'a> {
                 *self.executions.entry(key).or_insert(execution) == execution,
                 "executed twice",
             );
-            let mut has_expected_outcomes = true;
+            let mut has_expected_outcomes = match &batch.operation {
+                Some(operation) => {
+                    *outcomes == [self.execute_operation(key.participant, operation, height)?]
+                }
+                None => true,
+            };
             for (transfer_index, (&transfer, &outcome)) in
                 (0..).zip(batch.transfers.iter().zip(outcomes))
             {
-                let log = self.reference_logs.entry(key.participant).or_default();
-                let expected = transfer
-                    .reference
-                    .filter(|_| block.header.epoch >= self.first_logged_epoch)
-                    .and_then(|reference| {
-                        log.append_reference(height, batch.guard, reference).err()
-                    })
-                    .unwrap_or_else(|| self.accounts.execute_transfer(key.participant, &transfer));
+                let expected = self.execute_transfer(&block.header, batch, &transfer);
+                if expected == SETTLED && transfer.payer == ISSUANCE_ACCOUNT {
+                    supply += u128::from(transfer.amount);
+                } else if expected == SETTLED && transfer.payee == ISSUANCE_ACCOUNT {
+                    supply -= u128::from(transfer.amount);
+                }
                 has_expected_outcomes &= expected == outcome;
                 self.outcome_counts[usize::from(outcome)] += 1;
                 entries.push(FeedEntry {
@@ -184,8 +207,46 @@ impl<'a> Ledger<'a> {
         let digest = block.header.compute_digest();
         self.history.push_leaf(hash_leaf(&digest));
         self.digests.push(digest);
+        self.supplies.push(supply);
         self.headers.push(block.header);
         Ok(())
+    }
+
+    fn execute_transfer(&mut self, header: &Header, batch: &Batch, transfer: &Transfer) -> Outcome {
+        let signer = batch.key.participant;
+        let log = self.reference_logs.entry(signer).or_default();
+        if header.epoch >= self.first_logged_epoch
+            && let Err(rejection) = log
+                .check_policy(batch)
+                .and_then(|()| log.append_reference(header.height, batch.guard, transfer.reference))
+        {
+            return rejection;
+        }
+        if self
+            .registry
+            .is_suspended(signer, header.height.saturating_sub(1))
+        {
+            return PARTICIPANT_SUSPENDED;
+        }
+        self.accounts.execute_transfer(signer, transfer)
+    }
+
+    fn execute_operation(
+        &mut self,
+        signer: u32,
+        operation: &Operation,
+        height: u64,
+    ) -> Result<Outcome> {
+        if self.registry.is_suspended(signer, height.saturating_sub(1)) {
+            return Ok(PARTICIPANT_SUSPENDED);
+        }
+        if let Operation::SetGuardPolicy { is_required } = *operation {
+            self.reference_logs
+                .entry(signer)
+                .or_default()
+                .is_guard_required = is_required;
+        }
+        self.registry.execute_operation(signer, operation, height)
     }
 
     fn check_link(&self, header: &Header, transfer_count: u64, report: &mut Report) {
@@ -227,24 +288,4 @@ impl<'a> Ledger<'a> {
             );
         }
     }
-}
-
-fn verify_batch_signature(genesis: &Genesis, batch: &Batch) -> Result<bool> {
-    let key = batch.key;
-    if key.participant == GOVERNANCE_PARTICIPANT {
-        return Ok(batch.transfers.is_empty() && batch.signature.is_empty());
-    }
-    ensure!(
-        key.participant != u32::MAX && !batch.transfers.is_empty(),
-        "batch {key} is an operation or is signed by the authority, which the model does not support"
-    );
-    let message = batch.build_signed_message(&genesis.network_id);
-    Ok(genesis
-        .participants
-        .get(key.participant as usize)
-        .is_some_and(|participant| {
-            participant
-                .public_key
-                .verify_signature(&message, &batch.signature)
-        }))
 }

@@ -89,7 +89,7 @@ impl Interval {
 }
 
 /// Tabulates the transfers of ordinary and duplicated batches by their scheduled time, from which
-/// latency runs to the first `final` response.
+/// latency runs to the first `final` response. The overloading participant is excluded.
 pub fn describe_latency(record: &Record, gaps: &[Gap], interval_s: u32) -> Vec<String> {
     let mut acknowledgement_times = HashMap::new();
     for exchange in &record.exchanges {
@@ -110,9 +110,15 @@ pub fn describe_latency(record: &Record, gaps: &[Gap], interval_s: u32) -> Vec<S
         Interval::default(),
         HashSet::new(),
     );
+    let overloading_participant = record
+        .batches
+        .iter()
+        .find(|batch| batch.kind == BatchKind::Overload)
+        .map(|batch| batch.key.participant);
     for batch in record.batches.iter().filter(|batch| {
-        batch.kind == BatchKind::Ordinary
-            || (batch.kind == BatchKind::Duplicated && counted_keys.insert(batch.key))
+        Some(batch.key.participant) != overloading_participant
+            && (batch.kind == BatchKind::Ordinary
+                || (batch.kind == BatchKind::Duplicated && counted_keys.insert(batch.key)))
     }) {
         for interval in [
             intervals

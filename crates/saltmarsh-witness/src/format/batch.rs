@@ -10,12 +10,14 @@ use uuid::Uuid;
 
 use super::codec::{Reader, write_list, write_varint};
 use super::merkle::hash_leaf;
-use super::validators::PublicKey;
+use super::operation::{Authorization, Operation};
 use super::{Digest, hash_parts};
 
 pub const MAX_TRANSFER_COUNT: u64 = 4000;
 pub const ISSUANCE_ACCOUNT: u32 = u32::MAX;
+pub const AUTHORITY_PARTICIPANT: u32 = u32::MAX;
 pub const GOVERNANCE_PARTICIPANT: u32 = u32::MAX - 1;
+pub const FIRST_OFFLINE_SIGNER: u32 = 1 << 31;
 
 /// An index of `OUTCOME_NAMES`.
 pub type Outcome = u8;
@@ -25,9 +27,13 @@ pub const UNKNOWN_ACCOUNT: Outcome = 2;
 pub const INSUFFICIENT_FUNDS: Outcome = 3;
 pub const OVERFLOW: Outcome = 4;
 pub const NOT_AUTHORIZED: Outcome = 5;
+pub const UNKNOWN_PARTICIPANT: Outcome = 6;
 pub const DUPLICATE_REFERENCE: Outcome = 8;
 pub const STALE_GUARD: Outcome = 9;
 pub const GUARD_MISMATCH: Outcome = 10;
+pub const GUARD_REQUIRED: Outcome = 11;
+pub const PARTICIPANT_SUSPENDED: Outcome = 12;
+pub const SUSPENSION_MISMATCH: Outcome = 13;
 pub const OUTCOME_NAMES: [&str; 14] = [
     "settled",
     "payer_not_owned",
@@ -163,15 +169,21 @@ pub struct Batch {
     pub digest: Digest,
     /// Empty for an operation.
     pub transfers: Vec<Transfer>,
+    pub operation: Option<Operation>,
     pub guard: Option<Guard>,
+    /// The digest and the approvals of the authority's proposal.
+    pub proposal: Option<(Digest, Authorization)>,
     pub signature: Vec<u8>,
 }
 
 impl Batch {
     pub fn decode(reader: &mut Reader) -> Result<Self> {
-        let start = reader.remaining;
         let key = BatchKey::decode(reader)?;
-        let (mut transfers, mut guard) = (Vec::new(), None);
+        let authorization = (reader.remaining.first() == Some(&3))
+            .then(|| reader.read_u8().and_then(|_| Authorization::decode(reader)))
+            .transpose()?;
+        let content_start = reader.remaining;
+        let (mut transfers, mut operation, mut guard) = (Vec::new(), None, None);
         match reader.read_u8()? {
             kind @ (0 | 2) => {
                 if kind == 2 {
@@ -187,18 +199,28 @@ impl Batch {
                     "guarded batch {key} has a transfer without a reference"
                 );
             }
-            1 => skip_operation(reader)?,
+            1 => operation = Some(Operation::decode(reader)?),
             kind => bail!("content kind {kind} is unknown"),
         }
+        let content = reader.get_consumed_bytes(content_start);
         let digest = match guard {
             Some(_) => hash_batch_body(&encode_batch_body(key, None, &transfers)),
-            None => hash_batch_body(reader.get_consumed_bytes(start)),
+            None => hash_batch_body(
+                &[&key.participant.to_be_bytes(), &key.batch_id[..], content].concat(),
+            ),
         };
         Ok(Self {
             key,
             digest,
             transfers,
+            operation,
             guard,
+            proposal: authorization.map(|authorization| {
+                (
+                    authorization.compute_proposal_digest(content),
+                    authorization,
+                )
+            }),
             signature: reader.read_bytes(2420)?.to_vec(),
         })
     }
@@ -212,7 +234,12 @@ impl Batch {
     }
 
     pub fn derive_salt_key(&self) -> Digest {
-        hash_parts(&[b"SM1:SALT", &self.signature[..self.signature.len().min(41)]])
+        let first_approval = self
+            .proposal
+            .as_ref()
+            .and_then(|(_, authorization)| authorization.approvals.first());
+        let signature = first_approval.map_or(&self.signature, |approval| &approval.signature);
+        hash_parts(&[b"SM1:SALT", &signature[..signature.len().min(41)]])
     }
 
     pub fn build_receipts(
@@ -235,33 +262,6 @@ impl Batch {
                 outcome,
                 salt,
             })
-    }
-}
-
-fn skip_operation(reader: &mut Reader) -> Result<()> {
-    match reader.read_u8()? {
-        kind @ (0 | 1 | 7) => {
-            reader.read_u32()?;
-            if kind == 0 {
-                str::from_utf8(reader.read_bytes(255)?)?;
-            }
-            PublicKey::decode(reader).map(drop)
-        }
-        2 | 9 => reader.read_slice(12).map(drop),
-        3 => reader.read_bytes(12_000_000).map(drop),
-        4 => {
-            reader.read_u32()?;
-            PublicKey::decode(reader)?;
-            reader.read_bytes(2420).map(drop)
-        }
-        5 => reader.read_option(|_| Ok(())).map(drop),
-        6 if reader.remaining.first() == Some(&0) => {
-            reader.read_slice(2)?;
-            reader.read_list(32, PublicKey::decode).map(drop)
-        }
-        6 => PublicKey::decode(reader).map(drop),
-        8 => reader.read_u32().map(drop),
-        kind => bail!("operation kind {kind} is unknown"),
     }
 }
 

@@ -4,6 +4,7 @@ pub mod batch;
 pub mod block;
 pub mod codec;
 pub mod merkle;
+pub mod operation;
 pub mod proof;
 pub mod protocol;
 pub mod validators;

@@ -19,10 +19,16 @@ pub struct AccountState {
     pub balance: u64,
 }
 
+pub struct ClaimedReceipt {
+    pub block: HeaderSummary,
+    pub position: u32,
+    pub receipt: Receipt,
+}
+
 pub struct VerifiedClaims {
     /// The height and digest of the certified block, then of each claimed block.
     pub blocks: Vec<(u64, Digest)>,
-    pub receipts: Vec<Receipt>,
+    pub receipts: Vec<ClaimedReceipt>,
     pub accounts: Vec<AccountState>,
 }
 
@@ -90,8 +96,7 @@ fn read_claims(reader: &mut Reader, certified: &Header) -> Result<VerifiedClaims
             previous_height.replace(height) < Some(height),
             "claimed height {height} is not ascending"
         );
-        let derived_root =
-            read_receipt_claims(reader, summary.receipt_count, &mut claims.receipts)?;
+        let derived_root = read_receipt_claims(reader, summary, &mut claims.receipts)?;
         let receipts_root = header
             .as_ref()
             .map(|header| header.receipts_root)
@@ -151,46 +156,43 @@ fn read_siblings(reader: &mut Reader) -> Result<Vec<Digest>> {
     reader.read_list(1 << 23, Reader::read_array)
 }
 
-/// Appends one block's claimed receipts to `receipts`, and returns the root that they imply.
+/// Appends one block's receipts to `claimed_receipts`, and returns the root that they imply.
 fn read_receipt_claims(
     reader: &mut Reader,
-    receipt_count: u32,
-    receipts: &mut Vec<Receipt>,
+    block: HeaderSummary,
+    claimed_receipts: &mut Vec<ClaimedReceipt>,
 ) -> Result<Option<Digest>> {
     let mut leaves = Vec::new();
     for _ in 0..reader.read_varint(MAX_TRANSFER_COUNT)? {
-        let (position, first_index) = (u64::from(reader.read_u16()?), receipts.len());
-        match reader.read_option(Batch::decode)? {
-            None => receipts.push(Receipt::decode(reader)?),
+        let first_position = u32::from(reader.read_u16()?);
+        let receipts = match reader.read_option(Batch::decode)? {
+            None => vec![Receipt::decode(reader)?],
             Some(batch) => {
                 ensure!(
-                    batch.signature.is_empty() && batch.guard.is_none(),
-                    "claimed batch {} has a signature or a guard",
+                    batch.signature.is_empty() && batch.guard.is_none() && batch.proposal.is_none(),
+                    "claimed batch {} has a signature, a guard or approvals",
                     batch.key
                 );
                 let salt_key = reader.read_array()?;
-                receipts.extend(
-                    batch.build_receipts(
-                        salt_key,
-                        &decode_outcomes(reader, batch.count_receipts())?,
-                    ),
-                );
+                let outcomes = decode_outcomes(reader, batch.count_receipts())?;
+                batch.build_receipts(salt_key, &outcomes).collect()
             }
+        };
+        for (position, receipt) in (first_position..).zip(receipts) {
+            leaves.push((position.into(), receipt.compute_leaf_hash()));
+            claimed_receipts.push(ClaimedReceipt {
+                block,
+                position,
+                receipt,
+            });
         }
-        leaves.extend(
-            (position..).zip(
-                receipts[first_index..]
-                    .iter()
-                    .map(Receipt::compute_leaf_hash),
-            ),
-        );
     }
     let siblings = read_siblings(reader)?;
     if leaves.is_empty() && siblings.is_empty() {
         return Ok(None);
     }
     Ok(Some(
-        evaluate_multiproof(leaves, receipt_count.into(), &siblings)?.root,
+        evaluate_multiproof(leaves, block.receipt_count.into(), &siblings)?.root,
     ))
 }
 

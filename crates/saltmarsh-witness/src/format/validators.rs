@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, de::Error as _};
 
 use super::block::Header;
 use super::codec::{Reader, write_bytes, write_list};
+use super::operation::Authority;
 use super::protocol::{Parameters, Protocol};
 use super::{Digest, hash_parts};
 
@@ -33,7 +34,7 @@ pub fn deserialize_amount<
 }
 
 /// The scheme byte, then the key.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct PublicKey(Vec<u8>);
 
@@ -136,12 +137,6 @@ pub struct AccountRange {
 }
 
 #[derive(Deserialize)]
-struct Authority {
-    threshold: u8,
-    keys: Vec<PublicKey>,
-}
-
-#[derive(Deserialize)]
 pub struct Genesis {
     #[serde(with = "hex")]
     pub network_id: Digest,
@@ -168,6 +163,11 @@ impl Genesis {
             "network_id is not the hash of this genesis with the scheme falcon-512"
         );
         Ok(genesis)
+    }
+
+    pub fn get_authority(&self) -> Option<Authority> {
+        let single_key = self.authority_key.clone().map(Authority::from_key);
+        single_key.or_else(|| self.authority.clone())
     }
 
     fn get_protocol(&self) -> Option<Protocol> {

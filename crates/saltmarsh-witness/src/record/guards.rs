@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::event::{Cursor, FeedEntry};
-use crate::format::batch::{DUPLICATE_REFERENCE, Guard};
+use crate::format::batch::{DUPLICATE_REFERENCE, GUARD_REQUIRED, Guard};
 
 #[derive(Default)]
 pub struct GuardTracker {
@@ -22,7 +22,7 @@ impl GuardTracker {
             entries
                 .iter()
                 .filter(|entry| entry.transfer.reference.is_some())
-                .filter(|entry| entry.outcome < DUPLICATE_REFERENCE)
+                .filter(|entry| !(DUPLICATE_REFERENCE..=GUARD_REQUIRED).contains(&entry.outcome))
                 .map(|entry| (entry.cursor.0, entry.key.participant)),
         );
         self.height = next_cursor.0.saturating_sub(1);

@@ -15,6 +15,7 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -27,6 +28,7 @@ use tokio::time::{Duration, Instant, sleep, timeout};
 
 use self::session::Session;
 use self::submit::Submitter;
+use self::traffic::LoadKind;
 use crate::event::{Event, FeedFilter, RunEnd, RunInfo};
 use crate::network::Network;
 
@@ -57,6 +59,9 @@ pub struct RecordOptions {
     /// Mean transfers per second
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
+    /// Further transfers per second that the last participant sends for 10 of every 30 s
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    overload_rate: u32,
     /// Random reads, proofs and resubmissions per second, besides status probes and feeds
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     reads_per_s: u32,
@@ -169,9 +174,11 @@ async fn run_periods(submitter: &Arc<Submitter>, options: &RecordOptions) -> Res
     }
 
     eprintln!("load period started");
-    let mut dropped_batch_count = 0;
+    let dropped_batch_count = AtomicU64::new(0);
     tokio::select! {
-        () = submitter.generate_load(fork_rng(), options.rate.into(), &mut dropped_batch_count) => {}
+        () = submitter.generate_load(fork_rng(), LoadKind::Mixed, options.rate.into(), &dropped_batch_count) => {}
+        () = submitter.generate_load(fork_rng(), LoadKind::Overload, options.overload_rate.into(), &dropped_batch_count),
+            if options.overload_rate > 0 => {}
         () = sleep(Duration::from_secs(options.duration_s.into())) => {}
         _ = terminate_signal.recv() => {}
     }
@@ -185,7 +192,7 @@ async fn run_periods(submitter: &Arc<Submitter>, options: &RecordOptions) -> Res
     session
         .record_event(Event::End(RunEnd {
             load_end_us,
-            dropped_batch_count,
+            dropped_batch_count: dropped_batch_count.into_inner(),
         }))
         .await;
     Ok(())

@@ -16,7 +16,9 @@ use crate::event::{
 use crate::format::batch::{BatchKey, Transfer, parse_outcome};
 use crate::format::block::Block;
 use crate::format::codec::Reader;
-use crate::format::proof::{AccountState, read_proof_epoch, verify_claims, verify_proof};
+use crate::format::proof::{
+    AccountState, ClaimedReceipt, read_proof_epoch, verify_claims, verify_proof,
+};
 use crate::format::validators::deserialize_amount;
 use crate::format::{Digest, hash_parts};
 
@@ -187,13 +189,21 @@ pub async fn parse_response(
             )
         }
         Request::Feed { filter, cursor } => {
-            let json: FeedJson = from_slice(body)?;
-            let next_cursor = parse_cursor(&json.next_cursor)?;
+            let (entries, next_cursor) = if !session.is_binary_page(request) {
+                let json: FeedJson = from_slice(body)?;
+                (
+                    parse_entries(&json.entries)?,
+                    parse_cursor(&json.next_cursor)?,
+                )
+            } else if let Some(page) = parse_binary_page(session, validator, body).await? {
+                page
+            } else {
+                return Ok(Response::Unanswered);
+            };
             ensure!(
                 next_cursor >= cursor,
                 "next_cursor {next_cursor:?} precedes the requested cursor"
             );
-            let entries = parse_entries(&json.entries)?;
             // One consumer reads this feed, and advances only on an honest validator's page.
             if matches!(filter, FeedFilter::All) && session.is_honest(validator) {
                 session
@@ -235,10 +245,13 @@ async fn parse_batch_status(
                 .await?
             {
                 let claims = verify_claims(&json.claims, &certified)?;
-                let proven_receipts = claims
-                    .receipts
-                    .iter()
-                    .map(|receipt| (receipt.key, receipt.batch_digest, receipt.outcome));
+                let proven_receipts =
+                    claims
+                        .receipts
+                        .iter()
+                        .map(|ClaimedReceipt { receipt, .. }| {
+                            (receipt.key, receipt.batch_digest, receipt.outcome)
+                        });
                 ensure!(
                     proven_receipts.eq(outcomes.iter().map(|&outcome| (
                         key,
@@ -292,7 +305,7 @@ async fn parse_proof(
         claims
             .receipts
             .iter()
-            .any(|receipt| (receipt.key, receipt.index) == (key, index))
+            .any(|ClaimedReceipt { receipt, .. }| (receipt.key, receipt.index) == (key, index))
     };
     let has_target = match target {
         ProofTarget::Transfer(key, index) => has_receipt(key, index),
@@ -312,6 +325,46 @@ async fn parse_proof(
         accounts: claims.accounts,
         blocks: claims.blocks,
     }))
+}
+
+/// Returns the proven entries and `next_cursor`, or `None` if their certificate is unavailable.
+async fn parse_binary_page(
+    session: &Session,
+    validator: u32,
+    body: &[u8],
+) -> Result<Option<(Vec<FeedEntry>, Cursor)>> {
+    let mut reader = Reader {
+        remaining: body
+            .strip_prefix(b"SM1:FEED")
+            .context("the page does not start with SM1:FEED")?,
+    };
+    let next_cursor = (reader.read_u64()?, reader.read_u16()?.into());
+    let claims = reader.remaining;
+    let Some(certified) = session
+        .fetch_certified_header(reader.read_u64()?, validator)
+        .await?
+    else {
+        return Ok(None);
+    };
+    let mut entries = Vec::new();
+    for ClaimedReceipt {
+        block,
+        position,
+        receipt,
+    } in verify_claims(claims, &certified)?.receipts
+    {
+        entries.push(FeedEntry {
+            cursor: (block.height, position),
+            timestamp_ms: block.timestamp_ms,
+            key: receipt.key,
+            transfer_index: receipt.index,
+            transfer: receipt
+                .transfer
+                .context("a claimed receipt has no transfer")?,
+            outcome: receipt.outcome,
+        });
+    }
+    Ok(Some((entries, next_cursor)))
 }
 
 fn parse_statement(account: u32, json: &StatementJson) -> Result<Response> {

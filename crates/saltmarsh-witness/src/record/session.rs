@@ -87,6 +87,12 @@ impl Session {
         !self.info.byzantine_validators.contains(&validator)
     }
 
+    /// Whether `request` is for a feed page in the binary form, as about half of them are.
+    pub fn is_binary_page(&self, request: Request) -> bool {
+        self.traffic.has_version_3
+            && matches!(request, Request::Feed { cursor: (height, _), .. } if height % 2 == 1)
+    }
+
     pub async fn record_event(&self, event: Event) {
         // The channel closes after `Event::End` or a write error, which `record_run` reports.
         let _ = self.events.send(event).await;
@@ -114,7 +120,10 @@ impl Session {
         min_height: u64,
         body: Option<Bytes>,
     ) -> Exchange {
-        let (lane, mut path) = build_path(request);
+        let (mut lane, mut path) = build_path(request);
+        if self.is_binary_page(request) {
+            lane = Lane::BinaryDownload;
+        }
         if min_height > 0 {
             path += &format!(
                 "{}min_height={min_height}",

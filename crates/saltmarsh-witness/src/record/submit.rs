@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Duration, sleep, sleep_until};
 
 use super::session::Session;
-use super::traffic::{MEAN_BATCH_SIZE, SignedBatch, sample_rate_factor};
+use super::traffic::{LoadKind, SignedBatch, sample_rate_factor};
 use crate::event::{BatchInfo, BatchKind, BatchStatus, Event, Exchange, Request, Response};
 
 /// At 10,000 transfers per second, this covers a stall of more than three minutes.
@@ -56,8 +57,9 @@ impl Submitter {
     pub async fn generate_load(
         self: &Arc<Self>,
         mut rng: ChaCha8Rng,
+        load: LoadKind,
         transfers_per_s: f64,
-        dropped_batch_count: &mut u64,
+        dropped_batch_count: &AtomicU64,
     ) {
         let mut time_s = self.session.start.elapsed().as_secs_f64();
         let (mut rate_factor, mut rate_change_s) = (1.0, time_s);
@@ -65,20 +67,24 @@ impl Submitter {
             if time_s >= rate_change_s {
                 (rate_factor, rate_change_s) = (sample_rate_factor(&mut rng), time_s + 1.0);
             }
-            time_s +=
-                rng.sample::<f64, _>(Exp1) * MEAN_BATCH_SIZE / (transfers_per_s * rate_factor);
+            time_s += rng.sample::<f64, _>(Exp1) * load.get_mean_batch_size()
+                / (transfers_per_s * rate_factor);
             sleep_until(self.session.start + Duration::from_secs_f64(time_s)).await;
+            if !load.is_active(time_s) {
+                continue;
+            }
             let mut batch_rng = ChaCha8Rng::from_rng(&mut rng);
             let Ok(permit) = Arc::clone(&self.in_flight_permits).try_acquire_owned() else {
-                *dropped_batch_count += 1;
+                dropped_batch_count.fetch_add(1, Ordering::Relaxed);
                 continue;
             };
             let submitter = Arc::clone(self);
             tokio::spawn(async move {
-                let batches = submitter
-                    .session
-                    .traffic
-                    .build_batches(&mut batch_rng, (time_s * 1e6) as u64);
+                let batches = submitter.session.traffic.build_batches(
+                    &mut batch_rng,
+                    load,
+                    (time_s * 1e6) as u64,
+                );
                 for batch in &batches {
                     submitter
                         .session

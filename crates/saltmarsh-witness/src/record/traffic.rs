@@ -22,7 +22,31 @@ use crate::format::validators::FALCON_SIGNATURE_BYTES;
 use crate::network::Network;
 
 /// The mean of `sample_batch_size`.
-pub const MEAN_BATCH_SIZE: f64 = 41.0;
+const MEAN_BATCH_SIZE: f64 = 41.0;
+const OVERLOAD_BATCH_SIZE: u64 = 1000;
+/// The overloading participant sends during the last third of each such period.
+const OVERLOAD_PERIOD_S: u64 = 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LoadKind {
+    /// Every kind of batch, from all participants.
+    Mixed,
+    /// Bursts of large batches from the last participant.
+    Overload,
+}
+
+impl LoadKind {
+    pub fn get_mean_batch_size(self) -> f64 {
+        match self {
+            Self::Mixed => MEAN_BATCH_SIZE,
+            Self::Overload => OVERLOAD_BATCH_SIZE as f64,
+        }
+    }
+
+    pub fn is_active(self, time_s: f64) -> bool {
+        self == Self::Mixed || time_s as u64 % OVERLOAD_PERIOD_S >= OVERLOAD_PERIOD_S * 2 / 3
+    }
+}
 
 /// Returns an index below `count`; index 0 is the most frequent.
 pub fn sample_zipf(rng: &mut impl Rng, count: usize, exponent: f64) -> usize {
@@ -71,7 +95,8 @@ struct Signer {
 }
 
 pub struct Traffic {
-    /// Whether genesis has that protocol version, so that validators support guards and searches.
+    /// Whether genesis has that protocol version, so that validators support guards, searches and
+    /// binary feed pages.
     pub has_version_3: bool,
     pub guards: Mutex<GuardTracker>,
     info: RunInfo,
@@ -171,10 +196,16 @@ impl Traffic {
     }
 
     /// Returns the one or two batches that share the ID scheduled at `scheduled_us`.
-    pub fn build_batches(&self, rng: &mut impl Rng, scheduled_us: u64) -> Vec<SignedBatch> {
+    pub fn build_batches(
+        &self,
+        rng: &mut impl Rng,
+        load: LoadKind,
+        scheduled_us: u64,
+    ) -> Vec<SignedBatch> {
         let now_ms = self.info.start_unix_ms + scheduled_us / 1000;
         let expiring_ms = now_ms - self.batch_ttl_ms;
         let (kind, time_ms) = match rng.random_range(0..1000) {
+            _ if load == LoadKind::Overload => (BatchKind::Overload, now_ms),
             0..15 => (BatchKind::Duplicated, now_ms),
             15..25 => (BatchKind::Conflicting, now_ms),
             25..29 => (BatchKind::InvalidSignature, now_ms),
@@ -190,7 +221,10 @@ impl Traffic {
             41..200 if self.has_version_3 => (BatchKind::Guarded, now_ms),
             _ => (BatchKind::Ordinary, now_ms),
         };
-        let signer = self.sample_signer(rng);
+        let (signer, batch_size) = match load {
+            LoadKind::Mixed => (self.sample_signer(rng), sample_batch_size(rng)),
+            LoadKind::Overload => (&self.signers[self.signers.len() - 1], OVERLOAD_BATCH_SIZE),
+        };
         let mut batch_id = uuid::Builder::from_unix_timestamp_millis(time_ms, &rng.random())
             .into_uuid()
             .into_bytes();
@@ -199,7 +233,7 @@ impl Traffic {
             participant: signer.participant,
             batch_id,
         };
-        let mut transfers: Vec<_> = (0..sample_batch_size(rng))
+        let mut transfers: Vec<_> = (0..batch_size)
             .map(|_| self.sample_transfer(rng, signer))
             .collect();
         let guard = (kind == BatchKind::Guarded).then(|| self.sample_guard(rng, key.participant));
