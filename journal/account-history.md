@@ -68,3 +68,60 @@ after a year. It now lists them once per window, and otherwise at most every 30 
 
 The window stays at 1,024 blocks. A posting has no free bit for a larger block offset, and a bucket's bitmaps
 would be eight times as large. A query over one period therefore makes eight times as many lookups.
+
+## Query times
+
+All figures are from a 32-core machine that other work oversubscribed about five times, with the
+files in the page cache and the reference workload's traffic.
+
+`benchmarks/time_history_queries.py URL` requests each page three times with `limit=10000`. The
+table has the entries and the range of milliseconds. The hot account is in every block.
+
+| Request | 100 full blocks | 9,000 full blocks |
+|---|---|---|
+| Feed, no filter | 10,000: 10 to 15 | 10,000: 12 to 15 |
+| Feed, a mid-sized participant | 1,866: 29 to 35 | 10,000: 161 to 243 |
+| Feed, hot account | 10,000: 21 to 22 | 10,000: 21 to 32 |
+| Feed, warm account | 6: 2 | 744: 151 to 217 |
+| Feed, cold account | 1: 3 to 4 | 3: 1 |
+| Statement from genesis, hot account | 10,150: 23 to 100 | 10,150: 27 to 34 |
+| Statement from genesis, warm account | 6: 2 to 3 | 744: 262 to 316 |
+| Statement from genesis, cold account | 1: 4 to 5 | 3: 1 to 2 |
+| Statement from the middle, hot account | 10,021: 16 to 29 | 10,179: 43 to 197 |
+| Statement from the middle, cold account | 0: 1 to 2 | 2: 1 to 2 |
+
+A page costs 0.2 to 0.4 ms per block read. The first account query after an idle period also reads
+the blocks above the last index file, which the table excludes. The hot account's whole statement,
+2.4 million CSV rows, took 4.6 s. A verifying SDK consumer catches up at about 250 blocks per second,
+because the validator builds a proof for each.
+
+The index takes 0.56 ms of CPU per full block, 4 MB of memory, and 6.6% of the size of the segments.
+The share is larger for transfers without references and for evenly spread accounts.
+
+A search by reference with its proof, with 100 million transfers stored on one validator, 100 random references each. Repeated
+runs of the SDK's example `transfer_benchmark` build such a history and time the searches.
+
+| Interface | Median, ms | Maximum, ms |
+|---|---|---|
+| HTTP | 7.5 | 19 |
+| Rust; Python | 7.6; 7.3 | 21; 17 |
+| `saltmarsh find`, a new process | 20 | 37 |
+| Python, an absent reference | 2.4 | 14 |
+
+`python/search_benchmark.py` also evicts the validator's files from the page cache before each search. In three runs of each
+case, on a machine that was not oversubscribed:
+
+| Validator | Cached: median, maximum, ms | Evicted: median, maximum, ms |
+|---|---|---|
+| Idle | 4.2 to 4.6, 9 | 10 to 11, 22 |
+| At 10,000 transfers/s | 4.7 to 7.3, 15 | 11 to 17, 24 |
+
+The reference index takes 3.9 bytes per reference, which is 17.6% of these segments of 22 bytes per transfer. Building it takes 0.7 µs
+per reference, and four times as long with its pauses.
+
+The reference workload at 31 validators, in three alternating pairs of 15 s runs:
+
+| `traffic.feed_consumers` | Acknowledgement p50, ms | p99, ms | CPU per validator and block, ms |
+|---|---|---|---|
+| 0 | 350, 314, 312 | 610, 590, 589 | 11.2, 11.7, 13.4 |
+| 200 | 349, 303, 281 | 610, 676, 567 | 13.1, 14.6, 13.9 |

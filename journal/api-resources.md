@@ -105,3 +105,36 @@ Metered reads do not limit requests that wait and then become ready at once. Wit
 participant for one batch, each with claims and a certificate, another participant's read took up to 819 ms
 when the batch became final. Woken requests now hold a permit of their owner for one round of the runtime,
 which gave 33 ms. Both figures are one run of an unoptimized build on a loaded machine.
+
+## Cost of each request, in an earlier build
+
+One run of `cargo run --release -p saltmarsh-node --example measure_api`: one validator with default
+threads, 2 million accounts and 200 full blocks. The 32-core machine was otherwise idle.
+CPU time includes the client. The certificate has one signature;
+at 151 validators a proof adds a copy of 67 KB.
+
+| Request | Rate per second | p50, ms | p99, ms | CPU, ms |
+|---|---|---|---|---|
+| Balance | 20,000 | 0.6 | 2.0 | 0.08 |
+| Status | 20,000 | 0.7 | 1.4 | 0.07 |
+| Transfer proof, receipt tree cached | 1,000 | 0.4 | 0.7 | 0.33 |
+| Transfer proof, any of 200 blocks | 100 | 2.1 | 2.7 | 2.0 |
+| Transfer proof, any of 200 blocks | 1,000 | 1.6 | 2.6 | 1.4 |
+| Balance proof | 1,000 | 1.0 | 1.5 | 0.95 |
+| Full block as JSON | 50 | 3.1 | 3.8 | 5.5 |
+| 200 headers | 50 | 2.1 | 2.5 | 2.6 |
+| Metrics | 50 | 1.4 | 1.9 | 1.5 |
+
+The receipt trees of the 16 most recently used blocks are cached.
+
+The [reference workload](../docs/benchmarking.md) with 151 validators on the same machine, one run of 15 s each:
+
+| `traffic` setting | Acknowledgement p50, ms | p99, ms | CPU per validator and block, ms |
+|---|---|---|---|
+| None | 269 | 481 | 16.1 |
+| `reads_per_s=20000` and `proofs_per_s=1000` | 282 | 497 | 19.0 |
+| `feed_consumers=200` | 263 | 474 | 16.6 |
+| `verify_acknowledgements=true` | 266 | 480 | 15.6 |
+
+In the second row, a validator builds a proof in a mean of 1.5 ms. The client, which shares the cores with
+all validators, sees a p50 of 1.3 ms and a p99 of 55 ms; for balances, 0.4 and 65 ms.

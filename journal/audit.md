@@ -61,3 +61,20 @@ any Rust code. Its first run gave the expected verdict on all 150 vectors. The s
 five points to assumption, and now states them: the form of JSON numbers, the length of a transport
 key, that a receipt's batch ID must be a UUIDv7, the number bases of a pin, and the message and signer
 range of evidence.
+
+## The whole command, on an oversubscribed machine
+
+`cargo bench -p saltmarsh --bench audit -- BLOCK_COUNT BATCHES_PER_BLOCK` times the whole command on
+a generated history with 2 million accounts. Ranges are over three runs on a shared 32-core AMD EPYC
+virtual machine with a load average above 140 (55 for the second row), so threads did not have a core each.
+
+| History | Arguments | `--threads 1` | `--threads 6` |
+|---|---|---|---|
+| 9.6 million transfers in batches of 40 | `2400 100` | 1.2-1.4 million transfers/s | 1.7-2.8 million/s |
+| 1.6 million batches of one transfer | `400 4000` | 36,000-60,000 transfers/s | 201,000-326,000/s |
+| Empty blocks | `20000 0` | 4,600-5,200 blocks/s | 12,000-14,000/s |
+
+One further thread reads and executes the blocks. Signature verification limits batches of one: eight idle Xeon cores audit
+300,000 to 383,000/s. `--batch-verifier` gives 359,000 to 488,000/s with 30% of the CPU time. It uses the validators' verifier
+instead of the signature library, so it cannot reveal a defect of that code. The
+first audit peaks at 70 MB; each thread that computes a state root holds a copy of the balances.

@@ -57,7 +57,7 @@ change between these rows. The load average includes the run itself; a range run
 | 10,024 | many | 35 to 92 | 11.1 s | 8.6 s | |
 | 1,832 | not recorded | 46 to 75 | | | 20.8 s, 0.70 s, 10 s (generator delay 4 s) |
 
-The runs with few or no other jobs are in [the manual](../docs/catch-up.md#speed). Of 3.3 s, 2.6 s are the
+The runs with few or no other jobs are in [the serving budget](serving-budget.md#rejoin-times). Of 3.3 s, 2.6 s are the
 download at its limit of 64 MiB/s. Fifty validators need about 10 GB, which takes 13 s at the
 servers' total limit (calculated).
 

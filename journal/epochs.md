@@ -36,7 +36,7 @@ alternating runs of each version at 7 validators, gaps above 600 ms fell from 6 
 most 842 ms) to 0 of 20 (at most 484 ms). All six were in one run, so machine load may explain part
 of the difference. A failed first leader now costs one more message delay.
 
-Current figures are in [governance.md](../docs/governance.md#measurements). One run at 31 validators
+Later figures are [below](#gaps-with-31-validators). One run at 31 validators
 and a load average of 340 had gaps of 1.2 s (addition) and 4.2 s (removal), and latencies of 15 s.
 Six further runs, five of them with a probe for scheduling and sync stalls, did not reproduce it.
 Starvation is the likely cause, but is not shown. Nothing was measured at 151 validators or on a WAN.
@@ -62,3 +62,23 @@ the load from those changes.
 
 All three keys sign a descriptor. Signing in one step would need the administration key and the
 voting key on one machine, so the validator signs a request and the offline machine completes it.
+
+## Gaps with 31 validators
+
+`cargo bench -p saltmarsh --bench epochs -- 31` applies each change to 31 validators with default
+parameters, at 10,000 transfers/s over loopback. The finality gap is the longest time between two
+verified acknowledgements. Ranges are over three runs, or nine rotations, on a 32-core AMD EPYC
+virtual machine that also ran 151 other validators, with a load average of 70 to 250.
+
+| Change | Finality gap | Maximum latency |
+|---|---|---|
+| None | 443-600 ms | 634-934 ms |
+| Key rotation | 462-1,006 ms | 575-1,801 ms |
+| Addition | 458-739 ms | 657-1,324 ms |
+| Removal | 507-593 ms | 805-843 ms |
+| Falcon-512 to ML-DSA-44 | 476-3,352 ms | 583-4,290 ms |
+
+Every gap above 620 ms is from one run, during which the load average rose from 70 to 200.
+
+Changing `block_interval_ms` from 400 to 50 and back gave gaps of at most 447 ms and latencies of at
+most 495 ms, in three runs with 7 validators (`-- 7 1`) at a load average of about 50.

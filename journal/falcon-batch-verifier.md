@@ -71,3 +71,23 @@ the same inputs.
 We assumed that the 16-bit Barrett reduction always returns the smallest residue. An exhaustive test
 showed that it returns 6,145 instead of -6,144 for the input -30,722. Either value exceeds the norm
 bound, so no result changes; the overflow analysis now uses 6,145.
+
+## All backends, on a loaded machine
+
+| Falcon-512 verification, µs per signature | Batch of 1 | Batch of 8 |
+|---|---|---|
+| AVX-512 with VBMI2 | 4.9 (3.9–7.0) | 1.7 (1.3–2.4) |
+| AVX2 | 7.8 (6.1–11.4) | 3.6 (2.6–5.0) |
+| Portable | 12.0 (7.7–13.8) | 11.9 (7.5–13.7) |
+| Library | 19.1 (13.6–20.3) | No batch interface |
+
+ML-DSA-44 verification takes 53 (44–61) µs.
+
+| Leaf hashes and tree, µs | AVX-512 | Library with SHA-NI |
+|---|---|---|
+| 4,000 leaves of 110 bytes | 498 (399–567) | 1,516 (1,371–1,544) |
+| 151 leaves of 1,984 bytes | 141 (105–162) | 322 (268–332) |
+| 151 leaves of 27,776 bytes | 1,781 (1,371–1,987) | 4,077 (3,294–4,185) |
+
+Entries are the median and range of seven runs of `cargo bench -p saltmarsh-crypto`, on one thread of
+a fully loaded 32-vCPU AMD EPYC (Zen 5) virtual machine.

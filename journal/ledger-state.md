@@ -42,3 +42,21 @@ a block of 4,000 batches takes 1.0 ms; with a nearly empty one it took 1.1 ms.
 Hashing a 1 MiB chunk takes 32 ms, above the 5 ms target. Chunks small enough to hash would
 multiply the number of requests and the manifest. Each chunk instead starts with the roots of its
 groups of 1,024 accounts (0.4% of its size), and a path takes 0.4 ms without a cache.
+
+## Each operation, on an oversubscribed machine
+
+`cargo bench -p saltmarsh-ledger --bench ledger [-- SCENARIO]` on one core of a shared AMD EPYC
+virtual machine with a load average of 70 to 320. Each range is over the medians of three runs, with
+4,000 transfers per block and Zipf accounts.
+
+| Time in ms | 2 million accounts, batches of 40 | 20 million accounts | Batches of 1 |
+|---|---|---|---|
+| `validate_block` | 1.8-2.2 | 2.1-2.5 | 18-69 |
+| of which signatures | 0.22-0.26 | 0.22-0.26 | 9.2-12 |
+| of which the receipts root | 0.66-0.75 | 0.68-0.78 | 2.7-2.8 |
+| `build_block` | 1.5-1.8 | 1.8-2.1 | 12-19 |
+| `finalize_block` | 0.17-0.21 | 0.22-0.28 | 0.30-0.42 |
+| `replay_block` | 0.56-0.75 | 0.80-1.1 | 2.8-3.1 |
+| Checkpoint job | 310-610 | 2,500-3,400 | 240-630 |
+| `from_snapshot` | 13-78 | 140-280 | 15-38 |
+| Balance path | 0.28-0.34 | 0.34-0.57 | 0.28-0.34 |

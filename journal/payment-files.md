@@ -142,3 +142,19 @@ under another name whose references changed is still a new file.
 **Imports stay local.** Zero transfers could publish the imported references to other hosts, but would add a
 statement entry per old row. One marker on the chain would block every new host until it has the old journals.
 Neither was built. Links to the imported directories cover the silent case, a record that the outbox discards.
+
+## Time and memory, on an oversubscribed machine
+
+Three runs of a release build against a default devnet, on a 32-core machine with a load average of 60
+to 80. Each file has four columns. A larger network settles more slowly.
+
+| File | Seconds | Memory |
+|---|---|---|
+| 10 rows | 0.1 to 0.6 | 16 MiB |
+| 1,000,000 rows without references, `--check` | 0.6 | 108 MiB |
+| 1,000,000 rows without references | 11.9 to 13.5 | 406 MiB |
+| 1,000,000 rows with UUIDs or text references | 18.1 to 21.5 | 487 MiB |
+| A copy of such a file, all paid already | 10.8 to 14.3 | 381 MiB |
+
+Comparing a paid copy with the original's results raises its memory to about 470 MiB.
+The payment record grows by about 105 MiB per million rows.

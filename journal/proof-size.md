@@ -44,3 +44,15 @@ unchanged members as their IDs gives 71,570 bytes, or 324 MB, and 94% of that is
 
 [Salted leaves](leaf-salts.md) later removed the batch digest from receipts, and 15 bytes from each
 size in the table.
+
+## Verification time
+
+Medians at n = 151 on one thread of a busy AMD EPYC virtual machine, as the range over three runs of
+`cargo run --release -p saltmarsh-types --example measure_proofs`:
+
+| Operation | Size | Time |
+|---|---|---|
+| Verify the largest proof of one transfer, Falcon-512 | 69,845 bytes | 1.2 ms |
+| The same, ML-DSA-44 | 246,999 bytes | 4.6-6.2 ms |
+| Verify the `Claims` for a batch of 50 transfers in a full certified block | 1,052 bytes | 21-23 µs |
+| The same, 4,000 transfers | 40,042 bytes | 1.4-1.5 ms |

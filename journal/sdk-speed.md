@@ -41,3 +41,16 @@ The two changes were not timed separately. In the old code, `gc.disable()` alone
 
 The Python module passes JSON, so that the API's types are the only schema in Rust. Transfers, feed entries and
 receipts bypass JSON, and the receipts of a batch share its ID, height and outcome objects.
+
+## The command line
+
+One run against a devnet with 2 million accounts and 1 million transfers, on a busy 32-core machine.
+Other reads, single proofs, exports and `key generate` take 10 to 30 ms. A submission waits for one block.
+
+| Command | Input | Seconds |
+|---|---|---|
+| `feed` | 1 million entries, each proven | 2.2 |
+| `statement --csv` | 100,000 entries | 0.6 |
+| `proof bundle` | 10,000 random transfers; 10,000 random balances | 0.4; 3.1 |
+| `verify` | either bundle | 0.1 |
+| `validator backup` | the whole chain | 0.2 |

@@ -41,7 +41,7 @@ The flood was restricted to the sync lane.
 Most of the difference is the votes that go to ten more peers. With consensus repair requests in the flood too,
 and no bound on their responses, those took 570 KB per block and p99 was 43 s (10,000 transfers/s, load 118).
 
-[The manual](../docs/catch-up.md#speed) has the rejoin times. On the emulated WAN the links dropped 25,000 to
+The rejoin times are [below](#rejoin-times). On the emulated WAN the links dropped 25,000 to
 31,000 packets in those runs, presumably at the two downloading validators, whose default rate exceeds
 100 Mbit/s. A lower default would miss the 10 s target on a fast network. Fifty validators with empty disks took
 19 s among 151 with the previous limits, and were not measured again.
@@ -55,3 +55,19 @@ removed the random steps.
 The range that is recorded as pruned had the same fault. It ended at the shortest claim among the peers with
 few failures, so that a peer that extends its claim slowly could not set the pace. Once the honest peers had failed
 three requests, the only such claim was the false one. The range now also ends at the (f + 1)-th longest claim.
+
+## Rejoin times
+
+Two of 31 validators lose their disks at 5,000 transfers/s, on one 32-core machine that other jobs saturated;
+one run each. The time runs from the restart until the slower one votes for a block that becomes final. The
+p99 covers the acknowledgements from the start of the fault until then.
+
+| Network | Time, s | Acknowledgement p99, ms |
+|---|---|---|
+| Loopback | 5.6 | 509 |
+| Emulated WAN, 100 Mbit/s | 20.0 | 776 |
+| The same, while 8 validators flood the sync lane | 20.8 | 984 |
+
+The [workload](../docs/benchmarking.md) is `rejoin.toml` with `network.validators=31`, `network.history_blocks=1832`
+and `fault.0.validators=29-30`. That chain ends 808 full blocks after a checkpoint, as one of an hour does.
+The largest RSS was 127 MB.
