@@ -50,7 +50,7 @@ pub struct Archiver {
     services: Arc<Services>,
     releaser: WalReleaser,
     next_flush_at: Duration,
-    /// Computed checkpoints without a snapshot. The first one is being written if it is final.
+    /// Computed checkpoints without a snapshot, by height. The first one is being written if it is final.
     checkpoints: Vec<Checkpoint>,
     written_chunk_count: usize,
 }
@@ -76,7 +76,14 @@ impl Archiver {
 
     /// Takes the result of a checkpoint job. It becomes a snapshot if its block becomes final.
     pub fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.checkpoints.push(checkpoint);
+        // Higher checkpoints can belong to an abandoned chain, and must not delay this one.
+        let index = self
+            .checkpoints
+            .partition_point(|other| other.height() <= checkpoint.height());
+        self.checkpoints.insert(index, checkpoint);
+        if index == 0 {
+            self.written_chunk_count = 0;
+        }
     }
 
     /// Does the work that is due, and returns the monotonic time of the next step.

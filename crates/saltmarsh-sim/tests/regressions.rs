@@ -467,3 +467,32 @@ fn lost_target_requests_are_repeated_before_the_request_timeout() {
     cluster.remove_filter(filter_id);
     cluster.wait_for_height(Duration::from_secs(4), &[3], Height(8));
 }
+
+#[test]
+fn checkpoint_of_an_abandoned_chain_does_not_delay_a_lower_snapshot() {
+    let mut config = build_pruning_config(4, 1);
+    config.genesis.parameters.block_interval_ms = 50;
+    config.genesis.parameters.view_timeout_ms = 3000;
+    let mut cluster = Cluster::new(config);
+    // The first term's blocks, up to checkpoint 8, execute only after all have nullified it.
+    let filter = cluster.add_filter(|envelope| match envelope.payload.get_body() {
+        Some(Body::Vote(_) | Body::Signatures(_)) => FilterAction::Hold,
+        _ => FilterAction::Deliver,
+    });
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(6));
+    cluster.release_held_messages(|envelope| {
+        let vote = envelope.payload.get_vote();
+        vote.is_some_and(|signed| signed.vote.kind == VoteKind::Notarize)
+    });
+    cluster.run_for(Duration::from_secs(1));
+    cluster.remove_filter(filter);
+    cluster.release_held_messages(|_| true);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(5));
+    (1..4).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(
+        cluster.get_services(0).unwrap().snapshots.list_heights(),
+        [Height(4)]
+    );
+}
