@@ -118,6 +118,7 @@ fn describe_body(body: &Body) -> String {
             digest,
             held_shards,
         } => format!("{digest:.6} held={}", held_shards.len()),
+        Body::Header(header) => format!("{:.6}", header.compute_digest()),
         Body::Shards { header, shards } => {
             format!("{:.6} count={}", header.compute_digest(), shards.len())
         }

@@ -4,7 +4,7 @@ use saltmarsh_types::{Digest, Encode, Header, ValidatorIndex, View, Vote, VoteKi
 
 use super::{Consensus, MAX_UNFINALIZED_DEPTH};
 use crate::payloads::ReceivedProposal;
-use crate::{FailureCause, LeaderState, Offense, Shard};
+use crate::{Body, FailureCause, LeaderState, Offense, Shard};
 
 impl Consensus {
     /// Votes in every view that has an acceptable proposal, in ascending order.
@@ -139,6 +139,12 @@ impl Consensus {
             .and_then(|leader| self.peers.get_round_trip(leader));
         self.window
             .record_block(view, header, arrived_at, round_trip.unwrap_or_default() / 2);
+        for peer in self
+            .subscriptions
+            .list_header_subscribers(self.layout.get_term(view))
+        {
+            self.send_to_peer(peer, Body::Header(Box::new(header.clone())));
+        }
         self.broadcast_vote(Vote::notarize(self.epoch(), view, digest), own_shard);
         self.payloads.offer_header(&self.inbox, digest, header);
     }

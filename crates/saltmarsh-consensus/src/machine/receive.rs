@@ -1,7 +1,7 @@
 //! Admission of peers' messages (C6), and the response to offenses (C7).
 
 use bytes::Bytes;
-use saltmarsh_types::{Certificate, ValidatorIndex, View, Vote, VoteKind};
+use saltmarsh_types::{Certificate, Header, ValidatorIndex, View, Vote, VoteKind};
 
 use super::{Consensus, get_max_payload_bytes};
 use crate::payloads::ReceivedProposal;
@@ -34,6 +34,7 @@ impl Consensus {
             Body::Status => Ok(()),
             Body::Proposal(proposal) => self.handle_proposal(sender, *proposal),
             Body::Vote(message) => self.handle_vote(sender, message),
+            Body::Header(header) => return self.handle_header(sender, *header),
             Body::LotteryEntry(entry) => return self.lottery.insert_entry(sender, entry),
             Body::Commitments(commitments) => {
                 let term = self.pacemaker.term();
@@ -216,6 +217,14 @@ impl Consensus {
             .filter(|_| self.payloads.accepts_shards(&digest))
         {
             self.inbox.insert_shard(view, digest, shard);
+        }
+    }
+
+    fn handle_header(&mut self, sender: ValidatorIndex, header: Header) {
+        if self.accepts_view(header.view) {
+            let digest = header.compute_digest();
+            self.payloads.offer_header(&self.inbox, digest, &header);
+            self.inbox.insert_header(sender, digest, header);
         }
     }
 

@@ -160,6 +160,8 @@ impl Consensus {
         if !self.admit_request(peer) {
             return;
         }
+        self.subscriptions
+            .record_block_request(peer, self.pacemaker.term());
         let Some(header) = self.payloads.get_header(digest).cloned() else {
             return;
         };

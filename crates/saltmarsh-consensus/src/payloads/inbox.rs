@@ -1,4 +1,4 @@
-//! Proposals and shards that nobody has vouched for yet, within a quota per sender (C6).
+//! Proposals, headers and shards that nobody has vouched for yet, within a quota per sender (C6).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub(crate) struct PayloadInbox {
     proposals: BTreeMap<(View, ValidatorIndex), ReceivedProposal>,
     /// Each voter's unverified shard, with the digest that it voted for.
     shards: BTreeMap<(View, ValidatorIndex), (Digest, Shard)>,
+    /// The headers that voters sent, with their digests.
+    headers: BTreeMap<(View, ValidatorIndex), (Digest, Header)>,
 }
 
 fn get_charged_bytes(shard: Option<&Shard>) -> usize {
@@ -47,6 +49,7 @@ impl PayloadInbox {
             used_bytes: vec![0; validator_count],
             proposals: BTreeMap::new(),
             shards: BTreeMap::new(),
+            headers: BTreeMap::new(),
         }
     }
 
@@ -97,12 +100,19 @@ impl PayloadInbox {
     }
 
     pub fn find_header(&self, digest: &Digest) -> Option<&Header> {
-        let mut proposals = self.proposals.values();
-        Some(
-            &proposals
-                .find(|proposal| proposal.digest == *digest)?
-                .header,
-        )
+        self.proposals
+            .values()
+            .map(|proposal| (proposal.digest, &proposal.header))
+            .chain(self.headers.values().map(|entry| (entry.0, &entry.1)))
+            .find_map(|entry| (entry.0 == *digest).then_some(entry.1))
+    }
+
+    /// Stores the first header of `sender` for its view.
+    pub fn insert_header(&mut self, sender: ValidatorIndex, digest: Digest, header: Header) {
+        let key = (header.view, sender);
+        if !self.headers.contains_key(&key) && self.try_charge(sender, None) {
+            self.headers.insert(key, (digest, header));
+        }
     }
 
     /// Stores the first shard that its holder sent for `view`.
@@ -135,6 +145,9 @@ impl PayloadInbox {
         let keys = ..(lowest_view, ValidatorIndex(0));
         for ((_, sender), proposal) in self.proposals.extract_if(keys, |_, _| true) {
             self.used_bytes[sender.as_usize()] -= get_charged_bytes(proposal.own_shard.as_ref());
+        }
+        for ((_, sender), _) in self.headers.extract_if(keys, |_, _| true) {
+            self.used_bytes[sender.as_usize()] -= get_charged_bytes(None);
         }
         for ((_, sender), (_, shard)) in self.shards.extract_if(keys, |_, _| true) {
             self.used_bytes[sender.as_usize()] -= get_charged_bytes(Some(&shard));

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, Recipient};
-use saltmarsh_types::{Encode, ValidatorIndex};
+use saltmarsh_consensus::{Body, Recipient, Term};
+use saltmarsh_types::{Encode, ValidatorIndex, Vote};
 
-use crate::fixture::{Fixture, PAYLOAD, REPAIR_DELAY};
+use crate::fixture::{Fixture, PAYLOAD, REPAIR_DELAY, build_nullify_vote};
 
 /// Returns the peers whose shards the validator wants, according to all the messages that it sent.
 fn list_sources(fixture: &Fixture) -> BTreeSet<ValidatorIndex> {
@@ -130,4 +130,48 @@ fn flood_of_subscription_changes_gets_only_the_burst_of_its_sender() {
         (700_000..900_000).contains(&byte_count),
         "byte_count {byte_count}"
     );
+}
+
+#[test]
+fn peer_that_requested_a_block_gets_the_later_headers_of_that_term() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(4, 2);
+    let requester = fixture.list_voters(2)[0];
+    let successor = fixture.build_block(&chain[1].header, 3, PAYLOAD);
+    fixture.deliver_final_block(&chain[0]);
+    let request = Body::BlockRequest {
+        digest: chain[0].header.compute_digest(),
+        held_shards: Default::default(),
+    };
+    fixture.deliver_body(requester, request);
+    fixture.deliver_final_block(&chain[1]);
+    fixture.deliver_quorum(Vote {
+        view: chain[1].header.view.next(),
+        ..build_nullify_vote(2)
+    });
+    fixture.deliver_abstentions(Term(3));
+    fixture.deliver_proposal(&successor);
+    assert!(fixture.own_votes.contains(&successor.get_notarize_vote()));
+
+    let mut messages = fixture.take_unicasts();
+    messages.retain(|(_, body)| matches!(body, Body::Header(_)));
+    let expected = Body::Header(Box::new(chain[1].header.clone()));
+    assert_eq!(messages, [(requester, expected)]);
+}
+
+#[test]
+fn header_from_a_voter_replaces_the_request_for_a_withheld_proposal() {
+    let mut fixture = Fixture::start_leader(7, 0);
+    let block = fixture.build_first_block(PAYLOAD);
+    let voters = fixture.list_voters(1);
+    fixture.deliver_body(voters[0], Body::Header(Box::new(block.header.clone())));
+    for &voter in &voters[..3] {
+        assert_eq!(fixture.own_votes, []);
+        fixture.advance_time(REPAIR_DELAY);
+        fixture.deliver_body(
+            voter,
+            Body::Vote(fixture.build_vote_with_shard(voter, &block)),
+        );
+    }
+    assert_eq!(fixture.own_votes, [block.get_notarize_vote()]);
+    assert_eq!(fixture.consensus.counters().repair_requests, 0);
 }

@@ -32,7 +32,9 @@ impl Adversary {
     ) -> bool {
         let is_withheld = match body {
             Body::Proposal(_) => !self.is_in_bare_quorum(context, peer),
-            Body::Vote(_) | Body::Signatures(_) | Body::Shards { .. } => !self.is_accomplice(peer),
+            Body::Vote(_) | Body::Signatures(_) | Body::Shards { .. } | Body::Header(_) => {
+                !self.is_accomplice(peer)
+            }
             _ => false,
         };
         is_withheld
@@ -58,7 +60,7 @@ impl Adversary {
                 !self.is_in_bare_quorum(context, peer),
             ),
             Body::Vote(vote) => (vote.shard.take(), false),
-            Body::Shards { .. } => (None, true),
+            Body::Shards { .. } | Body::Header(_) => (None, true),
             _ => (None, false),
         };
         self.count_actions(
