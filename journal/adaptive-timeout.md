@@ -40,13 +40,28 @@ clients, and the new one also has the [client's changes](client-dispatch.md), so
 | e6a3399 | 37.5, 31.2, 29.6 | 7, 11, 8 | never |
 | 8cab61f | 4.6, 1.2, 12.3 | 1, 0, 2 | 6, 3 and 12 s after the contention; the second run later reached 1.15 s |
 
+A second comparison, before and after the [latency budget](latency-budget.md):
+
+| | p99, s | Honest terms that failed | Back at the earlier 0.8 to 1.0 s |
+|---|---|---|---|
+| eb1d46d | 1.56, 10.3, 5.36 | 0, 2, 2 | not examined |
+| dbddbd1 | 1.51, 1.54, 1.94 | 0, 0, 1 | 1 to 3 s after the contention |
+
+## An allowance for brief pauses
+
+With 67 validators, 50 ms blocks and no fault, two of three runs of 30 s on real machines lost a term to the proposal timeout. Steal time was 18 to 25%, and
+the leaders' other pauses reached 150 ms. Each handover left 570 to 590 ms without a proposal, and p99 was 631 and 728 ms against 477.
+
+A leader may now exceed the timeout for 1% of the time. It could already wait for 400 ms after an empty block, so the allowance ends there. The time bound and the
+default interval are thus unaffected. Granting those 400 ms always would be simpler, but would let a slow leader cancel a short interval.
+
 ## Open defects
 
-- **B7 is still missed.** In the last attempt, most failed honest terms ended for `censorship`, with the earlier service rule,
-  mostly at a T above 2 s. The relay has since got a [service clock](latency-budget.md#a-service-clock-for-late-validators).
+- Without a spare vote, one starved voter ends honest terms by the finalization timeout, because T follows the median. A machine with 54% steal time
+  ended three in 5 s at 50 ms. Following the quorum's slowest member would let one pause and f liars raise T.
 - A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.
 - A new leader pipelines three full blocks at once. In one trace, that doubled the finality from 0.7 to 1.5 s.
-- One proposal that is T / 4 late ends a term, although the handover costs more than the delay. Candidate: a budget of lateness per term.
+- At the default interval, one proposal that is T / 4 late ends a term, although the handover costs more than the delay.
 - Slow or lossy links raise T only after twelve terms without a finalization.
 - Seven validators with `request_flood` draw 100 to 350 KB/s of sync responses from each honest one, again after each suspension.
 - No attack that raises T through CPU load was written, and the model lacks the rule.

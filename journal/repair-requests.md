@@ -21,8 +21,17 @@ segments, nearly all spuriously. Validators in Asia completed their views about 
 | The same with 1% loss: KB/s; acknowledgement p50; p99 | 98; 635; 861 | 55; 605; 838 |
 | The same at 400 ms and 0.1% loss: p99 | 820 | 820 |
 
-The fixes stay for their gain under loss. **The step remains untraced.** The emulated WAN does not show it with 61 validators. The next
-measurement should be a time series of each validator's completion time, and of `ss -ti` on the connections between Europe and Asia.
+The fixes stay for their gain under loss. The step was [BBR's](transport.md#cubic-was-never-selected).
+
+## Headers for peers without proposals
+
+A leader that proposes only to a bare, distant quorum made the other voters request each header, a round trip of up to 160 ms per block. A header
+in every vote would add a tenth to a validator's bytes, by calculation. Instead, a peer that has requested one block gets the headers of the rest of that term.
+
+| Simulator, 31 validators, 25 s, p99 in ms with seeds 0 to 4 | Before | After |
+|---|---|---|
+| `withhold-shards` | 811; 766; 829; 742; 909 | 722; 758; 766; 714; 823 |
+| `starve-minority` | 689; 732; 676; 668; 688 | 684; 714; 668; 668; 691 |
 
 ## The onset of `request_flood`
 

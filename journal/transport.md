@@ -104,6 +104,26 @@ With 151 validators on the real WAN, BBR's pacing delayed every message. One run
 Both acknowledgement figures of the first row include a payload window that did not grow. The CUBIC runs
 also had it on the API connections. So CUBIC is the default where shards fit its initial window.
 
+### CUBIC was never selected
+
+With 50 validators down and 50 ms blocks, latency [rose 10 s after the crash](repair-requests.md#a-step-in-latency-11-s-after-a-crash).
+`ss -ti` on real machines showed BBR on every connection: the transport removed the peers from its configuration before it counted them. So
+every earlier run with default settings used BBR. Up to 5 s after the crash, each of 31 sampled connections between Europe and Asia had a window of
+46 packets or more. In three of four later samples, two to four had 4. BBR does that when a connection has seen no new minimum round trip for 10 s, and a crash
+probably gives most of them one, by unloading the machines.
+
+Real machines, one run of 15 to 32 s each, with a steal time of 11 to 27% and different leaders. Times are p50 / p99 of the acknowledgement in ms.
+
+| Workload | BBR | CUBIC for votes | CUBIC on all lanes |
+|---|---|---|---|
+| 67 validators, 22 down, 50 ms | 480 / 1,483; two failed terms | | 437 / 721; none |
+| 67 validators, 50 ms | 342 / 728; one failed term | | 327 / 477 |
+| 151 validators, 50 ms | | 270 / 436 | 247 / 401 |
+| 151 validators, 60,000 transfers/s | | 372 / 2,054 | 389 / 2,360 |
+
+The other lanes keep BBR: by calculation, CUBIC carries about 110 KB/s over 160 ms with 1% loss, and the largest participant needs 72. A vote connection
+whose window has fallen below 10 packets uses BBR until it has recovered; the gain of that was not measured. Networks of fewer than 64 validators still have BBR's periodic delay.
+
 ## Retired keys and duplicate processes
 
 - **Replacing connections at a rotation.** The first version stalled a network of two for 1.6 s, because the

@@ -1,13 +1,18 @@
 //! Selects TCP congestion control algorithms, and reports those that the process may not use.
 
+use std::sync::Once;
 use std::{fs, io};
 
-use socket2::Socket;
+use mio::net::TcpStream;
+use socket2::{SockRef, Socket};
 
+use crate::config::LaneKind;
+use crate::socket::get_congestion_window;
 use crate::{TransportConfig, TransportError};
 
 /// With this many peers, a shard of a full block fits TCP's initial window.
 const MIN_CUBIC_PEER_COUNT: usize = 64;
+const INITIAL_WINDOW_PACKETS: u32 = 10;
 const SLOW_START_AFTER_IDLE_FILE: &str = "/proc/sys/net/ipv4/tcp_slow_start_after_idle";
 
 fn set_algorithm(socket: &Socket, name: &str) -> Result<(), TransportError> {
@@ -21,18 +26,48 @@ fn set_algorithm(socket: &Socket, name: &str) -> Result<(), TransportError> {
     })
 }
 
-/// BBR keeps its window after an idle period or a random loss, which large shards need. It also paces
-/// every message, which only delays small ones (`journal/transport.md`).
+/// The default is BBR, which keeps its window after an idle period or a random loss.
 pub(crate) fn set_peer_algorithm(
     socket: &Socket,
     config: &TransportConfig,
 ) -> Result<(), TransportError> {
-    let name = match config.congestion_control.as_deref() {
-        Some(name) => name,
-        None if config.peers.len() >= MIN_CUBIC_PEER_COUNT => "cubic",
-        None => "bbr",
-    };
-    set_algorithm(socket, name)
+    set_algorithm(
+        socket,
+        config.congestion_control.as_deref().unwrap_or("bbr"),
+    )
+}
+
+/// BBR paces every vote, and drops its window to four packets every 10 s. Among thousands of connections, some
+/// always do, which delays every view without a spare vote. CUBIC does neither, but small messages never
+/// restore a window that losses have reduced (`journal/transport.md`).
+fn select_consensus_algorithm(window_packets: u32) -> &'static str {
+    if window_packets >= INITIAL_WINDOW_PACKETS {
+        "cubic"
+    } else {
+        "bbr"
+    }
+}
+
+/// Selects the algorithm of a consensus connection by its current window, unless `config` names one.
+pub(crate) fn update_algorithm(
+    stream: &TcpStream,
+    lane: LaneKind,
+    peer_count: usize,
+    config: &TransportConfig,
+) {
+    static WARNING: Once = Once::new();
+    if lane == LaneKind::Consensus
+        && peer_count >= MIN_CUBIC_PEER_COUNT
+        && config.congestion_control.is_none()
+        && let Some(window_packets) = get_congestion_window(stream)
+        && let Err(error) = set_algorithm(
+            &SockRef::from(stream),
+            select_consensus_algorithm(window_packets),
+        )
+    {
+        WARNING
+            .call_once(|| tracing::warn!(%error, "votes use a TCP algorithm that can be slower"));
+    }
 }
 
 /// Makes the connections of `listener` keep their congestion window while they are idle. Unless the

@@ -12,7 +12,9 @@ use crate::congestion::set_peer_algorithm;
 use crate::statistics::LaneCounters;
 use crate::{TransportConfig, TransportError};
 
-pub(crate) use platform::{get_minimum_round_trip, set_lane_options, set_retransmission_limits};
+pub(crate) use platform::{
+    get_congestion_window, get_minimum_round_trip, set_lane_options, set_retransmission_limits,
+};
 
 const LISTEN_BACKLOG: i32 = 4096;
 
@@ -180,7 +182,8 @@ mod platform {
     const TCP_RTO_MIN_US: c_int = 45;
     const MIN_RETRANSMISSION_MARGIN_US: c_int = 50_000;
     const MAX_RETRANSMISSION_INTERVAL_MS: c_int = 1000;
-    /// Index of `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    /// Indexes of `tcpi_snd_cwnd` and `tcpi_min_rtt` in `struct tcp_info`, viewed as 32-bit words.
+    const CONGESTION_WINDOW_WORD_INDEX: usize = 20;
     const MIN_RTT_WORD_INDEX: usize = 37;
 
     /// Sets an option that only improves performance, so a kernel that lacks it is not an error.
@@ -264,6 +267,16 @@ mod platform {
     }
 
     pub fn get_minimum_round_trip(stream: &TcpStream) -> Option<Duration> {
+        let microseconds = read_tcp_info(stream, MIN_RTT_WORD_INDEX)?;
+        Some(Duration::from_micros(microseconds.into()))
+    }
+
+    /// Returns the window in packets.
+    pub fn get_congestion_window(stream: &TcpStream) -> Option<u32> {
+        read_tcp_info(stream, CONGESTION_WINDOW_WORD_INDEX)
+    }
+
+    fn read_tcp_info(stream: &TcpStream, word_index: usize) -> Option<u32> {
         // The kernel reports `u32::MAX` before the first sample, and an old one omits the field.
         let mut words = [u32::MAX; MIN_RTT_WORD_INDEX + 1];
         let mut length = size_of_val(&words) as socklen_t;
@@ -277,9 +290,7 @@ mod platform {
                 &mut length,
             )
         };
-        let microseconds = words[MIN_RTT_WORD_INDEX];
-        (status == 0 && microseconds != u32::MAX)
-            .then(|| Duration::from_micros(microseconds.into()))
+        Some(words[word_index]).filter(|&value| status == 0 && value != u32::MAX)
     }
 }
 
@@ -296,6 +307,10 @@ mod platform {
     pub fn defer_port_allocation(_: &Socket) {}
 
     pub fn set_retransmission_limits(_: &TcpStream, _: Duration) {}
+
+    pub fn get_congestion_window(_: &TcpStream) -> Option<u32> {
+        None
+    }
 
     pub fn get_minimum_round_trip(_: &TcpStream) -> Option<Duration> {
         None

@@ -10,6 +10,7 @@ use mio::{Interest, Token};
 use super::{CloseReason, Event, Lane};
 use crate::PeerId;
 use crate::config::LaneKind;
+use crate::congestion::update_algorithm;
 use crate::connection::Connection;
 use crate::control::Control;
 use crate::frame::Frame;
@@ -225,6 +226,8 @@ impl Lane {
             // The connector has been told to remove this key too.
             return Ok(());
         };
+        let peer_count = self.key_list.list_ids().len();
+        update_algorithm(&session.stream, self.kind, peer_count, &self.config);
         let counters = &self.transport.shared.get_lane(self.kind).counters;
         counters.connected_peers.set(self.connections.len() + 1);
         let queue = self
@@ -348,8 +351,11 @@ impl Lane {
         }
         if now - self.round_trips_read_at >= ROUND_TRIP_REFRESH_INTERVAL {
             self.round_trips_read_at = now;
+            let peer_count = self.key_list.list_ids().len();
             for connection in self.connections.values_mut() {
-                connection.round_trip = get_minimum_round_trip(&connection.session.stream);
+                let stream = &connection.session.stream;
+                connection.round_trip = get_minimum_round_trip(stream);
+                update_algorithm(stream, self.kind, peer_count, &self.config);
             }
             self.sort_peers();
         }
@@ -380,5 +386,55 @@ mod tests {
             peers
         };
         assert_ne!(sort_peers(100), sort_peers(101));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn only_consensus_connections_of_large_networks_use_cubic() {
+        use socket2::{Domain, SockRef, Socket, Type};
+
+        use crate::{Peer, TransportConfig, TransportKey, start_transport};
+
+        for (peer_count, consensus_algorithm) in [(4, "bbr"), (151, "cubic")] {
+            let keys = Vec::from_iter((0..peer_count).map(|_| TransportKey::generate()));
+            // It refuses connections, and reserves its port for the listener of peer 0.
+            let reservation = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            let any_port = std::net::SocketAddr::from(([127, 0, 0, 1], 0));
+            reservation.set_reuse_address(true).unwrap();
+            reservation.bind(&any_port.into()).unwrap();
+            let address = reservation.local_addr().unwrap().as_socket().unwrap();
+            let peers = Vec::from_iter((0..).zip(&keys).map(|(id, key)| Peer {
+                id: PeerId(id),
+                address: address.to_string(),
+                public_key: key.public_key().to_vec(),
+                is_retired: id > 1,
+            }));
+            let mut nodes = [(0, address), (1, any_port)].map(|(id, address)| {
+                let key = keys[id as usize].clone();
+                let config = TransportConfig::new(address, [7; 32], PeerId(id), key, peers.clone());
+                let lanes = start_transport(config).unwrap().1;
+                [(lanes.consensus, consensus_algorithm), (lanes.batch, "bbr")]
+            });
+            let lanes = nodes.as_flattened_mut();
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while lanes.iter().any(|(lane, _)| lane.connections.is_empty()) {
+                assert!(Instant::now() < deadline, "the peers did not connect");
+                for (lane, _) in lanes.iter_mut() {
+                    lane.poll(Some(Duration::from_millis(1)), &mut Vec::new());
+                }
+            }
+            for (lane, algorithm) in lanes {
+                // The process may lack the permission for either algorithm.
+                let expected = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+                for name in ["bbr", algorithm] {
+                    let _ = expected.set_tcp_congestion(name.as_bytes());
+                }
+                let stream = &lane.connections.values().next().unwrap().session.stream;
+                assert_eq!(
+                    SockRef::from(stream).tcp_congestion().unwrap(),
+                    expected.tcp_congestion().unwrap()
+                );
+            }
+        }
     }
 }
