@@ -67,12 +67,10 @@ impl FinalizedState {
         self.state.digest
     }
 
-    /// Returns the tree that validation built, if `digest` is this state's own block.
+    /// Returns the tree that validation built, if `digest` is one of the latest final blocks.
     pub fn find_receipts_tree(&self, digest: &Digest) -> Option<Arc<MerkleTree>> {
-        self.state
-            .receipts_tree
-            .clone()
-            .filter(|_| *digest == self.state.digest)
+        let mut trees = self.state.receipts_trees.iter();
+        Some(trees.find(|entry| entry.0 == *digest)?.1.clone())
     }
 
     pub fn height(&self) -> Height {

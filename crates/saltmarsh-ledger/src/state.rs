@@ -55,8 +55,8 @@ pub(crate) struct BlockState {
     pub salt_seed: Digest,
     /// The weight of the executed batches, from an arbitrary origin. Only the mempool reads it.
     pub executed_weight: u64,
-    /// Present if the block was validated, and not replayed or restored.
-    pub receipts_tree: Option<Arc<MerkleTree>>,
+    /// Those of the latest validated blocks of this chain, newest first, each with its block's digest.
+    pub receipts_trees: Vec<(Digest, Arc<MerkleTree>)>,
     pub window: DeduplicationWindow,
     /// The latest checkpoint at or below this block. Before the first, it has height 0.
     pub latest_checkpoint: Arc<CheckpointRoot>,

@@ -95,7 +95,7 @@ fn decode_state(
         supply,
         salt_seed,
         reference_logs,
-        receipts_tree: None,
+        receipts_trees: Vec::new(),
         window,
         latest_checkpoint,
     })

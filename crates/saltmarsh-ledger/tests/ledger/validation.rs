@@ -208,17 +208,21 @@ fn replay_keeps_descendants_and_prunes_other_forks() {
 }
 
 #[test]
-fn finalized_state_keeps_the_receipts_tree_of_its_own_block_only() {
+fn finalized_state_keeps_the_receipts_trees_of_the_last_eight_blocks() {
     let mut fixture = Fixture::default();
-    let batches = [fixture.sign_transfers(0, &[(0, 1, 5), (0, 2, 6), (0, 3, 7)])];
-    let block = fixture.extend_chain(&fixture.get_head(), &batches);
-    fixture.ledger.finalize_block(&block.digest);
+    let blocks = [(); 9].map(|()| {
+        let batches = [fixture.sign_transfers(0, &[(0, 1, 5), (0, 2, 6), (0, 3, 7)])];
+        let block = fixture.extend_chain(&fixture.get_head(), &batches);
+        fixture.ledger.finalize_block(&block.digest)
+    });
     let state = fixture.ledger.get_reader().get_state();
-    assert_eq!(
-        state.find_receipts_tree(&block.digest).as_deref(),
-        Some(&block.build_receipts_tree())
-    );
-    assert_eq!(state.find_receipts_tree(&block.header.parent), None);
+    assert_eq!(state.find_receipts_tree(&blocks[0].digest), None);
+    for block in &blocks[1..] {
+        assert_eq!(
+            state.find_receipts_tree(&block.digest).as_deref(),
+            Some(&block.build_receipts_tree())
+        );
+    }
 }
 
 #[test]
