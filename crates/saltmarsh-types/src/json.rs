@@ -2,6 +2,7 @@
 //!
 //! JSON is never hashed or signed: digests are computed from the canonical binary encoding.
 
+use data_encoding::HEXLOWER_PERMISSIVE;
 use saltmarsh_crypto::{PublicKey, Scheme};
 
 use crate::DecodeError;
@@ -35,11 +36,16 @@ pub fn parse_scheme(name: &str) -> Result<Scheme, DecodeError> {
     })
 }
 
-/// Unlike `hex::encode`, this does not append one character at a time.
+/// Several times faster than the `hex` crate, which matters for the claims of acknowledgements.
 fn encode_hex(bytes: &bytes::Bytes) -> String {
-    let mut digits = vec![0; 2 * bytes.len()];
-    hex::encode_to_slice(bytes, &mut digits).expect("digits has twice the length of bytes");
-    String::from_utf8(digits).expect("hexadecimal digits are ASCII")
+    HEXLOWER_PERMISSIVE.encode(bytes)
+}
+
+fn decode_hex(text: &str) -> Result<bytes::Bytes, DecodeError> {
+    let result = HEXLOWER_PERMISSIVE.decode(text.as_bytes());
+    result
+        .map(bytes::Bytes::from)
+        .map_err(|error| DecodeError::invalid("hexadecimal string", error))
 }
 
 fn parse_amount(text: &str) -> Result<u64, DecodeError> {
@@ -78,7 +84,7 @@ define_string_form! {
 }
 define_string_form! {
     /// A byte string as hexadecimal digits.
-    hex_bytes: bytes::Bytes, super::encode_hex, |text| hex::decode(text).map(bytes::Bytes::from)
+    hex_bytes: bytes::Bytes, super::encode_hex, super::decode_hex
 }
 define_string_form! {
     /// A public key in the form of [`format_public_key`].
@@ -113,7 +119,7 @@ define_optional_string_form! {
 }
 define_optional_string_form! {
     /// An optional byte string as hexadecimal digits or `null`.
-    optional_hex_bytes: bytes::Bytes, super::encode_hex, |text| hex::decode(text).map(bytes::Bytes::from)
+    optional_hex_bytes: bytes::Bytes, super::encode_hex, super::decode_hex
 }
 define_optional_string_form! {
     /// An optional public key in the form of [`format_public_key`], or `null`.
