@@ -35,9 +35,8 @@ use crate::workload::Workload;
 /// Few threads wake each other less often, which leaves more CPU time to local validators.
 const REQUESTS_PER_S_PER_THREAD: f64 = 4000.0;
 /// Above this rate, retries multiply the requests, and local validators use every core. The kernel
-/// then shares CPU time per thread, so the generator needs many threads to keep its schedule.
+/// then shares CPU time per thread, so the generator needs a thread per core to keep its schedule.
 const OVERLOAD_TRANSFERS_PER_S: f64 = 40_000.0;
-const OVERLOAD_WORKER_THREADS: usize = 32;
 const MAX_WORKER_THREADS: usize = 16;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -205,7 +204,7 @@ fn count_worker_threads(workload: &Workload) -> usize {
         .map(|phase| phase.transfers_per_s)
         .fold(0.0, f64::max);
     if transfers_per_s > OVERLOAD_TRANSFERS_PER_S {
-        return OVERLOAD_WORKER_THREADS;
+        return count_cores().max(2);
     }
     let requests_per_s =
         transfers_per_s / traffic.batch_size.mean + traffic.reads_per_s + traffic.proofs_per_s;
