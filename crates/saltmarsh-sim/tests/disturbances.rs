@@ -171,6 +171,17 @@ fn terms_are_stable_on_slow_disks_with_a_long_timeout() {
     assert_stable_terms("none --disk-sync-ms 300 --view-timeout-ms 5000");
 }
 
+/// The leader's request and a pause together exceed the budget of some hidden batches.
+#[test]
+fn terms_are_stable_while_batches_are_hidden_and_a_needed_voter_pauses() {
+    (0..2).into_par_iter().for_each(|seed| {
+        assert_stable_terms(&format!(
+            "hidden-batches --validators 31 --transfers-per-s 10000 --duration-s 60 --onset-s 1 --seed {seed} \
+             --pause-one-voter --pause-duration-ms 400 --pause-interval-ms 500"
+        ));
+    });
+}
+
 #[test]
 fn terms_are_stable_on_narrow_links() {
     assert_stable_terms("none --link-mbit-s 20 --transfers-per-s 10000 --duration-s 60");

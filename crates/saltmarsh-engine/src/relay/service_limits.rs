@@ -3,10 +3,15 @@
 
 use std::time::Duration;
 
+use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
 use saltmarsh_ledger::COST_PER_TRANSFER;
 use saltmarsh_types::{MAX_TRANSFERS, RateLimit};
 
 use super::limits::RelayLimits;
+
+const BLOCK_COST: usize = MAX_TRANSFERS * COST_PER_TRANSFER;
+/// A leader may always propose this many views above the current one (V1).
+const PIPELINED_BLOCK_COUNT: usize = 4;
 
 /// With a third of the candidates honest, all witnesses of a batch are faulty with a probability of 0.4%.
 const MAX_WITNESS_COUNT: u64 = 12;
@@ -42,7 +47,7 @@ impl RelayLimits {
         self.base_timeout / 3
     }
 
-    /// How far a leader may fall behind [`Self::service_rate`], as it waits for its window: 300 ms.
+    /// How far a leader may fall behind [`Self::get_service_rate`], as it waits for its window: 300 ms.
     pub fn max_service_lag(self) -> Duration {
         self.base_timeout / 2
     }
@@ -62,11 +67,26 @@ impl RelayLimits {
                 .max(self.base_timeout / 3 + queueing_time)
     }
 
-    /// The cost per second that a leader with a backlog must serve: 1.25 MB/s.
-    pub fn service_rate(self) -> RateLimit {
-        let block_cost = (MAX_TRANSFERS * COST_PER_TRANSFER) as f64;
-        let window_rate = block_cost / (self.base_timeout / 3).as_secs_f64();
-        RateLimit::new((self.capacity / 8).min(window_rate as u64), 0)
+    /// The capacity of the [lateness bucket](super::lateness): 200 ms. It covers the leader's request for a
+    /// batch whose budget a pause has used.
+    pub fn max_lateness(self) -> Duration {
+        self.max_round_trip()
+    }
+
+    /// The resolution with which lateness is measured: 25 ms.
+    pub fn finality_poll_interval(self) -> Duration {
+        self.base_timeout / 24
+    }
+
+    /// The cost per second that a leader must serve while a batch of `cost` waits: 1.67 MB/s, and down to
+    /// 1.07 MB/s for a large batch, because a block without room for it can be half empty.
+    ///
+    /// The smallest payload window and the shortest pipeline both complete once per T / 2 (L6).
+    pub fn get_service_rate(self, cost: usize) -> RateLimit {
+        let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
+        let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
+        let window_rate = window_cost as f64 / self.max_service_lag().as_secs_f64();
+        RateLimit::new((self.capacity / 6).min(window_rate as u64), 0)
     }
 
     /// The peers that get a copy of each own batch: 12. Smaller networks need fewer for a probability of about 1% or less.

@@ -1,5 +1,6 @@
 //! Which leaders get a verdict, and from how many validators.
 
+use std::collections::VecDeque;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -66,7 +67,7 @@ fn measure_padded_censorship(interval_ms: u64, padder_count: u32, transfer_count
 fn full_blocks_gain_a_censor_only_the_fair_shares_of_their_participants() {
     assert_eq!(measure_padded_censorship(400, 1, 1), 800);
     assert!(measure_padded_censorship(50, 2, 1) <= 450);
-    // Each of three participants may have 64 KB, which takes 154 ms at 1.25 MB/s.
+    // Each of three participants may have 40 KB, which takes 75 ms at 1.6 MB/s.
     assert!(measure_padded_censorship(50, 2, 1000) <= 700);
 }
 
@@ -112,9 +113,10 @@ fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
     for node in 1..=100 {
         network.submit_batch(node, 0, 1000);
     }
+    // The shortest pipeline admits a block every 75 ms.
     for _ in 0..40 {
         network.submit_batch(101, 1, 10);
-        assert_eq!(network.propose_honestly(100), 0);
+        assert_eq!(network.propose_honestly(70), 0);
     }
     assert!(
         network.nodes[0]
@@ -212,6 +214,20 @@ fn participant_cannot_frame_a_leader_by_rotating_its_key() {
     });
 }
 
+/// A client can submit a new participant's first batch before the leader has finalized the registration.
+#[test]
+fn new_participant_causes_no_verdict() {
+    let participant = ParticipantId(4);
+    assert_no_verdict_after_key_change(participant, |keys, id, new_key| {
+        let operation = Operation::RegisterParticipant {
+            participant,
+            name: "new".into(),
+            public_key: new_key.public_key().clone(),
+        };
+        keys.sign_operation(ParticipantId::AUTHORITY, id, operation)
+    });
+}
+
 #[test]
 fn new_offline_key_causes_no_verdict() {
     assert_no_verdict_after_key_change(PARTICIPANT.get_offline_signer(), |keys, id, new_key| {
@@ -289,8 +305,8 @@ fn tolerance_grows_after_a_late_step_of_the_batch_thread() {
 fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
     let mut network = Network::new(16);
     let batch = network.submit_batch(5, 0, 1000);
-    for _ in 0..5 {
-        let padding = [1, 2, 3].map(|padder| network.sign_batch(padder, 1000));
+    for _ in 0..6 {
+        let padding = [0, 1, 2].map(|padder| network.sign_batch(padder, 1000));
         network.propose_batches(300, &padding);
     }
     network.finality_delay_ms = 50;
@@ -300,7 +316,7 @@ fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
 
 #[test]
 fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_term() {
-    for (inclusion_ms, finality_ms, verdict_count) in [(400, 700, 0), (800, 300, 0), (800, 700, 15)]
+    for (inclusion_ms, finality_ms, verdict_count) in [(400, 700, 0), (800, 300, 0), (900, 700, 15)]
     {
         let mut network = Network::new(16);
         network.propose_honestly(400);
@@ -311,4 +327,36 @@ fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_ter
         network.start_term(0);
         assert_eq!(network.propose_honestly(400), 0);
     }
+}
+
+#[test]
+fn rare_slight_lateness_does_not_accumulate() {
+    let mut network = Network::new(16);
+    network.propose_honestly(400);
+    network.finality_delay_ms = 600;
+    // Every 2 s, a batch is 180 ms late at node 5, and 90 ms late at the others.
+    for _ in 0..30 {
+        network.run_for(600);
+        network.submit_batch(5, 0, 1);
+        assert_eq!(network.propose_honestly(800), 0);
+    }
+}
+
+#[test]
+fn frequent_slight_lateness_accumulates() {
+    let mut network = Network::new(16);
+    network.propose_honestly(400);
+    network.finality_delay_ms = 420;
+    // Each batch is final after three blocks of 470 ms. Its budget starts with its offer, so it is about 130 ms late.
+    let mut batches = VecDeque::new();
+    for _ in 0..16 {
+        let batch = network.sign_batch(0, 1);
+        network.hide_batch(&batch);
+        batches.push_back(batch);
+        let oldest = (batches.len() == 3).then(|| batches.pop_front()).flatten();
+        network.propose_batches(50, oldest.as_slice());
+    }
+    // Only the verdict on lateness repeats after a block that omits nothing.
+    network.propose_batches(50, batches.make_contiguous());
+    assert_eq!(network.propose_honestly(10_000), 14);
 }

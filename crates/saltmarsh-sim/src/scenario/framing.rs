@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use saltmarsh_engine::{Offer, RelayMessage};
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
-use saltmarsh_types::{Batch, ParticipantId, Reference, Transfer};
+use saltmarsh_types::{Batch, MAX_TRANSFERS, ParticipantId, Reference, Transfer};
 
 use super::collusion::{FLOODING_PARTICIPANTS, Roles, send_message};
 use crate::{Cluster, NodeIndex};
@@ -28,6 +28,8 @@ pub(super) const BURST_INTERVAL_MS: u64 = 2150;
 /// 480 ms of a 100 Mbit/s link. With 151 validators, that is 56 KB/s for each sender.
 const BURST_BYTES: usize = 6_000_000;
 const BURST_MESSAGE_BYTES: usize = 60_000;
+/// Faster than an honest leader proposes blocks.
+pub(super) const FRAGMENT_INTERVAL_MS: u64 = 20;
 const TRANSFER_BYTES: usize = 37;
 const SIGNATURE_BYTES: usize = 700;
 
@@ -136,5 +138,16 @@ pub(super) fn send_burst(cluster: &mut Cluster, roles: &Roles) {
     let senders = roles.faulty_nodes.iter().cycle();
     for &sender in senders.take(BURST_BYTES / BURST_MESSAGE_BYTES) {
         share_batch(cluster, sender, &[voter], batch.clone());
+    }
+}
+
+/// Submits a batch of which only one fits into a block to the next honest voter.
+pub(super) fn submit_fragmenting_batch(cluster: &mut Cluster, roles: &Roles) {
+    if !roles.faulty_nodes.contains(&roles.leader) {
+        let payer =
+            FLOODING_PARTICIPANTS.start + (roles.round % FLOODING_PARTICIPANTS.len()) as u32;
+        let batch = cluster.build_batch(vec![build_transfer(payer, 1, 0); MAX_TRANSFERS / 2 + 1]);
+        let voter = roles.honest_voters[roles.round % roles.honest_voters.len()];
+        cluster.submit_batch(voter, &batch);
     }
 }
