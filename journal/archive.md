@@ -54,6 +54,17 @@ locations of pruned blocks (60). Only the chosen column was built.
 
 A store on ext4 with a batch in every 16th block had 2,355,200 allocated bytes at height 131,072, and 2,371,584 at 262,144. The formats give 212 bytes per window.
 
+Four validators at 5 ms, with 5,000 payments/s, a directory as the archive and `max_payload_bytes = 0`, in one run of a development build:
+
+| Headers pruned below | Unpruned blocks | `blocks/`, KiB | Bytes per unpruned block |
+|---|---|---|---|
+| 0 | 67,447 | 32,132 | 488 |
+| 53,248 | 17,661 | 8,444 | 490 |
+| 108,544 | 60,729 | 29,100 | 491 |
+| 158,720 | 52,274 | 25,244 | 495 |
+
+The 158,720 pruned blocks left 32,949 bytes, without any outlier. Eight proofs from different pruned windows took two requests each, and 43 to 93 ms for the whole command.
+
 A lost slot first converged slowly: each repaired header revealed only its two neighbors as missing. The first failed read now checks the whole window.
 
 Open: a validator with a new disk still reads the whole archive once to rebuild its catalogs. Pruning follows the segments, so it stops at the last payment.

@@ -47,8 +47,8 @@ end of the period of the upgrade, in which an unguarded batch can still execute.
 
 A count stored beside a plain table is not enough. A file that mixes old and new pages can have the new count and an
 old index, and the chain would accept its guard. Scanning the table at each start costs time in proportion to the
-history, and misses a restore under a running process. So the index is a hash table of blobs, whose checksums are in
-the same row as the count. A test replaces each page in turn with its older version.
+history, and misses a restore under a running process. So the index consists of blobs, which
+the row with the count authenticates. A test replaces each page in turn with its older version.
 
 ## Kills
 
@@ -97,10 +97,30 @@ from alternating runs of 8 to 20 s. "Quiet" is at most 30 runnable threads; "ove
 The slowest payments are those that just missed a block. Python converted a block's 500 results before it resumed
 any caller, so they also waited for all the others.
 
+### A large record
+
+The first index was one hash table, so each flush of 65,536 payments rewrote nearly every bucket. It is now a log-structured merge tree. A flush adds an immutable
+run, four runs of similar size are merged, and a Bloom filter spares most lookups. Each merge advances by twice the flush, because a whole merge would again
+write in proportion to the record. The root has a random ID per run, which each row's checksum covers. A log of pending entries with a sweep over the old
+table was rejected on paper: at three million payments it saves only a factor of three, and every command must read the whole log.
+
+Alternating runs at 50,000/s on the validators' disk, with the release profile and 19 to 38 runnable threads:
+
+| Record, duration | Figure | Hash table | Runs | Without an outbox |
+|---|---|---|---|---|
+| 4.5 to 6.5 million, 8 s | p99, ms | 149.1, 153.6, 118.3 | 76.5, 75.9, 75.0 | 92.6, 72.1, 65.1 |
+| | Written, MB | 1,388, 1,324, 1,432 | 218, 349, 314 | |
+| 6.9 to 9.4 million, 10 s | p99, ms | | 92.8, 76.4, 83.2 | 78.8, 63.4, 70.5 |
+
+The last two figures of written bytes include catching up with the 400,000 payments of the preceding run. The second series misses the goal by 3 to 4 ms; no idle
+machine was available. With up to 286 runnable threads, p99 was 146 ms, 10 s and 168 ms with the hash table, and 97, 155 and 82 ms with runs.
+Paying the first three million in bulk took 25.2 s and 10.9 s. The test with 200 kills passed, with 62,807 rejected duplicates in 174 s.
+
 ## Open
 
-Each flush rewrites nearly every bucket of the record. With three million payments in it, on the validators' own disk, p99 was
-119 ms, against 79 with the record in memory (one run each, the first on a busier machine). Sorted runs would bound those writes.
+`pays_each_row_once_through_repeated_kills_of_concurrent_runs` once found no results file on a loaded machine, so both runs had ended before sending. That did not
+recur in 12 runs on two or four contended cores, or in 53 repetitions of its first round. Validators that answer nothing for 15 s have that effect, which is
+correct. The test now prints each run's output.
 
 Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
 blocks by signer would remove the scan.
