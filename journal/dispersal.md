@@ -51,6 +51,20 @@ Decoding and checking the root from every third shard, with cold caches; median 
 
 A payload of 21 KB has one stripe of 512 B or more, so its gain is that of the omitted encoding.
 
+## GFNI
+
+The library multiplies with AVX2 table lookups. `dispersal/gfni.rs` uses two bit matrix instructions per 32 symbols, through the
+safe `kernel!` macro of `fearless_simd`, on processors with AVX-512 and GFNI. The method is that of the previous table, on another day:
+
+| Payload | Decoding and root check, µs | Encoding with the Merkle tree, µs |
+|---|---|---|
+| 21 KB | 208 → 116 | 106 → 78 |
+| 170 KB | 926 → 555 | 696 → 610 |
+| 1 MB | 5,142 → 3,593 | 2,638 → 2,050 |
+| 2.8 MB | 13,956 → 8,740 | 6,458 → 6,103 |
+
+Hashing and copies now take longer than the field operations.
+
 ## Votes without Merkle paths
 
 A path serves only to identify the sender of a wrong shard. `1068ace` omitted it until a validator saw a

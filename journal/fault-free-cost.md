@@ -52,6 +52,8 @@ Release builds, alternately, 15 s each, on a machine that also ran builds. The l
 **T3, the finality ratio of T2, and T10 are still missed.** `slow_verify` needs 29 of 32 cores, 23 of them for the votes of two
 quorums, so it fails when the host takes a few. By calculation a block adds five verifications of batches, and at most five of shared ones.
 
+[Later changes](cost-per-transfer.md) saved another 2 to 4%.
+
 ## Capacity
 
 31 validators on the emulated WAN without a bandwidth limit, `e6a3399`, one run of 12 s each:
