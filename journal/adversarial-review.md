@@ -125,7 +125,7 @@ error or an unacknowledged batch, and the longest gap was 1.4 s. Memory was not 
 
 ### Open defects
 
-**An honest leader can lose its term.** Suspicions that last a term accumulate, and the budget covers a request or
+**An honest leader could lose its term.** Suspicions that last a term accumulated, and the budget covers a request or
 a pause, but not both. The faulty validators withhold their votes, so 26 honest accusers of 151 suffice.
 
 | Attack | Validators | Result | p99, ms |
@@ -145,6 +145,21 @@ honest terms last 11 s and theirs 60 s.
 Adding the request's round trip to the budget was rejected without a run: a faulty leader can request any batch, and would gain up to
 200 ms. `voter-bursts` needs no disturbance and stays within the admitted rates, but it depends on the simulator's inbound queue, which has
 no limit and is first in, first out. A real link drops packets instead. No test runs it, and it also ends terms by the finalization timeout.
+
+With the [lateness bucket](latency-budget.md#a-leaky-bucket-of-lateness), no honest term of these runs ended for `censorship`. **Some still end by the finalization timeout.**
+All have 151 validators:
+
+| Attack | Duration; seeds | Honest terms lost | p99, ms |
+|---|---|---|---|
+| `hidden-batches`, with a pause of 400 ms every 1.9 s | 30 s; 0 and 3 | None | 1,036, 1,101 |
+| with `--voter-loss-percent 5` | 30 s; 3 | None | 996 |
+| with `--loss-percent 1` | 30 s; 0 and 3 | None | 1,038, 1,101 |
+| The same under a distant first leader, with a capacity of T/2 | 20 s; 1 | One | 1,470 |
+| `voter-bursts` | 30 s; 0 and 3 | One, with seed 0 | 1,225, 1,177 |
+
+**`oversized-block` passes its test only with that seed and order of events.** It saturates the honest validators' links (13 validators, 500 transfers/s, 30 s).
+Seeds 2 and 3 exceed 10 MB/s, with a p99 of up to 2,010 ms, before and after the bucket. In one build, a slightly different order of events with seed 0 gave a gap of 4,064 ms
+and a failed honest term.
 
 ### Attacks that failed
 

@@ -177,16 +177,82 @@ The attacks on honest leaders need one, so they also ran without `--faulty-leade
 | `expired-batches` | 697 | 716 | 444 | 1,069 |
 | `overdrawn-shares` | 696 | 716 | 444 | 2,686 |
 
+## A leaky bucket of lateness
+
+One late batch caused a suspicion for the whole term, so `hidden-batches` and a pausing voter collected 26 honest accusers in 11 s
+([third review](adversarial-review.md)). Logging every period between a deadline and its finalization showed that honest and faulty leaders differ widely:
+
+| Leader | Highest level of a bucket that leaks 1/8 |
+|---|---|
+| Honest, `hidden-batches` with pauses of 400 ms or 1% loss: 18 runs of 31 validators, 2 of 151 | 91 |
+| Honest, `voter-bursts` | 204 |
+| Honest and distant, `hidden-batches` with 1% loss, 151 validators | 355 |
+| `many-padders`, 31 validators | 1,200 to 13,200 |
+
+The capacity is T/3, the longest round trip of a request. Overlapping periods count once, or one pause would count eight times at an interval of 50 ms.
+
+| Attempt | Result | Decision |
+|---|---|---|
+| The suspicion lasts only while the level exceeds T/2 | `censor-largest`, 31 validators, 50 s, two seeds: 1,373 and 1,359, against 797 and 917 before. The leader rotates among the witnesses. | An overflow of T/3 counts for the term: 985 and 1,030 |
+| A withheld batch's budget is 200 ms shorter | 974 and 989; with 61 validators, 1,439 against 1,163 (before: 1,320); with 151, 1,719 against 1,727 | Removed |
+| A queued batch's budget is 200 ms shorter, with a capacity of T/2 | `padded-largest`: 1,715 in both. In an honest overload, nine validators saw lateness instead of one. | Removed |
+
+The price is that `slow-censor` can add a late block every 2.4 s. In its terms, with 31 validators, p99 rose from 1,198 to 1,330. Late blocks every 1.5 s end
+the term. With 151 validators, 200 ms keep the term at 1,347; 400 ms ended six terms in 420 s, with an overall p99 of 1,318.
+
+## An expected rate near the honest one
+
+Rule 2 credits each padder with as much as the delayed participant was served. Ten padders and the reference load thus account for 27,000 transfers/s,
+and the rule expected only 18,000: 1.25 MB/s at a cost of 64 per transfer. The leader was never behind, and could omit single batches until they expired.
+
+An honest leader's limit is bytes, 512 KiB per T/2 at the least, and an ordinary transfer takes about 40. A transfer now costs 40, and the rule expects C/6,
+which is 34,000 transfers/s. The two changes were not measured apart; by calculation, the cost alone gives 25,000 and the rate alone 24,000.
+A block without room for a large batch can be half empty, so the expected rate for such a batch is lower. `fragmented-blocks` tests that: no verdict with batches of
+1,001 to 4,000 transfers at 31 validators, or 2,001 at 151.
+
+| Run | Before | After |
+|---|---|---|
+| `many-padders`, 13 validators, 30 minutes: p99; unacknowledged | 2,196; 12 | 1,326; 0 |
+| The same with twice the padding or more, 16 validators, 25 s of one faulty term: maximum with 10, 14 and 20 padders | | 2,369, 2,447 and **31,171** |
+| Six overloads with terms of 3 s, 13 validators: failed terms; small participants' p99 | 0; 583 to 1,025 | 0; 652 to 1,003 |
+| `crash`, 80,000 transfers/s on 50 Mbit/s with the default C, 8 s: failed honest terms; unacknowledged | 3; 0 | **9; 3,371** |
+
+The padders are now participants for which no client signs. While clients did, the heavier padding left one batch unacknowledged; it was
+not traced, but a padder is above its fair share. At 151 validators, `nullify` carried 60,000 transfers/s for 4 s with a p99 of 744.
+
+Rejected on paper:
+
+- **Demanding a full window instead of a rate.** The leader controls when its blocks complete, so it could lower the rate to 0.7 MB/s. Bounding that time gives the constant rate.
+- **Crediting only a participant's older batches.** An honest leader would have to select, defer and evict by batch ID, and holders to offer by it.
+  A participant above its share would get refusals instead of expiries, but no more service.
+- **A rate that follows recent leaders' throughput,** as in Aardvark. Colluders can pad only in faulty terms.
+
+Runs of 12 s at 151 validators, in which no honest term failed. Those with seed 1 have `--onset-s 3`. `docs/relay.md` has the long runs.
+
+| p99 | Seed 0, before | After | Seed 1, before | After |
+|---|---|---|---|---|
+| `sustained-censor` | 1,282 | 1,301 | 1,632, and lost its term | 1,847, and kept it |
+| `deep-censor` | 1,467 | 1,456 | | 1,538 |
+| `padded-censor` | 1,787 | 1,506 | | 1,338 |
+| `long-censor` | 2,623 | 2,114; 3,343 before c550c70 | 1,738 | 1,837 |
+
+## A verdict on an idle network
+
+An honest idle network once logged an overdue batch. That run was not available, and two causes fit it:
+
+- A leader verifies batches with the keys of its finalized block, so it can drop the first batch of a new participant. Key rotations were not judged, but
+  registrations were. That is fixed.
+- A sync of the leader that takes over T/4 makes a batch due that arrived after the block was built. `none --validators 4 --transfers-per-s 2 --batch-size 1
+  --disk-sync-ms 250 --disturb-leader` with a disturbance from second 10 reproduces it. This remains.
+
 ## Open defects
 
-- **`many-padders` breaks B4.** The longest waits are those of the largest honest participant, not of the padders. Rule 2 credits each
-  padder with as much as that participant was served, so eleven times its 109 KB/s and the others' load exceed 1.25 MB/s. The leader is then
-  never behind, and can omit single batches of it for the whole term, in which they expire. Its test passes only because 500 transfers/s are
-  below any fair share. Two changes were considered and not built:
-  - Crediting only a participant's older batches would end the starvation. An honest leader would have to select, defer and evict by batch ID,
-    or colluders could frame it. The participant would still get less than its rate.
-  - An expected rate that follows recent leaders' throughput, as in Aardvark, would raise the share. Colluders can pad only in faulty terms.
-- **B5 is missed in 22 of these 51 runs,** even per executed transfer, by up to 2.24 (`deep-censor`) and 2.01 (`request-flood`). `crash` is a low
+- **Twenty padders break B4** as ten did. By calculation, an honest leader under a flood of 20 to 40 participants cannot carry the largest one's rate either.
+- **B4 holds only because honest leaders have most of the time.** Within faulty terms, `padded-largest` has a p99 of 1,715 (16 validators, 25 s), and `censor-largest`
+  1,727 (151, 62 s with the start of a second faulty term; 1,456 before, with one term). A variant of the former that keeps more terms, with 500 µs per transfer,
+  had 1,415 over 30 minutes, 26% of them under faulty leaders. One that keeps every term may exceed 1,500.
+- A network below C/6 replaces its leaders during an overload, which lowers its throughput further. Nothing lowers the expected rate after many failed terms.
+- **B5 is missed in 22 of the 51 scenarios above,** even per executed transfer, by up to 2.24 (`deep-censor`) and 2.01 (`request-flood`). `crash` is a low
   baseline, 14% below `none`, and the faulty leaders propose up to 3 blocks/s. For `deep-censor` and `slow-censor`, most additional bytes are
   votes and their shards, not the relay's. For `request-flood` at 13 validators, they are shards, signatures and catch-up responses.
 - **Runs of faulty leaders** exceed a p99 of 1,500 in short runs. The tests depend on their leader schedules. With thirty more participants
@@ -194,5 +260,5 @@ The attacks on honest leaders need one, so they also ran without `--faulty-leade
   sent 10.8 MB/s, and the SDK needed 2.13 requests per batch under `drop`. The tests kept their genesis, except `demand-flood`'s.
 - L8 is missed for about a second around each handover. No long run with single transfers finished.
 - A new leader requests a backlogged batch from its witnesses too: six copies in one trace.
-- No run of 30 minutes has 151 validators.
+- No run of 30 minutes has 151 validators. A virtual second took 4 to 7 s on a busy machine, and memory grew beyond 16 GB.
 - Witnesses cost each validator about 20 received messages per second, as the sample did.
