@@ -5,7 +5,7 @@
 # parameters and keys change, and the authority issues, redeems and resumes a suspended participant.
 #
 # Usage: check_combined_faults.sh [SEED [ROUND_COUNT [TRANSFERS_PER_S]]]
-# It reads the same variables as check_guarantees.sh. A round takes about 90 s. Needs curl and libfaketime.
+# It reads the same variables as check_guarantees.sh. A round takes about a minute. Needs curl and libfaketime.
 set -euo pipefail
 shopt -s inherit_errexit
 cd "$(dirname "$0")/.."
@@ -51,7 +51,7 @@ wait_until() {
 
 is_voting() {
     [[ $(curl --silent --max-time 5 --oauth2-bearer "$(< "$network/operator.token")" \
-        "http://127.0.0.1:$((base_port + 2 * $1 + 1))/v1/status") == *'"is_voting":true'* ]]
+        "http://$address_prefix.1:$((base_port + 2 * $1 + 1))/v1/status") == *'"is_voting":true'* ]]
 }
 
 wait_until_all_vote() {
@@ -74,7 +74,7 @@ generate_network_with_adversary() {
         oversized_block byte_flood junk_signatures request_flood)
     local hosts=() faults=() duration_s=$((round_count * 600)) validator at_s behavior IFS=,
     for ((validator = 0; validator < validator_count; validator++)); do
-        hosts+=("127.0.0.$((validator < honest_count ? 1 : 2))")
+        hosts+=("$address_prefix.$((validator < honest_count ? 1 : 2))")
         for ((at_s = 0; validator >= honest_count && at_s < duration_s; at_s += 15)); do
             behavior=${behaviors[RANDOM % (${#behaviors[@]} - (validator + 1 < validator_count ? 2 : 0))]}
             faults+=("{at_s=$at_s,duration_s=15,kind='byzantine',validators='$validator',behavior='$behavior'}")
@@ -123,7 +123,7 @@ for ((validator = 0; validator < honest_count; validator += 2)); do
 done
 set_clock_offset 1 +0
 set_clock_offset 2 +0
-"$binary_directory/saltmarsh-bench" host "$network" --hosts 127.0.0.2 --start-at $(($(date +%s) + 5)) \
+"$binary_directory/saltmarsh-bench" host "$network" --hosts "$address_prefix.2" --start-at $(($(date +%s) + 5)) \
     --output-directory "$run_directory/adversary" &
 adversary_pid=$!
 control_validators start "$honest_validators"

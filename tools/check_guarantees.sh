@@ -31,7 +31,7 @@ list_validators() {
     seq "$1" $(($1 + $2 - 1)) | awk -v count="$validator_count" '{ print $1 % count }' | paste -s -d ,
 }
 
-generate_network --hosts 127.0.0.1 --set network.batch_ttl_ms=4000
+generate_network --hosts "$address_prefix.1" --set network.batch_ttl_ms=4000
 control_validators init all
 control_validators start all
 start_recorder

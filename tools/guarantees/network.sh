@@ -6,6 +6,8 @@ rate=${3:-2000}
 validator_count=${VALIDATOR_COUNT:-7}
 max_faulty_count=$(((validator_count - 1) / 3))
 base_port=${BASE_PORT:-17400}
+# On 127.0.0.1, another process could take the port of a validator that is down.
+address_prefix=127.$((RANDOM % 250 + 1)).$((RANDOM % 250))
 if [[ -z ${BINARY_DIRECTORY:-} ]]; then
     cargo build --locked -p saltmarsh -p saltmarsh-bench -p saltmarsh-witness
 fi
