@@ -20,7 +20,7 @@ another shows.
 | Voting | Agreement; nothing is final beyond an epoch's last block; both across the upgrade | Every leader equivocates and may mark any block as the last. Validators know every certificate and vote in any view, so W is unbounded. Assumes S1 and S2. |
 | Repair | Agreement and progress, with each validator acting on what it holds | One block per view. A notarization arrives with its block and that block's ancestors, but without their notarizations. |
 | Recovery | No signature at or below a forgotten vote, which preserves S1 and S2; progress | Votes have no kind or block. Crashes are unlimited. Assumes E1, that no view above the end of its term has a finalization, and that a validator's own query detects its rollback. |
-| Leaders | Every term ends; an honest, timely winner of the lottery keeps its term | One term, also at n = 7 and 10. Timers have no durations. Assumes that a certificate which one honest validator holds reaches all. |
+| Leaders | Every term ends; an honest, timely winner of the lottery keeps its term; an abandoned leader finalizes no further view | One term, also at n = 7 and 10. Timers have no durations. Assumes that a certificate which one honest validator holds reaches all. |
 
 **Progress** is checked in every state by running the protocol from it on a timely network, with the
 Byzantine validator silent. In the repair model, the highest term must end and all three honest
@@ -59,12 +59,14 @@ identified by 64-bit fingerprints.
 | Recovery | 4 | 2 | 1 | 2 disk faults | 8,964,252 | binary |
 | Recovery | 4 | 3 | 1 | 2 disk faults | 59,215,818 | binary |
 | Recovery | 6 | 5 | 2 | 1 disk fault | 25,457,015 | binary |
-| Leaders | 1 | 1 | any | n = 7 | 364,090 | tests |
-| Leaders | 1 | 1 | any | lottery | 119,512 | tests |
-| Leaders | 1 | 1 | any | n = 10 | 12,109,431 | binary |
-| Leaders | 2 | 2 | any | | 950,305 | binary |
-| Leaders | 2 | 2 | any | lottery | 13,752,142 | binary |
-| Leaders | 3 | 3 | any | | 92,474,398 | binary |
+| Leaders | 1 | 1 | any | n = 7 | 593,522 | tests |
+| Leaders | 1 | 1 | any | lottery | 153,777 | tests |
+| Leaders | 1 | 1 | any | n = 10 | 23,147,690 | binary |
+| Leaders | 2 | 2 | any | | 1,416,468 | binary |
+| Leaders | 2 | 2 | any | lottery | 20,268,426 | binary |
+| Leaders | 3 | 3 | any | censorship | 2,076,298 | tests |
+| Leaders | 4 | 4 | any | censorship | 51,298,809 | binary |
+| Leaders | 2 | 2 | any | censorship, n = 7 | 61,238,933 | binary |
 
 Two epochs with terms of two views did not finish in ten minutes. They passed (3,061,317 states) under
 the first form of R4, whose answers had no votes and whose clear views started at c + 2W + 1.
@@ -76,7 +78,7 @@ cargo run --release -p saltmarsh-model -- repair --view-count 3 --term-length 3 
 cargo run --release -p saltmarsh-model -- repair --view-count 2 --term-length 2 --removed-rule follow-nullify --breadth-first
 ```
 
-The tests remove each of 55 rules in turn (`src/rule.rs`), and each removal has a counterexample:
+The tests remove each of 56 rules in turn (`src/rule.rs`), and each removal has a counterexample:
 
 | Violation | Removed rule |
 |---|---|
@@ -84,6 +86,7 @@ The tests remove each of 55 rules in turn (`src/rule.rs`), and each removal has 
 | A final block beyond the epoch | E1, in a later term and for an optimistic parent |
 | No progress | V5's following of a peer's nullify vote; L3's timer until finalization; V6's completion of a nullified view; C1's retransmission; each of C3's six kinds of request, and the answer with a lower nullification |
 | A term that never ends | counting nullifiers toward the majority; the proposal timeout; the finalization timeout |
+| An abandoned leader continues | V4's exception |
 | An honest, timely leader loses its term | the majority and the f + 1 nullifiers (each lowered by one); voting for a block with f + 1 votes; the entry at the start of a term |
 | A second vote in one view | D1; R1; R2's nonce, claimed view, answered votes and rollback detection; R3; R4's durable record, answer count, confirmed answers, the three bounds of a clear view (each lowered by one), clearing by a finalization only, abstention until term t + 2 and in earlier terms afterwards, new query in the next epoch and clearing by a block's own view; R5; E2's durability and epoch filter |
 
@@ -95,6 +98,16 @@ saves time. How long a suspicion lasts, and the service rule, need durations, so
 view is. The models run without that rule, and the repair model reaches a final block whose parent's
 view no validator ever completed. What safety needs is each voter's own vote for the parent
 (`own-parent-vote`): the parent then has as many honest votes as a notarization would.
+
+**V4's exception** only removes votes, which the voting model already permits. In the leader model a finalize vote is an
+action of its own, and Byzantine accusations can suppress it forever, without the nullify vote that the protocol would send.
+No term stalls. The `censorship` variant has suspicions that last for the term. Without the exception, each finalization
+lifts S2 for one more validator, whose new votes finalize the next view; that takes three views. Three views without
+that variant (92,474,398 states) were checked only before finalize votes became actions.
+
+**The returning leader of L1** has no state of its own. Validators whose parents disagree about it select different
+leaders, and the lottery variant already lets each select any. That it cannot return twice in a row spans several terms,
+and is not modelled.
 
 ## Where the draft for suspicions and the lottery needed correction
 
