@@ -77,6 +77,7 @@ pub enum Behavior {
     WithholdShards,
     OversizedBlock,
     ByteFlood,
+    PulsedFlood,
 }
 
 impl Fault {

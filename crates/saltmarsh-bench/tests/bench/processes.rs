@@ -234,6 +234,11 @@ fn wan_survives_a_byte_flood() {
 }
 
 #[test]
+fn wan_survives_a_pulsed_flood() {
+    run_attack(&["fault.0.behavior=pulsed_flood"]);
+}
+
+#[test]
 fn wan_survives_censorship_of_one_participant() {
     run_attack(&["fault.0.behavior=censor", "fault.0.participants=1"]);
 }

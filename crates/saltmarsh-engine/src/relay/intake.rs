@@ -1,13 +1,15 @@
 //! Takes peers' batches and offers, and bounds what each peer can make this validator spend.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, SubmitError};
 use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
 
 use super::Step;
-use super::message::{BatchRequest, MAX_OFFER_COUNT, Offer, Pace, RelayMessage, count_bytes};
+use super::message::{
+    BatchRequest, MAX_OFFER_COUNT, MESSAGE_SPLIT_BYTES, Offer, Pace, RelayMessage, count_bytes,
+};
 
 /// The batches that are verified together, between two checks of their sender's limits.
 const VERIFICATION_CHUNK_LENGTH: usize = 16;
@@ -16,6 +18,10 @@ const VALIDATOR_SET_COST_BYTES: usize = 70_000;
 
 /// A validator that does not lead answers only the offers that race with the start of its term.
 const NON_LEADER_OFFER_COST: usize = 16;
+/// Clients submit a late batch to further validators, so each new batch earns a grant for this many duplicates.
+const RESUBMISSION_COUNT: usize = 2;
+/// The offers of a long round trip.
+const MAX_REQUESTED_KEY_COUNT: usize = 4 * MAX_OFFER_COUNT;
 
 #[derive(Default)]
 struct PeerUsage {
@@ -27,9 +33,41 @@ struct PeerUsage {
     granted_bytes: usize,
     /// When the peer last sent a batch, or got a grant while it owed nothing.
     grant_progress_at: Duration,
+    /// The latest requests, oldest first, except those whose answer was not new.
+    requests: VecDeque<BatchRequest>,
+    /// The lane's grants for duplicates, except for those requested with [`Pace::Granted`].
+    duplicate_bytes: TokenBucket,
 }
 
 impl PeerUsage {
+    /// Returns the bytes that the lane grants the peer for `batch`.
+    fn earn_read_grant(&mut self, step: &Step, batch: &Batch, admission: &PeerAdmission) -> usize {
+        let (size_bytes, now) = (batch.encoding().len(), step.now);
+        let duplicate_bytes = self
+            .duplicate_bytes
+            .set_limit(step.limits.equal_share(), now);
+        if admission.result == Ok(Admission::Inserted) && !step.is_expiring(batch) {
+            let extra_bytes =
+                (RESUBMISSION_COUNT * size_bytes).min(duplicate_bytes.count_tokens(now));
+            duplicate_bytes.consume_tokens(extra_bytes, now);
+            return size_bytes + extra_bytes;
+        }
+        // A false offer earns a request too, but its answer fails verification.
+        if admission.result.is_err() && admission.needed_verification {
+            return 0;
+        }
+        let index = self
+            .requests
+            .iter()
+            .rposition(|request| request.key == batch.key());
+        let is_expected = index
+            .and_then(|index| self.requests.remove(index))
+            .is_some_and(|request| {
+                request.pace == Pace::Granted || duplicate_bytes.try_consume_tokens(size_bytes, now)
+            });
+        size_bytes * usize::from(is_expected)
+    }
+
     /// A leader takes more than the guaranteed rate from a peer that wastes little. A participant can
     /// make an honest peer waste verification, so waste does not stop the guaranteed rate.
     fn is_admitted(&self, step: &Step) -> bool {
@@ -42,6 +80,8 @@ pub(super) struct Intake {
     peers: BTreeMap<ValidatorId, PeerUsage>,
     /// The bytes that were granted, or received without a grant.
     inbound_bytes: TokenBucket,
+    /// The lane's grants in advance, which false offers can earn too.
+    read_grant_bytes: TokenBucket,
 }
 
 impl Intake {
@@ -106,8 +146,9 @@ impl Intake {
                         pace: Pace::Deferred,
                     });
                 }
-                if is_inserted && !step.is_expiring(batch) {
-                    step.output.read_grants.push((peer, batch.encoding().len()));
+                match usage.earn_read_grant(step, batch, &admission) {
+                    0 => {}
+                    byte_count => step.output.read_grants.push((peer, byte_count)),
                 }
                 if !was_verified(&admission) {
                     continue;
@@ -158,7 +199,8 @@ impl Intake {
             (usage.granted_bytes, usage.grant_progress_at) = (0, now);
         }
         let inbound_bytes = self.inbound_bytes.set_limit(limits.total_grants(), now);
-        let (mut requests, mut granted_bytes) = (Vec::new(), 0);
+        self.read_grant_bytes.set_limit(limits.own_grants(), now);
+        let mut requests = Vec::new();
         for &Offer { key, size } in offers {
             let may_grant = step.is_leader
                 && (usage.granted_bytes + size.size_bytes) as u64 <= limits.own_grants().burst;
@@ -169,7 +211,14 @@ impl Intake {
                     if may_grant && inbound_bytes.try_consume_tokens(size.size_bytes, now) =>
                 {
                     usage.granted_bytes += size.size_bytes;
-                    granted_bytes += size.size_bytes;
+                    // The request then already advertises the window for the batch.
+                    if size.size_bytes > MESSAGE_SPLIT_BYTES
+                        && self
+                            .read_grant_bytes
+                            .try_consume_tokens(size.size_bytes, now)
+                    {
+                        step.output.read_grants.push((peer, size.size_bytes));
+                    }
                     Pace::Granted
                 }
                 Need::Now => Pace::Limited,
@@ -177,7 +226,10 @@ impl Intake {
             requests.push(BatchRequest { key, pace });
         }
         if !requests.is_empty() {
-            step.output.read_grants.push((peer, granted_bytes));
+            let is_due = |request: &&BatchRequest| request.pace != Pace::Deferred;
+            usage.requests.extend(requests.iter().filter(is_due));
+            let excess_count = usage.requests.len().saturating_sub(MAX_REQUESTED_KEY_COUNT);
+            usage.requests.drain(..excess_count);
             step.send_message(peer, RelayMessage::Requests(requests));
         }
     }

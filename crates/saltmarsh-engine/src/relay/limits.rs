@@ -36,6 +36,11 @@ impl RelayLimits {
         self.base_timeout / 6
     }
 
+    /// How long witnesses offer a new leader only their oldest batch: 300 ms.
+    pub fn witness_offer_delay(self) -> Duration {
+        self.base_timeout / 2
+    }
+
     /// How long a verdict, a key rotation or an unanswered grant has an effect: 4.8 s.
     pub fn retention(self) -> Duration {
         self.base_timeout * 8

@@ -9,6 +9,8 @@ use saltmarsh_types::{
 
 /// Every batch of a message starts within this many bytes.
 pub(super) const MESSAGE_BYTES: usize = 128 << 10;
+/// Only a single batch makes a sent message longer, because the recipient grants only complete messages.
+pub(super) const MESSAGE_SPLIT_BYTES: usize = 16 << 10;
 pub(super) const MAX_OFFER_COUNT: usize = 256;
 /// The usual size of an encoded [`Offer`].
 pub(super) const OFFER_BYTES: usize = 24;
@@ -187,7 +189,10 @@ pub(super) fn split_batches(batches: Vec<Batch>) -> Vec<Vec<Batch>> {
     let (mut messages, mut offset) = (Vec::<Vec<_>>::new(), 0);
     for batch in batches {
         let size_bytes = batch.encoding().len();
-        match messages.last_mut().filter(|_| offset <= MESSAGE_BYTES) {
+        match messages
+            .last_mut()
+            .filter(|_| offset + size_bytes <= MESSAGE_SPLIT_BYTES)
+        {
             Some(message) => message.push(batch),
             None => {
                 messages.push(vec![batch]);

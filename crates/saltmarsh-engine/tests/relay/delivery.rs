@@ -81,6 +81,22 @@ fn lost_batch_is_sent_again_after_a_reconnect_and_to_each_new_leader() {
 }
 
 #[test]
+fn new_leader_gets_few_copies_of_a_backlog_from_its_witnesses() {
+    let mut network = Network::new(151);
+    let batches = Vec::from_iter((0..300).map(|index| network.submit_batch(2 + index % 100, 0, 1)));
+    network.run_for(1000);
+    network.sent.clear();
+    network.start_term(1);
+    network.run_for(1000);
+    assert_eq!(network.nodes[1].mempool.get_statistics().batch_count, 300);
+    let copy_count: usize = batches
+        .iter()
+        .map(|batch| network.count_copies(batch, 1))
+        .sum();
+    assert!(copy_count <= 300 + 150, "{copy_count}");
+}
+
+#[test]
 fn hidden_large_batch_reaches_the_leader_without_saturating_its_link() {
     let mut network = Network::new(151);
     let batch = network.sign_batch(0, 4000);

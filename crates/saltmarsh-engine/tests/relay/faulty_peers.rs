@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltmarsh_engine::{BatchRequest, Now, Offer, Pace, RelayMessage};
 use saltmarsh_types::testing::build_key_rotation;
-use saltmarsh_types::{Batch, BatchKey, Decode, DecodeError, Encode};
+use saltmarsh_types::{Batch, BatchKey, Decode, DecodeError, Encode, ValidatorId};
 
 use crate::network::{Network, get_id};
 
@@ -133,10 +133,44 @@ fn only_the_first_copy_of_a_valid_batch_earns_a_read_grant() {
     for (sender, batch) in [(1, &forged), (3, &valid), (3, &valid), (4, &valid)] {
         network.deliver_message(sender, 2, &RelayMessage::Shared(vec![batch.clone()]));
     }
+    // The grant covers two duplicates too.
+    assert_eq!(
+        take_read_grants(&mut network, 2),
+        [(get_id(3), 3 * valid.encoding().len())]
+    );
+}
+
+#[test]
+fn duplicate_earns_one_read_grant_per_request() {
+    let mut network = Network::new(16);
+    let batch = network.sign_batch(0, 10);
+    network.deliver_message(1, 0, &RelayMessage::Offers(vec![Offer::from_batch(&batch)]));
+    assert_eq!(take_read_grants(&mut network, 0), []);
+    for sender in [3, 1, 1, 4] {
+        network.deliver_message(sender, 0, &RelayMessage::Forwarded(vec![batch.clone()]));
+    }
+    assert_eq!(
+        take_read_grants(&mut network, 0)[1..],
+        [(get_id(1), batch.encoding().len())]
+    );
+}
+
+#[test]
+fn false_offers_of_all_peers_share_one_small_read_grant() {
+    let mut network = Network::new(151);
+    let mut offer = Offer::from_batch(&network.sign_batch(0, 10));
+    offer.size.size_bytes = 50_000;
+    for sender in 1..=5 {
+        network.deliver_message(sender, 0, &RelayMessage::Offers(vec![offer; 7]));
+    }
+    let grants = take_read_grants(&mut network, 0);
+    assert_eq!(grants.iter().map(|grant| grant.1).sum::<usize>(), 400_000);
+}
+
+fn take_read_grants(network: &mut Network, node: usize) -> Vec<(ValidatorId, usize)> {
     let now = Now {
         monotonic: Duration::from_millis(network.now_ms),
         unix_ms: network.now_ms,
     };
-    let output = network.nodes[2].relay.step(now);
-    assert_eq!(output.read_grants, [(get_id(3), valid.encoding().len())]);
+    network.nodes[node].relay.step(now).read_grants
 }

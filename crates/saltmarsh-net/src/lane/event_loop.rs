@@ -21,6 +21,8 @@ use crate::socket::get_minimum_round_trip;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const BATCH_TICK_INTERVAL: Duration = Duration::from_secs(1);
 const THROTTLE_DURATION: Duration = Duration::from_millis(20);
+/// Exceeds a round trip and a vote. A longer lifetime would let faulty peers save grants for a burst.
+const MIN_GRANT_LIFETIME: Duration = Duration::from_millis(500);
 /// The most silence that one tick adds. Time during which this process was paused, starved of CPU
 /// or not polling is therefore not held against peers.
 const MAX_SILENCE_PER_TICK: Duration = Duration::from_millis(300);
@@ -132,22 +134,12 @@ impl Lane {
     }
 
     /// Reads once from each readable socket that is within its rate limits. A socket that remains
-    /// readable moves behind the throttled ones, so that they take turns on the shared rate.
+    /// readable moves behind the throttled ones, so that they take turns on `byte_rate`.
     fn read_sockets(&mut self, now: Instant) {
         let counters = &self.transport.shared.get_lane(self.kind).counters;
         let (mut failures, mut controls, mut read_peers) = (Vec::new(), Vec::new(), Vec::new());
         let is_throttle_over = now >= self.throttled_until;
-        if is_throttle_over {
-            let waiting_peers = self.readable_peers.iter().copied().filter(|peer| {
-                let connection = &self.connections[peer];
-                connection.is_throttled && connection.may_read(now)
-            });
-            let waiting_peers = Vec::from_iter(waiting_peers);
-            if self.kind == LaneKind::Consensus {
-                self.read_budget.grant_backlog(&waiting_peers, now);
-            }
-            self.read_budget.start_turn(waiting_peers.into_iter(), now);
-        }
+        let mut waiting_peers = Vec::new();
         self.readable_peers.retain(|&peer| {
             let Some(connection) = self.connections.get_mut(&peer) else {
                 return false;
@@ -162,6 +154,7 @@ impl Lane {
             connection.is_throttled = max_bytes == 0;
             if connection.is_throttled {
                 if is_turn_missed {
+                    waiting_peers.extend(connection.may_read(now).then_some(peer));
                     tracing::trace!(%peer, lane = ?self.kind, "throttling a peer");
                     connection
                         .receive_buffer
@@ -189,6 +182,13 @@ impl Lane {
             false
         });
         self.readable_peers.append(&mut read_peers);
+        if self.kind == LaneKind::Consensus {
+            self.read_budget.grant_backlog(&waiting_peers);
+        }
+        if self.kind != LaneKind::Sync && now >= self.grants_expired_at + MIN_GRANT_LIFETIME {
+            self.grants_expired_at = now;
+            self.read_budget.expire_grants();
+        }
         for (peer, control) in controls {
             self.handle_control(peer, control, now);
         }

@@ -84,6 +84,7 @@ pub struct Lane {
     pending_events: Vec<Event>,
     receiver: Receiver,
     read_budget: ReadBudget,
+    grants_expired_at: Instant,
     /// Throttled connections are not read before this time, so that they are read in few batches.
     throttled_until: Instant,
     pacer: Option<Pacer>,
@@ -119,7 +120,8 @@ impl Lane {
                 buffer: vec![0; READ_BUFFER_BYTES].into(),
                 arena: (kind == LaneKind::Consensus).then(MessageArena::default),
             },
-            read_budget: ReadBudget::new(&limits, now),
+            read_budget: ReadBudget::new(limits.byte_rate),
+            grants_expired_at: now,
             throttled_until: now,
             pacer: limits.send_bytes_per_second.map(Pacer::new),
             is_corked: false,
@@ -169,14 +171,15 @@ impl Lane {
     }
 
     /// Lets the lane read `byte_count` more bytes of `peer`, which the owner expects or has found useful.
-    /// Unused grants add up to at most the burst of the peer's share plus the largest of them.
+    /// Except on the sync lane, the grant expires after 0.5 to 1 s.
     pub fn grant_bytes(&mut self, peer: PeerId, byte_count: usize) {
         self.refresh_key_statuses();
+        self.read_budget.grant_bytes(peer, byte_count);
         let now = Instant::now();
-        self.read_budget.grant_bytes(peer, byte_count, now);
         if let Some(connection) = self.connections.get_mut(&peer)
             // A peer that uses up every grant at once keeps its small buffer.
-            && (!std::mem::take(&mut connection.is_throttled) || self.read_budget.get_granted_bytes(peer) > 0)
+            && (!std::mem::take(&mut connection.is_throttled)
+                || self.read_budget.get_debt_bytes(peer, now) < byte_count)
         {
             connection
                 .receive_buffer
@@ -184,9 +187,8 @@ impl Lane {
         }
     }
 
-    /// Withdraws what `peer` was granted beyond the burst of its share.
-    pub fn revoke_grant(&mut self, peer: PeerId) {
-        self.read_budget.revoke_grant(peer);
+    pub fn revoke_grants(&mut self, peer: PeerId) {
+        self.read_budget.revoke_grants(peer);
     }
 
     /// Returns the peers whose connection has a retired key. The owner of the sync lane must restrict

@@ -77,7 +77,6 @@ fn rate_limits_stop_reading_from_one_peer_without_disconnecting_it() {
                 per_second: 2000,
                 burst: 10_000,
             };
-            config.consensus.shared_byte_rate = config.consensus.byte_rate;
         },
     ];
     for change in changes {
@@ -102,9 +101,7 @@ fn throttled_messages_are_delivered_later() {
         burst: 1000,
     };
     let mut network = Network::new(2)
-        .configure(|config| {
-            (config.batch.byte_rate, config.batch.shared_byte_rate) = (limit, limit)
-        })
+        .configure(|config| config.batch.byte_rate = limit)
         .start_mesh();
     network.assert_delivery(0, 1, BATCH, &vec![3; 1_000_000]);
 }
@@ -124,15 +121,11 @@ fn one_poll_reads_a_bounded_amount_from_each_peer() {
 }
 
 #[test]
-fn peers_over_their_own_rate_take_turns_on_the_shared_rate() {
+fn peers_take_turns_on_the_byte_rate() {
     const SHARED_BYTES_PER_SECOND: u64 = 2_000_000;
     let mut network = Network::new(5)
         .configure(|config| {
             config.batch.byte_rate = RateLimit {
-                per_second: 1000,
-                burst: 1000,
-            };
-            config.batch.shared_byte_rate = RateLimit {
                 per_second: SHARED_BYTES_PER_SECOND,
                 burst: 1,
             };
@@ -148,7 +141,7 @@ fn peers_over_their_own_rate_take_turns_on_the_shared_rate() {
             );
         }
     }
-    network.assert_delivery(4, 0, BATCH, b"within its own rate");
+    network.assert_delivery(4, 0, BATCH, b"without debt");
     network.wait_until(|network| network.get_messages(0, BATCH, 1).len() >= 100);
     let counts = [1, 2, 3].map(|sender| network.get_messages(0, BATCH, sender).len());
     assert!(
@@ -207,18 +200,18 @@ fn incomplete_messages_of_all_peers_are_bounded_together() {
     assert!((1..4).all(|sender| !network.has_disconnected(0, CONSENSUS, sender)));
 }
 
-/// Node 0 reads almost nothing on the batch lane, beyond its grants and a burst of 100 KB per peer.
-fn start_throttling_mesh() -> Network {
+/// Node 0 reads almost nothing on the batch lane, beyond its grants and `burst_bytes`. One peer gets half
+/// of that, and two get at least two thirds.
+fn start_throttling_mesh(burst_bytes: u64) -> Network {
     let mut network = Network::new(3);
-    network.configs[0].batch.byte_rate = RateLimit::new(3, 300_000);
-    network.configs[0].batch.shared_byte_rate = RateLimit::new(1, 1);
+    network.configs[0].batch.byte_rate = RateLimit::new(3, burst_bytes);
     network.start_mesh()
 }
 
 #[test]
 fn grant_lets_only_its_peer_exceed_the_rates_and_resumes_a_throttled_connection() {
     const MESSAGE_BYTES: usize = 4_000_000;
-    let mut network = start_throttling_mesh();
+    let mut network = start_throttling_mesh(300_000);
     for sender in [1, 2] {
         assert!(
             network
@@ -238,14 +231,14 @@ fn grant_lets_only_its_peer_exceed_the_rates_and_resumes_a_throttled_connection(
 
 #[test]
 fn new_connection_does_not_renew_the_burst() {
-    let mut network = start_throttling_mesh();
+    let mut network = start_throttling_mesh(200_000);
     network.assert_delivery(1, 0, BATCH, &[1; 60_000]);
     drop(network.take_node(1));
     network.wait_until(|network| network.has_disconnected(0, BATCH, 1));
     network.start_node(1);
     network.wait_for_mesh();
     assert!(network.get_lane(1, BATCH).send(PeerId(0), &[2; 60_000]));
-    network.assert_delivery(2, 0, BATCH, &[3; 60_000]);
+    network.assert_delivery(2, 0, BATCH, &[3; 40_000]);
     network.poll_for(Duration::from_millis(200));
     assert!(
         network

@@ -38,7 +38,8 @@ impl Adversary {
             _ => false,
         };
         is_withheld
-            && (self.take_action(Behavior::WithholdVotes) || self.take_action(Behavior::ByteFlood))
+            && (self.take_action(Behavior::WithholdVotes)
+                || self.take_action(self.get_flood_behavior()))
     }
 
     /// Removes the own shard from `body`, and returns whether to drop all of it.
