@@ -19,8 +19,9 @@ was shared, at a load average of 20 to 100 unless stated. Each figure is one run
 | 61 | after | 857; **20,803** | 811; **4,447** | 0; 20 | 122; 4,658 |
 
 In the bad run the first leader was faulty. Its failure left a backlog, and each successor received that and a new burst together.
+"After" is the first design, which [one bucket per lane](#second-design-one-bucket-per-lane) replaced.
 
-## Attempts
+## First design: equal shares
 
 Each row adds to the previous one. 31 validators unless stated.
 
@@ -46,7 +47,7 @@ Rejected by calculation:
 - **Letting every peer send as much as the (f + 1)-th highest.** One honest repair response would then earn all faulty peers its size.
 - **A grant of a transition's size for each finalization request.** During a stall, false claims would earn 12 MB/s and sustain it.
 
-## Honest traffic
+### Honest traffic
 
 | Workload, emulated WAN | p99 before | p99 after |
 |---|---|---|
@@ -78,13 +79,71 @@ real catch-up, paid by their credit. The flood got 2.2 MB, all from the shared r
 
 A shorter request quota needed [a change of the sender](repair-requests.md#the-onset-of-request_flood).
 
+## Second design: one bucket per lane
+
+Runs have 61 validators, a faulty first leader and 20 s of load, with the flood from 5 s. "Before" is 3c94ede.
+
+`ss` sampled every socket during a collapse. In its first 0.7 s under the flood, a new leader received from faulty peers 3.6 MB on the
+consensus lane, 4.0 MB on the batch lane and 0.8 MB on the sync lane. Honest peers sent it 3.8 MB of batches for a backlog of about 1 MB.
+The link's FIFO queue thus scheduled the saved shares and grants of all faulty peers. One bucket moves that queue to their sockets.
+
+| Attempt | p99 | Finding |
+|---|---|---|
+| One bucket, expiring grants, refunds for new and requested batches, delayed offers of witnesses | 25,670; 1,956; 2,055; 1,829; 17,520 | Honest peers waited on the batch lane. They sent 2 to 4 unrequested copies per late batch, mostly from one region, which suggests clients' resubmissions. |
+| No refunds; a new batch earns a grant for two duplicates | 21,147; 26,138; 26,265 | At a load average of 110 to 260, and the last two without a drop: a lack of CPU time collapses this workload too. |
+| A read takes 1/32 of the spare tokens; witnesses offer their oldest batch at once † | 2,067; 2,273; 4,223 | The first flooders had emptied the bucket, and a censor's successor escaped a verdict at its first block. |
+| A consensus burst of 1 MiB instead of 512 KiB † | 1,123; 1,789; 3,744 | Chosen. With `single_transfers`, three distant validators had throttled honest peers. |
+
+† From here on, runs with 31 or more validators had a higher scheduling priority than the machine's other work. All but the first two runs kept their data on `tmpfs`.
+The changes were not measured separately.
+
+With that priority the first design did not collapse in the short run, so terms of 3 s and 35 s of load give the flood more new leaders:
+
+| Case | Design | p99 | Failed honest terms | Drops |
+|---|---|---|---|---|
+| `withhold_votes` | second | 1,243; 1,052 | 0; 0 | 0; 0 |
+| `byte_flood` | first | 1,863; 1,219; 1,841 | 0; 0; 0 | 148; 25; 95 |
+| | second | 1,123; 1,789; 3,744 | 0; 0; 1 | 149; 29; 109 |
+| | second, with e7d2c6c | **10,333**; 956; 4,102 | 9; 0; 1 | 2,961; 0; 556 |
+| `byte_flood`, short terms | first | 3,859; 14,960; 13,930 | 4; 12; 4 | 3,650; 12,888; 4,550 |
+| | second | 2,985; 5,023; 3,296 | 2; 1; 1 | 662; 516; 1,380 |
+| `pulsed_flood` | second | 6,524 with the smaller burst; 3,232 | 2; 1 | 708; 1,028 |
+
+The runs with 3,744 and 4,102, and the first of `pulsed_flood`, began with two faulty leaders in a row.
+
+| Honest workload, emulated WAN | p99 before | p99 after |
+|---|---|---|
+| `reference`, 31 validators, 60,000 transfers/s | 695 | 644 |
+| The same with terms of 6 s ‡ | 10,616 | 14,516 |
+| `single_transfers`, 31 validators, 3,000 transfers/s, terms of 6 s | 862; 1,779 | 1,035 ‡; 961 |
+| Batches of 4,000 transfers, 16 validators, five runs | 732 to 1,342 | 793 to 1,184 |
+| 4 validators, 50,000 transfers/s in batches of 900 | 624 | 771 |
+| `single_transfers`, 4 validators, 3,000 transfers/s, five runs, some short of CPU time | 950 to 18,343 | 886 to 19,562 |
+| `outage`, 31 validators, with the leader ‡ | | 951 |
+| `rejoin`, 16 validators, 1,500 blocks: time until voting | 11.4 s | 11.9 s |
+
+‡ With the smaller burst. So was one run with 151 validators, which overloaded the machine (p99 14.6 s). No consensus lane throttled a peer in it.
+Two validators' batch lanes did, one for about a second.
+
+Rejected by calculation:
+
+- **Requesting a batch from one holder at a time.** A faulty peer that offers it first adds a round trip and an offer interval. For a batch that
+  only distant voters hold, that exceeds the latency budget and ends an honest term.
+- **Smaller equal shares.** A peer's burst must hold one unrequested batch of 40 KB, so 50 peers keep 2 MB on the batch lane.
+- **No grant for a requested duplicate.** A colluding participant could then put every honest voter in debt.
+
 ## Open defects
 
-- `byte_flood` misses B2 whenever a leader fails during it. A new leader receives up to 5 MB of bursts, the receive buffers and
-  4.9 MB/s, beside the backlog. Two thirds of that rate are the relay's equal shares of 10 MB/s, so the relay's contract has to shrink first.
-- With 151 validators the minimum buffers of faulty peers total 7.4 MB, against 2.9 MB with 61. That size ran only on real machines, whose
-  links have no fixed limit: with a faulty first leader, 762726b had a p99 of 1,497 over 60 s and a gap of 1,805.
-- False offers earn grants at the leader, within the relay's 5 MB/s. A faulty peer that is asked for bulk data can send 16 MiB per request.
-  No benchmark behavior does either, or pulses its flood.
+- **`byte_flood` misses B2, and failed honest terms can still follow each other.** Two causes lie outside the read budget, and occurred with few or no drops:
+  - A new leader fills its payload window with the backlog. While votes are withheld, those blocks take about 600 ms to become final, and most
+    validators report censorship at its third block.
+  - The first honest block after the onset takes 740 to 950 ms, also with `withhold_votes`. Voters hold too few shards, and widen their
+    subscriptions (C9) only about 350 ms after the proposal.
+- With 151 validators no flood was measured. The rate and burst are the same, but the faulty peers' receive buffers total 7.4 MB instead of 2.9 MB.
+  Their windows were about 60% of that, which fills a link for 0.4 s.
+- A faulty peer that is asked for bulk data can send 16 MiB per request. Lagging new leaders received about 2 MB/s on the sync lane.
+- Faulty peers that offer real batches get grants for their duplicates, within the relay's 5 MB/s and equal shares. No benchmark behavior does that.
+- `saltmarsh-sim scenario oversized-block --validators 13 --transfers-per-s 500 --duration-s 120 --faulty-leader --seed 0` has a p99 of 2,378
+  without the relay's changes and 2,971 with them. Three other seeds agree within 1 ms.
 - Small buffers were measured on loopback and the emulator only. A network card that charges more memory per packet yields smaller windows.
-- The shares are constants, and do not follow `max_payload_bytes_per_s`.
+- The batch lane's rate follows a change of `max_payload_bytes_per_s` only after a restart. The other limits are constants.
