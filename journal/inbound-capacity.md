@@ -84,7 +84,7 @@ A shorter request quota needed [a change of the sender](repair-requests.md#the-o
 Runs have 61 validators, a faulty first leader and 20 s of load, with the flood from 5 s. "Before" is 3c94ede.
 
 `ss` sampled every socket during a collapse. In its first 0.7 s under the flood, a new leader received from faulty peers 3.6 MB on the
-consensus lane, 4.0 MB on the batch lane and 0.8 MB on the sync lane. Honest peers sent it 3.8 MB of batches for a backlog of about 1 MB.
+consensus lane, 4.0 MB on the batch lane and 0.8 MB on the sync lane. Within 2 s, honest peers sent it 3.8 MB of batches for a backlog of about 1 MB.
 The link's FIFO queue thus scheduled the saved shares and grants of all faulty peers. One bucket moves that queue to their sockets.
 
 | Attempt | p99 | Finding |
@@ -95,7 +95,7 @@ The link's FIFO queue thus scheduled the saved shares and grants of all faulty p
 | A consensus burst of 1 MiB instead of 512 KiB † | 1,123; 1,789; 3,744 | Chosen. With `single_transfers`, three distant validators had throttled honest peers. |
 
 † From here on, runs with 31 or more validators had a higher scheduling priority than the machine's other work. All but the first two runs kept their data on `tmpfs`.
-The changes were not measured separately.
+Only the delay of witnesses' offers was measured by itself: in its test, a new leader gets at most 450 copies of 300 batches, instead of 1,289.
 
 With that priority the first design did not collapse in the short run, so terms of 3 s and 35 s of load give the flood more new leaders:
 
@@ -107,9 +107,12 @@ With that priority the first design did not collapse in the short run, so terms 
 | | second, with e7d2c6c | **10,333**; 956; 4,102 | 9; 0; 1 | 2,961; 0; 556 |
 | `byte_flood`, short terms | first | 3,859; 14,960; 13,930 | 4; 12; 4 | 3,650; 12,888; 4,550 |
 | | second | 2,985; 5,023; 3,296 | 2; 1; 1 | 662; 516; 1,380 |
+| | second, with e7d2c6c | **13,549; 7,270** | 10; 4 | 5,728; 1,703 |
+| | 46c71ca with e7d2c6c reverted | 3,850; 2,802 | 3; 2 | 1,719; 627 |
+| | with e7d2c6c and a `max_service_lag` of T, which also lowers its service rate | 1,875; 8,772; 3,892; 3,778 | 1; 6; 0; 0 | 348; 5,492; 676; 766 |
 | `pulsed_flood` | second | 6,524 with the smaller burst; 3,232 | 2; 1 | 708; 1,028 |
 
-The runs with 3,744 and 4,102, and the first of `pulsed_flood`, began with two faulty leaders in a row.
+The runs with 3,744 and 4,102, and the first of `pulsed_flood`, began with two faulty leaders in a row. That with 8,772 had four.
 
 | Honest workload, emulated WAN | p99 before | p99 after |
 |---|---|---|
@@ -136,7 +139,7 @@ Rejected by calculation:
 
 - **`byte_flood` misses B2, and failed honest terms can still follow each other.** Two causes lie outside the read budget, and occurred with few or no drops:
   - A new leader fills its payload window with the backlog. While votes are withheld, those blocks take about 600 ms to become final, and most
-    validators report censorship at its third block.
+    validators report censorship at its third block. Service rule 2 expects a window every T / 2, and e7d2c6c raised its rate.
   - The first honest block after the onset takes 740 to 950 ms, also with `withhold_votes`. Voters hold too few shards, and widen their
     subscriptions (C9) only about 350 ms after the proposal.
 - With 151 validators no flood was measured. The rate and burst are the same, but the faulty peers' receive buffers total 7.4 MB instead of 2.9 MB.
