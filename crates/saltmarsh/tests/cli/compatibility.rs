@@ -1,5 +1,7 @@
 //! Files of earlier releases, which every later release must open. `../compatibility/README.md` lists them.
 
+mod version_3;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,6 +12,7 @@ use tempfile::TempDir;
 
 use crate::support::{TIMEOUT, run_command};
 
+/// The releases whose archives have the same contents.
 const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 /// The number of transfers in the block store of `single/`, for each of [`RELEASES`].
 const STORED_TRANSFER_COUNTS: [u64; 2] = [7, 12];
@@ -30,10 +33,15 @@ struct Fixture {
 impl Fixture {
     fn extract(release: &str, network_name: &str) -> Self {
         let root = TempDir::new().unwrap();
+        let extension = if RELEASES.contains(&release) {
+            "gz"
+        } else {
+            "xz"
+        };
         let archive = Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join(format!("tests/compatibility/{release}.tar.gz"));
+            .join(format!("tests/compatibility/{release}.tar.{extension}"));
         let mut command = Command::new("tar");
-        command.arg("-xzf").arg(archive).current_dir(&root);
+        command.arg("-xf").arg(archive).current_dir(&root);
         assert!(command.status().unwrap().success());
         let directory = root.path().join(network_name);
         Self {
@@ -63,6 +71,7 @@ impl Fixture {
         for path in ["client.toml", "authority.toml"] {
             let url = endpoints.get_api_url();
             fixture.edit_file(path, |text| {
+                let text = text.split("[[endpoint]]").next().unwrap();
                 format!("{text}[[endpoint]]\nvalidator = 0\nurl = {url:?}\ntoken_file = {TOKEN_FILE:?}\n")
             });
         }

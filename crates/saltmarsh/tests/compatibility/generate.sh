@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Writes the compatibility fixture of one release. README.md describes its contents.
+# Writes the compatibility fixture of the current release. README.md describes its contents.
 #
-# Usage: generate.sh SALTMARSH_PROGRAM OUTPUT.tar.gz
-# Needs faketime and Python 3.
+# Usage: generate.sh SALTMARSH_PROGRAM OUTPUT.tar.xz
+# Needs faketime, Python 3, xz, and the example outbox_payment of saltmarsh-client beside the program.
 set -euo pipefail
 shopt -s inherit_errexit
 
@@ -73,18 +73,14 @@ send_transfer() {
         --reference "$(format_reference "$2")" --json > "$1.json"
 }
 
-# Leaves two payments without a result in the payment record. Only the one of 8 minor units executes.
-interrupt_transfers() {
-    local amount arguments timestamp
-    stop_validators TERM
-    for amount in 7 8; do
-        timestamp=$(printf '%012x' "$(date +%s%3N)")
-        arguments=(transfer --from 3 --to 703 --amount "$amount" --reference "$(format_reference "$amount")"
-            --batch-id "${timestamp:0:8}-${timestamp:8}-7000-8000-00000000000$amount")
-        saltmarsh "${arguments[@]}" --timeout-s 1 && exit 1
+# Usage: execute_proposal NAME ACTION ARGUMENT...
+execute_proposal() {
+    local key
+    saltmarsh authority propose "${@:2}" --output "$1.json"
+    for key in "${authority_keys[@]}"; do
+        saltmarsh authority approve "$1.json" --authority-key "$key.key" --output "$1.$key.json"
     done
-    start_validators
-    SALTMARSH_STATE_DIRECTORY=$work_directory/other-state saltmarsh "${arguments[@]}" --json > interrupted.json
+    saltmarsh authority submit "$1.json" "$1".*.json
 }
 
 # Usage: wait_for_blocks BLOCK_COUNT
@@ -94,13 +90,12 @@ wait_for_blocks() {
     saltmarsh balance 0 --min-height $((height + $1)) --timeout-s 600
 }
 
-rotate_keys() {
-    wait_for_blocks 40
+# Usage: set_parameter NAME=VALUE
+set_parameter() {
     saltmarsh export validators
-    saltmarsh validator request update --new-keys --config validators/0/node.toml
-    saltmarsh validator sign request.json --administration-key administration/0.key
-    saltmarsh governance submit update.json
-    wait_for_blocks 2
+    saltmarsh governance propose --parameter "$1"
+    saltmarsh governance approve proposal.json --administration-key administration/0.key --output approval.json
+    saltmarsh governance submit proposal.json approval.json
 }
 
 # Continues with new keys and a new WAL. The old WAL's released records would double the archive's size.
@@ -112,6 +107,7 @@ replace_machine() {
     # The only validator lacks the next epoch's keys, so it may not confirm the change.
     saltmarsh governance submit update.json --allow-stall --timeout-s 3 || true
     stop_validators TERM
+    mv validators/0/keys/operator.token replacement/keys
     rm -r validators/0/keys validators/0/data/wal
     mv replacement/keys validators/0
     mv replacement/data/wal validators/0/data
@@ -139,51 +135,54 @@ export_proofs() {
 }
 
 create_network single 1
-send_transfer sealed 1
+send_transfer archived 1
 send_transfer rejected 999999999999 || (($? == 3))
-saltmarsh key generate --output bank.key
-saltmarsh participant register --name 'Example Bank' --public-key bank.key.pub --config authority.toml
-saltmarsh open-accounts --owner 4 --count 10 --config authority.toml
-saltmarsh issue --account 1000 --amount 5000 --config authority.toml
-saltmarsh redeem --account 1000 --amount 2000 --config authority.toml
 printf 'payer,payee,amount_EUR,note\n1,701,12.50,Invoice 17\n2,701,1000,Rent\n' > payments.csv
 saltmarsh transfer --file payments.csv
-printf 'payer,payee,amount_EUR,reference\n1,702,0.50,%s\n2,702,0.60,%s\n' \
-    "$(format_reference 50)" "$(format_reference 60)" > references.csv
-saltmarsh transfer --file references.csv
 printf 'Payer,Payee,Amount EUR,EndToEndId\n1,704,0.70,E2E-0001\n2,704,0.80,E2E-0002\n' > text-references.csv
 saltmarsh transfer --file text-references.csv
-interrupt_transfers
-rotate_keys
-wait_for_blocks 960
-wait_until compgen -G 'validators/0/data/account-index/*'
+saltmarsh participant require-guards
+
+(umask 077 && echo 'public test passphrase' > passphrase)
+export SALTMARSH_PASSPHRASE_FILE=passphrase
+saltmarsh key encrypt participants/1.key --output encrypted.key
+saltmarsh key generate --output offline.key
+saltmarsh key generate --scheme falcon-1024 --output first.key
+saltmarsh key generate --scheme ml-dsa-44 --output second.key
+authority_keys=(authority)
+execute_proposal set-keys set-keys --threshold 2 --public-keys first.key.pub second.key.pub
+authority_keys=(first second)
+execute_proposal issue issue --account 999 --amount 5000
+saltmarsh participant set-offline-key --public-key offline.key.pub --config participants/2.toml
+saltmarsh participant suspend --offline-key offline.key --config participants/2.toml
+
+mkdir validators/0/archive
+sed -i 's|^\[storage\]|[archive]\nlocation = "archive"\n\n&\nmax_payload_bytes = 0|' validators/0/node.toml
+# An idle leader proposes every 400 ms, but a new one at once.
+set_parameter term_duration_ms=1
+# The first window's headers are pruned only with a payload of the second.
+for _ in 1 2; do
+    saltmarsh transfer --from 250 --to 251 --amount 1 --config participants/1.toml
+    # A restart seals the open segment.
+    stop_validators TERM
+    start_validators
+    wait_for_blocks 1050
+done
+set_parameter term_duration_ms=60000
 replace_machine
+wait_until test ! -e validators/0/data/finalizations/0000000001.checkpoint
+saltmarsh audit validators/0/archive --genesis genesis.json --state-directory audit-state
 send_transfer open 20
-export_proofs sealed
+export_proofs archived
 # The next flush is 5 s later, so only the WAL holds the last transfer.
 wait_for_flush
 send_transfer unflushed 300
 stop_validators KILL
 
-create_network quorum 4
-send_transfer falcon 1
-rotate_keys
-saltmarsh export validators
-for index in 0 1 2 3; do
-    saltmarsh validator request replace --scheme ml-dsa-44 --config validators/$index/node.toml
-    saltmarsh validator sign request.json --administration-key administration/$index.key \
-        --output replacement-$index.json
-done
-saltmarsh governance propose --scheme ml-dsa-44 --replace replacement-*.json
-for index in 0 1 2; do
-    saltmarsh governance approve proposal.json --administration-key administration/$index.key
-done
-saltmarsh governance submit proposal.json approval-*.json
-send_transfer ml-dsa 20
-export_proofs falcon
-stop_validators TERM
-mv validators/0/data history
-rm -r validators history/wal administration participants ./*.toml authority.key
+# Leaves a payment in the outbox's queue.
+ln -s . devnet
+timeout --foreground --signal KILL 3 "${program%/*}/examples/outbox_payment" || (($? == 137))
+rm devnet
 
 tar --create --directory "$work_directory" --sort=name --owner=0 --group=0 --numeric-owner \
-    --exclude node.log single quorum | gzip --best --no-name > "$output_file"
+    --exclude node.log single | xz > "$output_file"
