@@ -1,4 +1,4 @@
-# Fault campaigns on the release
+# Fault campaigns
 
 ## Simulator
 
@@ -52,3 +52,40 @@ The soak of `efebe6e` had seven validators in three regions at 5,000 transfers p
 restart. The p99 of each 300 s was 740 to 747 ms while it was down, and 647 to 656 ms otherwise. The
 others kept 42 to 45 open files and a 12 MiB WAL. Their RSS was 100 to 104 MiB from minute 15, and at most
 110 MiB after the rejoin. The returning validator had 162 MiB after its backfill.
+
+## Release 0.3.0
+
+The simulator ran 284,000 new seeds from 918000000: 140,000 at `3c94ede`, 64,000 at `ba0ab4c` and 80,000 at `28e8da0`.
+None violated safety. Three violated P5:
+
+| Seed, commit | Cause | Remedy |
+|---|---|---|
+| 918052871, `3c94ede` | An abandoned chain's checkpoint above the tip blocked the queue of snapshots. A new member that the quorum needed could get neither a snapshot nor the pruned blocks. | `ba0ab4c` orders the queue by height. |
+| 918180743, `ba0ab4c`; 918273257, `28e8da0` | A needed voter's clock was slow. A term with a complete but unfinalized view reset `short_term_count`, which disabled L5's use of the parent's timestamp. | Use it in every even term after six failed ones. The seeds then resume in 9.4 and 6.7 s. |
+
+`tools/check_combined_faults.sh` ran over loopback on a machine with a load average of 40 to 140, so its latencies mean nothing.
+No check failed. The last column counts the transfers of the latency table. The first row precedes the fix of `authority submit`.
+
+| Commit | Seed | Validators | Interval, ms | Rounds | Acknowledged |
+|---|---|---|---|---|---|
+| `3c94ede` | 9101, twice | 7 | 50 | 1 | 349,160; 343,367 |
+| `ba0ab4c` | 9102; 9103 | 13 | 50; 400 | 2 | 202,405; 219,050 |
+| `ba0ab4c` | 9104; 9105 | 19; 16 | 50; 400 | 3; 2 | 257,163; 455,445 |
+| `28e8da0` | 9106; 9107 | 10; 19 | 50; 400 | 6; 2 | 471,390; 160,236 |
+| `28e8da0` | 9110; 9111 | 31 | 50; 400 | 1 | 461,836; 407,912 |
+| `ef88f0a`, without LTO | 9112; 9113 | 13 | 50; 400 | 2 | 143,226; 154,516 |
+
+A first run of 9107 timed out, because an unrelated process took the ports of a validator that was down. The scripts now use
+their own loopback addresses. `tools/check_upgrade.sh` passed all eight scenarios from both 0.1.0 and 0.2.0, at `3c94ede` and at `28e8da0`.
+Nothing here had 151 validators, a WAN, packet loss or a real power loss.
+
+### Open defects
+
+- **One slow clock beside f faults stops most terms.** A Byzantine validator that withholds its votes still completes L5's quorum of
+  clocks. Leaders then keep their own time, and the slow validator does not vote. With a clock 8 s behind, four runs had gaps of 4 to 7 s
+  while a quorum was connected, and batches expired in some. Only 9102, 9105 and 9113 were traced. Not tried: after a failed term, use
+  the time that all live clocks accept.
+- **A validator whose clock is ahead by more than `batch_ttl_ms`** takes every submission for expired, and answers `unknown` only after
+  `wait_ms`. Its response head reports `clock_skew`.
+- **Honest leaders lose terms for `censorship`** at `max_payload_bytes_per_s` = 500,000: ten in the first run of 9107, and one in the second.
+  This was not traced.

@@ -40,6 +40,13 @@ Line coverage of all six corpora together, from `-C instrument-coverage`:
 | WAL frames, format and recovery | 323 of 324 |
 | The whole consensus crate | 1,878 of 2,135 |
 
+At `3c94ede`, each target ran again for 420 s, without a finding:
+
+| | `consensus` | `forward` | `sync` | `batch` | `proof` | `wal` |
+|---|---|---|---|---|---|---|
+| Executions | 76,483 | 1,048,750 | 3,862,685 | 858,260 | 2,092,812 | 339,428 |
+| Edges at the end | 9,413 | 7,683 | 6,259 | 5,394 | 6,348 | 2,134 |
+
 ## Findings
 
 - **A WAL manifest with file ID 2⁶⁴ − 1** overflowed the next ID: a panic with overflow checks, and a

@@ -43,3 +43,19 @@ The [peer cache](peer-cache.md) fixed it.
 - The binary form of `/v1/blocks/{height}` was unspecified, and was inferred from a response.
 - `catch-up.md` named `/readyz`, which does not exist.
 - `api.md` listed `batch_not_yet_valid` as not retryable, although the same batch succeeds later.
+
+## Protocol version 3
+
+The model gained the authority's proposals, issuance, suspensions and guard policies, and the recorder binary feed pages and an overloading
+participant, again from the documents alone. They agreed with the validators in the first run ([all runs](fault-campaigns.md#release-030)).
+The documents omitted what an authority key signs, and said that a validator with a wrong clock still accepts batches.
+
+**`authority submit` trusted one validator.** The second of two concurrent submissions took 120 s, which led to reading that command.
+It asked one validator which batch had executed the proposal, and verified only that batch's content. Two suspensions of one
+participant have equal content, so a faulty validator could name the first, and the command reported the second as settled without sending it.
+It now needs f + 1 validators. A proof cannot replace them, because no receipt contains the proposal's digest.
+
+**The replaced fork check of `check_operations.sh` was weaker in two ways.** With a shorter chain, it accepted any evidence file without an exit
+code or a digest. That file then excused every later exit of its validator. Both cases now require code 76 and matching digests on all
+four validators. A fork by rolled-back WALs, which the script no longer causes, is tested by
+`intact_validator_stops_with_evidence_when_it_meets_a_forked_chain`.
