@@ -24,6 +24,18 @@ Letting the header choose between both codes was rejected without being built. W
 can finalize blocks that 50 honest validators cannot decode, and the next honest leader may be among them.
 A subscription changes neither what is journaled nor what can be decoded, only when.
 
+## Replacing sources instead of adding some
+
+A first shortage used to raise the subscription from 1.2k to 1.75k voters. It now keeps 1.2k, without the sources that failed. Simulator, 61 validators, 20 s, seeds 1 and 2:
+
+| Scenario | KB/s before | After | p99 before, ms | After |
+|---|---|---|---|---|
+| `crash` | 762; 753 | 753; 753 | 867; 797 | 866; 797 |
+| `withhold-votes` | 1,279; 1,289 | 1,073; 1,080 | 657; 730 | 646; 723 |
+| `withhold-shards` | 1,451; 1,391 | 1,352; 1,354 | 1,059; 975 | 823; 985 |
+
+`withhold-shards` still sends 1.8 times the bytes of `crash`. Its faulty validators all subscribe, and it has 3.5 blocks/s instead of 2.7.
+
 ## Costs
 
 - When subscribed peers withhold shards, one block per minute waits for 40 ms and a round trip.

@@ -27,7 +27,7 @@ impl Consensus {
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {
-            self.widen_subscriptions(item);
+            self.replace_shard_sources(item);
             let holders = self
                 .peers
                 .list_statuses()
@@ -40,18 +40,19 @@ impl Consensus {
         }
     }
 
-    /// Subscribes to more voters if the overdue `item` is a block that lacks shards (C9).
-    fn widen_subscriptions(&mut self, item: Item) {
+    /// Subscribes to other voters if the overdue `item` is a block that lacks shards (C9).
+    fn replace_shard_sources(&mut self, item: Item) {
         let required_count = self.payloads.coder().data_shard_count();
-        let view = match item {
-            Item::Block(view, _) | Item::Shards(view, _) => view,
+        let (view, digest) = match item {
+            Item::Block(view, digest) | Item::Shards(view, digest) => (view, digest),
             Item::Header(view, digest)
                 if self.inbox.list_shards(view, digest).count() < required_count =>
             {
-                view
+                (view, digest)
             }
             _ => return,
         };
+        let held_shards = self.payloads.verify_voter_shards(&mut self.inbox, digest);
         let voters = self.config.validators.list_indexes().filter(|&peer| {
             self.votes
                 .get_vote(peer, VoteKind::Notarize, view)
@@ -59,7 +60,7 @@ impl Consensus {
         });
         if self
             .subscriptions
-            .record_shortage(self.clock.now(), voters.collect())
+            .record_shortage(self.clock.now(), voters, &held_shards)
         {
             self.update_subscriptions();
         }

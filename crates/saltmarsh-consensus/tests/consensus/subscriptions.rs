@@ -56,22 +56,28 @@ fn assert_sources(fixture: &Fixture, ranks: std::ops::Range<usize>) {
 }
 
 #[test]
-fn shortage_widens_the_subscription_in_two_steps_of_a_minute_each() {
+fn shortage_replaces_the_withholding_sources_and_then_selects_all_for_a_minute_each() {
     let mut fixture = start_with_round_trips();
     assert_sources(&fixture, 0..13);
     let block = fixture.build_first_block(PAYLOAD);
     fixture.deliver_proposal(&block);
-    fixture.deliver_quorum(block.get_notarize_vote());
-    for (delay_ms, expected_count) in [(39, 13), (20, 21), (250, 30)] {
+    // Two sources do not vote, and three vote without their shards.
+    for rank in 2..22 {
+        let voter = fixture.peers[rank];
+        let mut message = fixture.build_vote_with_shard(voter, &block);
+        message.shard.take_if(|_| !(5..13).contains(&rank));
+        fixture.deliver_body(voter, Body::Vote(message));
+    }
+    for (delay_ms, expected_ranks) in [(39, 0..13), (20, 5..18), (250, 0..30)] {
         fixture.advance_time(Duration::from_millis(delay_ms));
-        assert_sources(&fixture, 0..expected_count);
+        assert_sources(&fixture, expected_ranks);
     }
     // The shards of resent votes decode the block, although the votes are duplicates.
     fixture.deliver_notarize_votes(&block);
     assert_eq!(fixture.application.validation_count, 1);
-    for (delay_s, expected_count) in [(59, 30), (2, 21), (61, 13)] {
+    for (delay_s, expected_ranks) in [(59, 0..30), (2, 5..18), (61, 0..13)] {
         fixture.advance_time(Duration::from_secs(delay_s));
-        assert_sources(&fixture, 0..expected_count);
+        assert_sources(&fixture, expected_ranks);
     }
 }
 
