@@ -243,7 +243,7 @@ fn late_notarization_causes_no_second_proposal_and_no_timer_reset() {
 }
 
 #[test]
-fn leader_uses_the_parent_timestamp_only_in_a_rotation_term_after_six_failed_ones() {
+fn leader_uses_the_parent_timestamp_only_in_an_even_term_after_six_failed_ones() {
     for (term, expected) in [(6, false), (7, false), (8, true), (9, false)] {
         let mut fixture = Fixture::start_leader(13, term);
         fixture.advance_time(FIRST_TIMEOUT);
