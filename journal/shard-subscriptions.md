@@ -24,17 +24,21 @@ Letting the header choose between both codes was rejected without being built. W
 can finalize blocks that 50 honest validators cannot decode, and the next honest leader may be among them.
 A subscription changes neither what is journaled nor what can be decoded, only when.
 
-## Replacing sources instead of adding some
+## One more source per missing shard
 
-A first shortage used to raise the subscription from 1.2k to 1.75k voters. It now keeps 1.2k, without the sources that failed. Simulator, 61 validators, 20 s, seeds 1 and 2:
+A first shortage used to raise the subscription from 1.2k to 1.75k voters. Simulator, 61 validators, 20 s, seeds 1 and 2; `crash` sends about 755 KB/s.
 
-| Scenario | KB/s before | After | p99 before, ms | After |
-|---|---|---|---|---|
-| `crash` | 762; 753 | 753; 753 | 867; 797 | 866; 797 |
-| `withhold-votes` | 1,279; 1,289 | 1,073; 1,080 | 657; 730 | 646; 723 |
-| `withhold-shards` | 1,451; 1,391 | 1,352; 1,354 | 1,059; 975 | 823; 985 |
+| After a shortage | `withhold-votes`, KB/s | p99, ms | `withhold-shards`, KB/s | p99, ms | 13 validators at 20 Mbit/s, seeds 0 to 3: maximum, ms |
+|---|---|---|---|---|---|
+| 1.75k voters | 1,279; 1,289 | 657; 730 | 1,451; 1,391 | 1,059; 975 | 1,174; 1,109; 1,132; 1,108 |
+| 1.2k, without the sources that failed | 1,073; 1,080 | 646; 723 | 1,352; 1,354 | 823; 985 | 1,408; 1,143; 1,241; 1,324; two honest terms failed |
+| **1.2k, and those sources too** | 1,074; 1,080 | 645; 727 | 1,505; 1,486 | 1,032; 850 | 1,081; 1,139; 1,215; 1,160 |
 
-`withhold-shards` still sends 1.8 times the bytes of `crash`. Its faulty validators all subscribe, and it has 3.5 blocks/s instead of 2.7.
+A source that withholds costs nothing, and one that was merely late still helps. `withhold-shards` sends twice the bytes of `crash`: its faulty
+validators all subscribe, and it has 3.5 blocks/s instead of 2.7.
+
+In five of five emulated runs of `byte_flood`, the first honest leader after a faulty one failed: its first block met the shortage, and took 740 to 950 ms. The peers that
+did not sign a nullification now count as missing at once.
 
 ## Costs
 

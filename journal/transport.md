@@ -121,6 +121,15 @@ Real machines, one run of 15 to 32 s each, with a steal time of 11 to 27% and di
 | 151 validators, 50 ms | | 270 / 436 | 247 / 401 |
 | 151 validators, 60,000 transfers/s | | 372 / 2,054 | 389 / 2,360 |
 
+Alternating emulated runs of 25 to 35 s on an idle machine, p99 in ms. The later commit also has other changes. A leader crashed in the runs marked †.
+
+| Workload | 3c94ede | 178ed51 |
+|---|---|---|
+| 76 validators, 25 down, 50 ms: finality | 532; 580; 560 | 366; 368 †; 358 |
+| The same: acknowledgement | 647; 726; 643 | 492; 575 †; 535 |
+| 151 validators, `reference`, 1% loss | 824; 779; 848 | 774; 756; 761 |
+| 151 validators, 50 down, 0.1% loss | 917; 910; 956 | 929; 1,092 †; 1,049 † |
+
 The other lanes keep BBR: by calculation, CUBIC carries about 110 KB/s over 160 ms with 1% loss, and the largest participant needs 72. A vote connection
 whose window has fallen below 10 packets uses BBR until it has recovered; the gain of that was not measured. Networks of fewer than 64 validators still have BBR's periodic delay.
 

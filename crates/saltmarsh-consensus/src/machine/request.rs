@@ -27,7 +27,7 @@ impl Consensus {
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {
-            self.replace_shard_sources(item);
+            self.widen_subscriptions(item);
             let holders = self
                 .peers
                 .list_statuses()
@@ -40,8 +40,8 @@ impl Consensus {
         }
     }
 
-    /// Subscribes to other voters if the overdue `item` is a block that lacks shards (C9).
-    fn replace_shard_sources(&mut self, item: Item) {
+    /// Subscribes to more voters if the overdue `item` is a block that lacks shards (C9).
+    fn widen_subscriptions(&mut self, item: Item) {
         let required_count = self.payloads.coder().data_shard_count();
         let (view, digest) = match item {
             Item::Block(view, digest) | Item::Shards(view, digest) => (view, digest),

@@ -56,7 +56,7 @@ fn assert_sources(fixture: &Fixture, ranks: std::ops::Range<usize>) {
 }
 
 #[test]
-fn shortage_replaces_the_withholding_sources_and_then_selects_all_for_a_minute_each() {
+fn shortage_adds_a_source_per_missing_shard_and_then_selects_all_for_a_minute_each() {
     let mut fixture = start_with_round_trips();
     assert_sources(&fixture, 0..13);
     let block = fixture.build_first_block(PAYLOAD);
@@ -68,17 +68,26 @@ fn shortage_replaces_the_withholding_sources_and_then_selects_all_for_a_minute_e
         message.shard.take_if(|_| !(5..13).contains(&rank));
         fixture.deliver_body(voter, Body::Vote(message));
     }
-    for (delay_ms, expected_ranks) in [(39, 0..13), (20, 5..18), (250, 0..30)] {
+    for (delay_ms, expected_ranks) in [(39, 0..13), (20, 0..18), (250, 0..30)] {
         fixture.advance_time(Duration::from_millis(delay_ms));
         assert_sources(&fixture, expected_ranks);
     }
     // The shards of resent votes decode the block, although the votes are duplicates.
     fixture.deliver_notarize_votes(&block);
     assert_eq!(fixture.application.validation_count, 1);
-    for (delay_s, expected_ranks) in [(59, 0..30), (2, 5..18), (61, 0..13)] {
+    for (delay_s, expected_ranks) in [(59, 0..30), (2, 0..18), (61, 0..13)] {
         fixture.advance_time(Duration::from_secs(delay_s));
         assert_sources(&fixture, expected_ranks);
     }
+}
+
+#[test]
+fn nullification_adds_a_source_for_each_one_that_did_not_sign_it() {
+    let mut fixture = start_with_round_trips();
+    for rank in 3..24 {
+        fixture.deliver_vote(fixture.peers[rank], build_nullify_vote(1));
+    }
+    assert_sources(&fixture, 0..16);
 }
 
 #[test]
