@@ -52,10 +52,7 @@ impl Consensus {
             .validators
             .list_indexes()
             .filter(|&peer| peer != own_index);
-        if message.shard.is_none()
-            || self.window.is_congested(self.clock.now())
-            || peers.all(|peer| self.subscriptions.is_subscriber(peer))
-        {
+        if message.shard.is_none() || peers.all(|peer| self.subscriptions.is_subscriber(peer)) {
             return self.send_to_all(Body::Vote(message));
         }
         self.send_vote_to_each_peer(&message);

@@ -258,3 +258,30 @@ fn voter_limits_the_sustained_payload_rate() {
         (100_000 - 400 - 500 - 600) * MILLISECOND
     );
 }
+
+#[test]
+fn late_voters_under_heavy_load_limit_the_payload_to_a_third_of_the_capacity() {
+    // With 13 validators, f is 4. The third case has a light load while the votes are late.
+    for (first_bytes, late_count, expected) in [
+        (500_000, 2, false),
+        (500_000, 3, true),
+        (200_000, 12, false),
+    ] {
+        let mut window = PayloadWindow::new(&crate::testing::build_validators(13));
+        let mut now = Duration::ZERO;
+        for view in 1..=40 {
+            now += 100 * MILLISECOND;
+            let header = build_sized_header(if view <= 10 { first_bytes } else { 500_000 });
+            window.record_block(View(view), &header, now, Duration::ZERO);
+            if view == 10 {
+                (0..late_count)
+                    .for_each(|peer| window.record_peer_vote(now, ValidatorIndex(peer), View(1)));
+            }
+        }
+        assert_eq!(
+            window.get_refill_time(now).is_some(),
+            expected,
+            "late_count {late_count}"
+        );
+    }
+}
