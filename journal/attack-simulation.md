@@ -98,7 +98,21 @@ honest leader in 7 of 8 runs (n = 13 and 31).
 | Delay the next term's timers by up to T after large payloads | no gain: the queues hold seconds |
 | Suspect the simulator: charge the attacker's shards to their recipients' links | more realistic and kept, but the gaps remain |
 | Send every shard to every peer above 3.3 MB/s of payload | no demotion in 8 runs; p99 at most 662 ms |
-| **The same, only for 30 s after a late notarize vote** | no demotion in 8 runs; p99 at most 728 ms. On 1 Gbit/s links, 10,000 single transfers per second send 7.1 MB/s instead of 14.9, at a p99 of 558 ms instead of 770 (n = 31, 8 s). |
+| The same, only for 30 s after a late notarize vote | no demotion in 8 runs; p99 at most 728 ms. On 1 Gbit/s links, 10,000 single transfers per second send 7.1 MB/s instead of 14.9, at a p99 of 558 ms instead of 770 (n = 31, 8 s). |
+
+That rule later needed f + 1 late voters, and passed its test on only some seeds. A payload of about 4 MB/s kept every link 90% full, and the few validators whose
+queues grew were not needed for completion. Sending more when late was the wrong response. Runs of 62 s with 13 validators, p99 in ms with seeds 0, 1, 2, 3 and 5:
+
+| Late voters | Response | p99 |
+|---|---|---|
+| Over f | Every shard to every peer | 727; 2,104; 843; 2,895; 809 |
+| Over f | The same, at a third of the capacity | 2,508; 635; 845; 753; 627 |
+| Over f | A third of the capacity | 2,694; 615; 660; 617; 625 |
+| **Over f / 2** | **A third of the capacity** | 580; 600; 620; 598; 597 |
+| Any | A third of the capacity | 574; 657; 586; 638; 621 |
+
+The chosen rule counts late votes only under heavy load. Seeds 0 to 7 then had a p99 of 589 to 680 over 120 s, and no failed term. Its price is that
+faulty or starved validators can limit the payload to 3.3 MB/s, which is 4,600 single transfers/s.
 
 ## Mutations
 

@@ -236,6 +236,10 @@ Runs of 12 s at 151 validators, in which no honest term failed. Those with seed 
 | `padded-censor` | 1,787 | 1,506 | | 1,338 |
 | `long-censor` | 2,623 | 2,114; 3,343 before c550c70 | 1,738 | 1,837 |
 
+That rate brought back the collapse under [`byte_flood`](inbound-capacity.md), since each successor starts with a backlog and a full link. Halving it for every term's
+first 8T cut the failed honest terms from 13 to 3 in `crash` with 13 validators at 80,000 transfers/s on 50 Mbit/s (onset at 2 s of 8). But ten padders then caused 87 refusals, so it
+is halved only after a failed term. A faulty leader that follows one can still use that.
+
 ## A verdict on an idle network
 
 An honest idle network once logged an overdue batch. That run was not available, and two causes fit it:

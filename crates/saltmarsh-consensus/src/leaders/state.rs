@@ -31,7 +31,7 @@ impl LeaderState {
         Reader::new(header.leader_state.clone()).read().ok()
     }
 
-    pub(crate) fn is_marked_last(encoding: &[u8]) -> bool {
+    pub fn is_marked_last(encoding: &[u8]) -> bool {
         encoding
             .first()
             .is_some_and(|flags| flags & LAST_BLOCK_FLAG != 0)

@@ -254,6 +254,20 @@ fn leader_uses_the_parent_timestamp_only_in_an_even_term_after_six_failed_ones()
 }
 
 #[test]
+fn complete_view_without_a_finalization_does_not_postpone_the_parent_timestamp() {
+    let mut fixture = Fixture::start_leader(13, 8);
+    fixture.deliver_quorum(build_nullify_vote(1));
+    fixture.advance_time(Duration::from_secs(60));
+    let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
+    fixture.deliver_notarized_block(&block);
+    (2..8).for_each(|term| fixture.deliver_quorum(build_nullify_vote(term)));
+    assert_eq!(
+        fixture.take_proposal().unwrap().header.timestamp_ms,
+        fixture.genesis.timestamp_ms
+    );
+}
+
+#[test]
 fn leader_uses_its_clock_again_after_a_finalization() {
     let mut fixture = Fixture::start_leader(7, 4);
     fixture.advance_time(FIRST_TIMEOUT);

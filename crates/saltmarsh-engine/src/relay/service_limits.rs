@@ -81,14 +81,14 @@ impl RelayLimits {
     /// The cost per second that a leader must serve while a batch of `cost` waits: 1.67 MB/s, and down to
     /// 1.07 MB/s for a large batch, because a block without room for it can be half empty.
     ///
-    /// The smallest payload window and the shortest pipeline both complete once per T / 2 (L6). A leader's first blocks
-    /// share its link with the backlog of the previous term, so the rate is halved until `term_age` reaches 8T.
-    pub fn get_service_rate(self, cost: usize, term_age: Duration) -> RateLimit {
+    /// The smallest payload window and the shortest pipeline both complete once per T / 2 (L6). A leader that `is_recovering`
+    /// from a failed term shares its link with that term's backlog, so the rate is halved.
+    pub fn get_service_rate(self, cost: usize, is_recovering: bool) -> RateLimit {
         let block_cost = BLOCK_COST.saturating_sub(cost).max(BLOCK_COST / 2);
         let window_cost = (PIPELINED_BLOCK_COUNT * block_cost).min(2 * MIN_FULL_BUDGET_BYTES);
         let window_rate = window_cost as f64 / self.max_service_lag().as_secs_f64();
         let rate = (self.capacity / 6).min(window_rate as u64);
-        let divisor = if term_age < self.retention() { 2 } else { 1 };
+        let divisor = if is_recovering { 2 } else { 1 };
         RateLimit::new(rate / divisor, 0)
     }
 

@@ -360,3 +360,22 @@ fn frequent_slight_lateness_accumulates() {
     network.propose_batches(50, batches.make_contiguous());
     assert_eq!(network.propose_honestly(10_000), 14);
 }
+
+#[test]
+fn leader_may_serve_at_half_the_rate_only_for_8t_after_a_failed_term() {
+    for (failed_term_count, idle_block_count, expects_verdict) in
+        [(0, 1, true), (1, 1, false), (1, 13, true)]
+    {
+        let mut network = Network::new(151);
+        network.propose_honestly(400);
+        (0..failed_term_count).for_each(|_| network.start_term(0));
+        for _ in 0..idle_block_count {
+            network.propose_honestly(400);
+        }
+        for node in 1..=100 {
+            network.submit_batch(node, 0, 1000);
+        }
+        let has_verdict = (0..24).any(|_| network.propose_honestly(150) > 0);
+        assert_eq!(has_verdict, expects_verdict);
+    }
+}
