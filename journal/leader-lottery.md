@@ -61,18 +61,15 @@ only at twice the base timeout, so that one pause does not lower the capacity.
 
 ## Open defects
 
+The [service rule](latency-budget.md), the [timeout](adaptive-timeout.md) and [floods](inbound-capacity.md) have their own lists.
+
 | Finding | Evidence | Candidate |
 |---|---|---|
-| A faulty leader can add about 1 s for its whole term. | `slow-censor` above, which was not tuned again for the last rule; `sustained-censor`: 2,202 over 12 s, on an earlier commit | One budget per batch, from arrival to finality |
 | Runs of faulty winners are unbounded, and each costs 0.6 to 0.9 s. The fallback covers neither the first term nor a failure in mid-term. | Simulator, before the fallback: six in a row gave a gap of 5.7 s. | Forward proof of a fault, which saves a hop |
-| A colluding participant's full blocks of tiny transfers multiply the traffic. | `unpaced-blocks`: 12 times; `demand-flood`: 9 times, with three batches unacknowledged | A capacity in transfers per second |
-| A network without spare CPU time still collapses, and may not recover. | Emulated `byzantine` with 64 busy loops for 10 s. On a quiet host, 262466a: 916, 1,178 and 23,694, against 857, 1,637 and 1,797 for aac3101. On a starved host, with a faulty leader: 41 to 53 s for 262466a and 36 to 52 s with the contention rules, four runs each. Beside a parallel build: 70 to 79 s. [Traced since](adaptive-timeout.md). | Drain at a rate that T permits; larger blocks at longer intervals while T is raised |
 | An honest leader was once named for `invalid_block`, and in one run for `equivocation`. | Two of those starved runs; not traced | The proposer of an invalid first block is now checked too |
-| Clients that share a saturated machine stay late. | `mass_return` collapsed before any crash in three of six runs, with about 700 handshakes/s at one generator. With the limit on named connections, it did in one of three. Each of 200 clients there also receives every certificate. | Limit health checks and hedges while the client itself is late |
-| The model has no fallback leader, backoff or contested timeout. | | |
+| The model has no backoff, and no limit on the returns of a leader. | | |
 | A leader in Europe costs about 40 ms, and a third of the terms have one. | `reference`: 656 to 722 | More abstentions would give faulty validators over half of the time. |
-| With 50 down at 50 ms, latency still steps from 500 to 700 ms about 11 s after the crash. | Not traced | |
-| A leader that staggers finalizations might stay ahead of the nullify votes. | Reading | No finalize vote while a majority suspects; model it first |
+| With f faults, one more validator whose clock is slow fails most terms, because only every second one after six failures uses the parent's timestamp. | Witness, 13 validators: one block in 8 s | Count only the clocks of recent voters |
 | Faulty validators can grind tickets for the first period after genesis or a mass restart. | Calculation | Store the echoed commitments |
 | Invalid tickets are hashed again for each forecast of the winner. | Reading | Cache the verdict |
 | Each step counts the accusing peers and the nullifiers two to four times. | Reading; cost not measured | Count once per step |
