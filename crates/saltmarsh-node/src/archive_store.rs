@@ -48,6 +48,18 @@ pub struct ArchiveStore {
     pub(crate) failure_count: AtomicU64,
 }
 
+/// Resolves `directory` up to its last `..`, which the store's paths cannot contain. The rest need not exist.
+fn resolve_directory(directory: &std::path::Path) -> std::io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(directory)?.components() {
+        resolved.push(component);
+        if component == std::path::Component::ParentDir {
+            resolved = resolved.canonicalize()?;
+        }
+    }
+    Ok(resolved)
+}
+
 impl ArchiveStore {
     /// Sends no request, so it succeeds while the store is unavailable.
     pub fn open(config: &ArchiveConfig, network_id: &NetworkId) -> Result<Self> {
@@ -57,7 +69,7 @@ impl ArchiveStore {
         {
             ArchiveLocation::Directory(root) => {
                 let directory = root.join(network_id.to_string());
-                let directory = std::path::absolute(directory).add_file_context("resolve", root)?;
+                let directory = resolve_directory(&directory).add_file_context("resolve", root)?;
                 let backend = LocalFileSystem::new().with_fsync(true);
                 (
                     Box::new(backend),
@@ -242,5 +254,26 @@ impl Drop for ArchiveStore {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn location_may_contain_parent_directories() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("node")).unwrap();
+        let location = root.path().join("node/../archive");
+        let config = toml::from_str(&format!("location = {location:?}")).unwrap();
+        let network_id = NetworkId(Default::default());
+        let store = ArchiveStore::open(&config, &network_id).unwrap();
+        let expected = root
+            .path()
+            .canonicalize()
+            .unwrap()
+            .join(format!("archive/{network_id}"));
+        assert_eq!(store.directory, Some(expected));
     }
 }
