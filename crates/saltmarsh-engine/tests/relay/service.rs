@@ -116,7 +116,7 @@ fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
     // The shortest pipeline admits a block every 75 ms.
     for _ in 0..40 {
         network.submit_batch(101, 1, 10);
-        assert_eq!(network.propose_honestly(70), 0);
+        assert_eq!(network.propose_honestly(75), 0);
     }
     assert!(
         network.nodes[0]
@@ -316,7 +316,8 @@ fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
 
 #[test]
 fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_term() {
-    for (inclusion_ms, finality_ms, verdict_count) in [(400, 700, 0), (800, 300, 0), (900, 700, 15)]
+    for (inclusion_ms, finality_ms, verdict_count) in
+        [(400, 700, 0), (800, 300, 0), (800, 700, 1), (850, 700, 15)]
     {
         let mut network = Network::new(16);
         network.propose_honestly(400);
