@@ -123,3 +123,7 @@ decodes and encodes the window to derive its catalog, even if another has upload
 That build had neither LTO nor a single codegen unit, which made the batch verifier four times slower and helped to saturate the machine. Three
 further pairs with the release profile, on a quieter machine, are in `docs/performance.md`. None collapsed. Their median p99 is 563 ms with the
 archive and 542 without, and archiving a full block takes about 0.5 ms of CPU.
+
+## A race with backups
+
+Found by reading, and open: a backup copies the `archived-*` files first. It lacks the catalog of a window that is pruned while it runs, although the archive has the data.

@@ -114,6 +114,10 @@ queues grew were not needed for completion. Sending more when late was the wrong
 The chosen rule counts late votes only under heavy load. Seeds 0 to 7 then had a p99 of 589 to 680 over 120 s, and no failed term. Its price is that
 faulty or starved validators can limit the payload to 3.3 MB/s, which is 4,600 single transfers/s.
 
+**A review measured that price.** `stale-votes` with 13 validators, 1 Gbit/s links and 8,000 single transfers/s has a p99 of 26 s instead of 566 ms. If the stale votes
+skip the leader, three honest terms fail too. A threshold of f prevents both, but fails at the design load, as the table shows. Neither threshold is sound: each validator should
+instead notice its own send queue. That was not built.
+
 ## Mutations
 
 One build per mutation was too slow for CI. One build now contains all of them behind a switch: the 42

@@ -146,7 +146,5 @@ Rejected by calculation:
   Their windows were about 60% of that, which fills a link for 0.4 s.
 - A faulty peer that is asked for bulk data can send 16 MiB per request. Lagging new leaders received about 2 MB/s on the sync lane.
 - Faulty peers that offer real batches get grants for their duplicates, within the relay's 5 MB/s and equal shares. No benchmark behavior does that.
-- `saltmarsh-sim scenario oversized-block --validators 13 --transfers-per-s 500 --duration-s 120 --faulty-leader --seed 0` has a p99 of 2,378
-  without the relay's changes and 2,971 with them. Three other seeds agree within 1 ms.
 - Small buffers were measured on loopback and the emulator only. A network card that charges more memory per packet yields smaller windows.
 - The batch lane's rate follows a change of `max_payload_bytes_per_s` only after a restart. The other limits are constants.

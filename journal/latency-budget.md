@@ -255,7 +255,8 @@ An honest idle network once logged an overdue batch. That run was not available,
 - **B4 holds only because honest leaders have most of the time.** Within faulty terms, `padded-largest` has a p99 of 1,715 (16 validators, 25 s), and `censor-largest`
   1,727 (151, 62 s with the start of a second faulty term; 1,456 before, with one term). A variant of the former that keeps more terms, with 500 µs per transfer,
   had 1,415 over 30 minutes, 26% of them under faulty leaders. One that keeps every term may exceed 1,500.
-- A network below C/6 replaces its leaders during an overload, which lowers its throughput further. Nothing lowers the expected rate after many failed terms.
+- A network below C/6 replaces its leaders during an overload, which lowers its throughput further. `none --batch-size 1 --transfers-per-s 6000 --duration-s 30
+  --onset-s 3` fails five honest terms with seed 0 and none with seed 1; before the higher rate, none. Candidate: a cost per batch, which lowers the expected rate for single transfers only.
 - **B5 is missed in 22 of the 51 scenarios above,** even per executed transfer, by up to 2.24 (`deep-censor`) and 2.01 (`request-flood`). `crash` is a low
   baseline, 14% below `none`, and the faulty leaders propose up to 3 blocks/s. For `deep-censor` and `slow-censor`, most additional bytes are
   votes and their shards, not the relay's. For `request-flood` at 13 validators, they are shards, signatures and catch-up responses.
