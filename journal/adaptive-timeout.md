@@ -47,6 +47,15 @@ A second comparison, before and after the [latency budget](latency-budget.md):
 | eb1d46d | 1.56, 10.3, 5.36 | 0, 2, 2 | not examined |
 | dbddbd1 | 1.51, 1.54, 1.94 | 0, 0, 1 | 1 to 3 s after the contention |
 
+A third, of 40 s with 200,000 accounts and the loops from second 15 to 25. Other tenants starved the host during the first four runs; the wait also covers each run's `byte_flood`.
+
+| | Wait for the host's CPUs, s | p99, s | Honest leaders that failed | Back near 1 s |
+|---|---|---|---|---|
+| 3c94ede | 654, 584, 8 | 42.2, 28.8, 1.47 | 3, 2, 0 | never, never, after 2 s |
+| 48191f0 | 828, 160, 2 | 19.5, 8.3, 1.20 | 2, 1, 0 | never, after 6 s, after 1 s |
+
+The first run of 3c94ede failed its history check. The reason was not kept; its gap of 6.6 s exceeds the check's 5 s. Only 48191f0 acknowledged every transfer in all runs.
+
 ## An allowance for brief pauses
 
 With 67 validators, 50 ms blocks and no fault, two of three runs of 30 s on real machines lost a term to the proposal timeout. Steal time was 18 to 25%, and
@@ -57,6 +66,7 @@ default interval are thus unaffected. Granting those 400 ms always would be simp
 
 ## Open defects
 
+- **B7 is missed on a host that stays short of CPU time.**
 - Without a spare vote, one starved voter ends honest terms by the finalization timeout, because T follows the median. A machine with 54% steal time
   ended three in 5 s at 50 ms. Following the quorum's slowest member would let one pause and f liars raise T.
 - A backlog drains at 13,000 to 21,000 transfers/s on that machine, while submissions are refused as `overloaded`.

@@ -137,12 +137,10 @@ Rejected by calculation:
 
 ## Open defects
 
-- **`byte_flood` misses B2, and failed honest terms can still follow each other.** Two causes lie outside the read budget, and occurred with few or no drops:
-  - A new leader fills its payload window with the backlog. While votes are withheld, those blocks take about 600 ms to become final, and most
-    validators report censorship at its third block. Service rule 2 expects a window every T / 2, and e7d2c6c raised its rate.
-  - The first honest block after the onset takes 740 to 950 ms, also with `withhold_votes`. Voters hold too few shards, and widen their
-    subscriptions (C9) only about 350 ms after the proposal.
-- With 151 validators no flood was measured. The rate and burst are the same, but the faulty peers' receive buffers total 7.4 MB instead of 2.9 MB.
+- **`byte_flood` misses B2.** Two causes outside the read budget were addressed: the [service rate](latency-budget.md) after a failed term, and
+  [late shard subscriptions](shard-subscriptions.md). In alternating runs of 20 s with 61 validators and a faulty leader, 3c94ede then had a p99 of 18,912, 2,356 and 8,324,
+  and 48191f0 of 2,447, 1,832 and 3,564. The host was starved in the first two pairs. One or two honest leaders still failed in each run, against one to seven; that was not traced.
+- With 151 validators no flood was measured on limited links. The rate and burst are the same, but the faulty peers' receive buffers total 7.4 MB instead of 2.9 MB.
   Their windows were about 60% of that, which fills a link for 0.4 s.
 - A faulty peer that is asked for bulk data can send 16 MiB per request. Lagging new leaders received about 2 MB/s on the sync lane.
 - Faulty peers that offer real batches get grants for their duplicates, within the relay's 5 MB/s and equal shares. No benchmark behavior does that.
