@@ -48,6 +48,10 @@ impl KeyList {
         list
     }
 
+    pub fn count_ids(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn list_ids(&self) -> Vec<PeerId> {
         self.0.keys().copied().collect()
     }

@@ -42,7 +42,7 @@ impl Consensus {
 
     /// Subscribes to more voters if the overdue `item` is a block that lacks shards (C9).
     fn widen_subscriptions(&mut self, item: Item) {
-        let required_count = self.payloads.coder().data_shard_count();
+        let required_count = self.payloads.required_shard_count();
         let (view, digest) = match item {
             Item::Block(view, digest) | Item::Shards(view, digest) => (view, digest),
             Item::Header(view, digest)

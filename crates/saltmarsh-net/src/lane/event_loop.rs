@@ -226,7 +226,7 @@ impl Lane {
             // The connector has been told to remove this key too.
             return Ok(());
         };
-        let peer_count = self.key_list.list_ids().len();
+        let peer_count = self.key_list.count_ids();
         update_algorithm(&session.stream, self.kind, peer_count, &self.config);
         let counters = &self.transport.shared.get_lane(self.kind).counters;
         counters.connected_peers.set(self.connections.len() + 1);
@@ -351,7 +351,7 @@ impl Lane {
         }
         if now - self.round_trips_read_at >= ROUND_TRIP_REFRESH_INTERVAL {
             self.round_trips_read_at = now;
-            let peer_count = self.key_list.list_ids().len();
+            let peer_count = self.key_list.count_ids();
             for connection in self.connections.values_mut() {
                 let stream = &connection.session.stream;
                 connection.round_trip = get_minimum_round_trip(stream);
