@@ -251,6 +251,8 @@ An honest idle network once logged an overdue batch. That run was not available,
 
 ## Open defects
 
+- **The higher rate eased a test.** The honest leader of `leader_that_serves_a_backlog_fairly_is_not_suspected` now proposes every 75 ms. At its former
+  100 ms, 150 validators suspect it. Restoring that needs a lower expected rate, which ten padders exhausted.
 - **Twenty padders break B4** as ten did. By calculation, an honest leader under a flood of 20 to 40 participants cannot carry the largest one's rate either.
 - **B4 holds only because honest leaders have most of the time.** Within faulty terms, `padded-largest` has a p99 of 1,715 (16 validators, 25 s), and `censor-largest`
   1,727 (151, 62 s with the start of a second faulty term; 1,456 before, with one term). A variant of the former that keeps more terms, with 500 µs per transfer,
