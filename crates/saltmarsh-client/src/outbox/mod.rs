@@ -26,7 +26,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use saltmarsh_types::{Height, Reference};
+use saltmarsh_types::{BatchId, Height, Reference};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
@@ -139,6 +139,7 @@ impl Outbox {
             follower,
             pending,
             executed_height: watch::Sender::new(Height(0)),
+            batch_recorder: Mutex::default(),
         });
         let timer_sender = sender.clone();
         let tasks = [
@@ -248,6 +249,22 @@ impl Outbox {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the last height at which the record can lack pruned payments, or 0. It is current
+    /// after [`Self::find_payments`].
+    pub async fn get_gap_end(&self) -> Result<Height, OutboxError> {
+        let follower = &self.0.sender.follower;
+        Ok(follower.find_payments(Vec::new()).await?.gap_end)
+    }
+
+    /// Passes the ID of each later batch to `record_batch`, on a blocking thread, and sends the batch
+    /// only if that succeeds. A caller that stores the IDs recognizes its own payments after a crash.
+    pub fn set_batch_recorder(
+        &self,
+        record_batch: impl Fn(BatchId) -> Result<(), OutboxError> + Send + Sync + 'static,
+    ) {
+        *self.0.sender.batch_recorder.lock() = Some(Arc::new(record_batch));
     }
 
     /// Returns the payments that [`Self::open`] resumed, once. They are paid without this call too.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, Execution};
 use saltmarsh_types::{
-    BatchContent, BatchKey, Guard, Height, MAX_TRANSFERS, Outcome, ProtocolVersion,
+    BatchContent, BatchId, BatchKey, Guard, Height, MAX_TRANSFERS, Outcome, ProtocolVersion,
 };
 use tokio::sync::{RwLock, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::follower::{FLUSH_PAYMENT_COUNT, Follower, SyncTarget};
 use super::pending::{Instruction, PendingSet};
 use super::sequence::{Sequence, find_guard_start};
-use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt};
+use super::{OutboxError, PAYMENTS_PER_BATCH, PaymentReceipt, run_blocking};
 use crate::{Client, Participant, SubmitError, TransferReceipt};
 
 /// Ten full blocks, which is below the backlog at which validators refuse a participant.
@@ -42,7 +42,10 @@ pub(super) struct Sender {
     pub pending: PendingSet,
     /// The height of the last batch that this outbox has executed.
     pub executed_height: watch::Sender<Height>,
+    pub batch_recorder: parking_lot::Mutex<Option<Arc<BatchRecorder>>>,
 }
+
+type BatchRecorder = dyn Fn(BatchId) -> Result<(), OutboxError> + Send + Sync;
 
 impl Sender {
     /// Dropping the future cancels all batches.
@@ -329,6 +332,10 @@ impl BatchJob {
         let mut key_changes = sender.participant.subscribe();
         let participant = key_changes.borrow_and_update().clone();
         let batch = participant.sign_in_background(key.id, content).await?;
+        let batch_recorder = sender.batch_recorder.lock().clone();
+        if let Some(record_batch) = batch_recorder {
+            run_blocking(move || record_batch(key.id)).await?;
+        }
         let result = tokio::select! {
             result = sender.client.submit_batch(&batch) => result,
             _ = key_changes.changed() => {
