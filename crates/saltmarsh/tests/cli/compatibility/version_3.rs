@@ -164,3 +164,15 @@ async fn resumes_the_queued_payment() {
     assert!(!result.await.unwrap().is_repeated);
     fixture.assert_balance(700, INITIAL_BALANCE + 321 + 1250);
 }
+
+#[test]
+fn plans_a_restart_from_a_stored_report() {
+    let fixture = Fixture::extract(RELEASE, "single");
+    let report = include_bytes!("../../compatibility/0.3.0.report");
+    fs::write(fixture.directory.join("0.report"), report).unwrap();
+    run_command(
+        &fixture.directory,
+        "validator --config validators/0/node.toml recover plan 0.report",
+    )
+    .assert_result(0, "every final block is kept");
+}
