@@ -8,9 +8,9 @@ mod voting_keys;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 
@@ -108,6 +108,7 @@ impl KeyDirectory {
 
     /// Returns the keys of the highest generation.
     pub fn read_latest_keys(&self) -> Result<NodeKeys> {
+        self.check_key_files()?;
         let take_latest_key = |mut keys: Vec<SecretKey>| keys.pop().expect("keys is not empty");
         Ok(NodeKeys {
             voting_key: take_latest_key(self.read_voting_keys()?),
@@ -152,42 +153,40 @@ impl KeyDirectory {
         Ok(removed_files)
     }
 
-    /// Returns at least one voting key, in ascending order of generation.
+    /// Returns the usable voting keys, at least one, in ascending order of generation.
     pub fn read_voting_keys(&self) -> Result<Vec<SecretKey>> {
         self.read_keys(VOTING_PREFIX)
     }
 
-    /// Returns at least one transport key, in ascending order of generation.
+    /// Returns the usable transport keys, at least one, in ascending order of generation.
     pub fn read_transport_keys(&self) -> Result<Vec<SecretKey>> {
-        let keys = self.read_keys(TRANSPORT_PREFIX)?;
-        let expected = Scheme::ml_dsa44();
-        if let Some(key) = keys.iter().find(|key| key.scheme() != expected) {
-            let reason = format!(
-                "a transport key has scheme {}, expected {expected}",
-                key.scheme()
-            );
-            return Err(NodeError::from_invalid_file(&self.0, reason));
+        self.read_keys(TRANSPORT_PREFIX)
+    }
+
+    /// Fails if any key file is unusable. Other methods skip such a file if they find their key.
+    pub fn check_key_files(&self) -> Result<()> {
+        for prefix in [VOTING_PREFIX, TRANSPORT_PREFIX] {
+            for path in self.list_key_files(prefix)?.values() {
+                read_key_file(prefix, path)?;
+            }
         }
-        Ok(keys)
+        Ok(())
     }
 
     /// Returns the SHA-256 digest of each voting and transport public key that the validator can
     /// read. Only a new or changed file is decoded.
     pub fn list_key_digests(&self) -> Vec<Digest> {
-        static DIGESTS: Mutex<BTreeMap<PathBuf, (SystemTime, Digest)>> =
+        type ChangeTime = (i64, i64);
+        static DIGESTS: Mutex<BTreeMap<PathBuf, (ChangeTime, Digest)>> =
             Mutex::new(BTreeMap::new());
         let get_digest = |path: PathBuf| {
-            let modified_at = path
-                .metadata()
-                .and_then(|metadata| metadata.modified())
-                .ok()?;
+            // Unlike the modification time, this also changes with the owner and the mode.
+            let metadata = path.metadata().ok()?;
+            let changed_at = (metadata.ctime(), metadata.ctime_nsec());
             let mut digests = DIGESTS.lock();
-            if digests
-                .get(&path)
-                .is_none_or(|entry| entry.0 != modified_at)
-            {
+            if digests.get(&path).is_none_or(|entry| entry.0 != changed_at) {
                 let digest = hash_bytes(read_secret_key(&path).ok()?.public_key().as_bytes());
-                digests.insert(path.clone(), (modified_at, digest));
+                digests.insert(path.clone(), (changed_at, digest));
             }
             Some(digests[&path].1)
         };
@@ -239,13 +238,17 @@ impl KeyDirectory {
 
     /// Returns the generation and the secret key of `public_key`.
     fn find_key(&self, prefix: &str, public_key: &[u8]) -> Result<Option<(u32, SecretKey)>> {
+        let mut result = Ok(None);
         for (generation, path) in self.list_key_files(prefix)? {
-            let key = read_secret_key(&path)?;
-            if key.public_key().as_bytes() == public_key {
-                return Ok(Some((generation, key)));
+            match read_key_file(prefix, &path) {
+                Ok(key) if key.public_key().as_bytes() == public_key => {
+                    return Ok(Some((generation, key)));
+                }
+                Ok(_) => {}
+                Err(error) => result = result.and(Err(error)),
             }
         }
-        Ok(None)
+        result
     }
 
     fn get_next_generation(&self) -> Result<u32> {
@@ -258,14 +261,16 @@ impl KeyDirectory {
 
     fn read_keys(&self, prefix: &str) -> Result<Vec<SecretKey>> {
         let files = self.list_key_files(prefix)?;
-        if files.is_empty() {
+        let (keys, errors): (Vec<_>, Vec<_>) = files
+            .values()
+            .map(|path| read_key_file(prefix, path))
+            .partition(Result::is_ok);
+        if keys.is_empty() {
+            errors.into_iter().next().transpose()?;
             let reason = format!("it has no {prefix}N{KEY_SUFFIX}");
             return Err(NodeError::from_invalid_file(&self.0, reason));
         }
-        files
-            .values()
-            .map(|path| Ok(read_secret_key(path)?))
-            .collect()
+        keys.into_iter().collect()
     }
 
     /// Returns the key files that start with `prefix`, by generation.
@@ -283,4 +288,16 @@ impl KeyDirectory {
         }
         Ok(files)
     }
+}
+
+fn read_key_file(prefix: &str, path: &Path) -> Result<SecretKey> {
+    let (key, expected) = (read_secret_key(path)?, Scheme::ml_dsa44());
+    if prefix == TRANSPORT_PREFIX && key.scheme() != expected {
+        let reason = format!(
+            "a transport key has scheme {}, expected {expected}",
+            key.scheme()
+        );
+        return Err(NodeError::from_invalid_file(path, reason));
+    }
+    Ok(key)
 }

@@ -14,7 +14,7 @@ use saltmarsh_crypto::{Digest, PublicKey, SecretKey, hash_bytes};
 use saltmarsh_storage::{DiskFileSystem, Wal, WalConfig};
 use saltmarsh_types::NetworkId;
 
-use super::KeyDirectory;
+use super::{KeyDirectory, VOTING_PREFIX};
 use crate::error::{IoContext, Result};
 
 /// Exists in the data directory from the WAL's first opening until it is claimed or marked lost.
@@ -42,6 +42,16 @@ impl KeyDirectory {
             || self.read_origins().contains(&format_origin(key, owner))
     }
 
+    /// Whether the WAL is unclaimed, and this directory has a key that was not generated for it.
+    pub(crate) fn has_foreign_key(&self, data_directory: &Path) -> Result<bool> {
+        if !has_marker(&data_directory.join(UNCLAIMED_FILE_NAME))? {
+            return Ok(false);
+        }
+        self.check_key_files()?;
+        let (keys, owner) = (self.read_voting_keys()?, self.read_wal_owner()?);
+        Ok(!keys.iter().all(|key| self.is_generated_for(key, owner)))
+    }
+
     /// Marks an unclaimed WAL as lost if this directory has a key that was not generated for it.
     /// Returns the function that finds the secret key of a voting key.
     pub(crate) fn open_voting_keys(
@@ -55,13 +65,10 @@ impl KeyDirectory {
         if Wal::is_unopened(&*file_system)? {
             replace_file(&marker_path, &[])?;
         }
-        let has_marker = || {
-            marker_path
-                .try_exists()
-                .add_file_context("read", &marker_path)
-        };
-        let is_foreign = |key: &SecretKey| !self.is_generated_for(key, owner);
-        if has_marker()? && self.read_voting_keys()?.iter().any(is_foreign) {
+        if let Err(error) = self.check_key_files() {
+            tracing::warn!(%error, "cannot use a key file");
+        }
+        if self.has_foreign_key(data_directory)? {
             tracing::warn!(
                 key_directory = %self.path().display(),
                 "a voting key was not generated with the empty WAL and may have voted before, so the WAL counts as lost"
@@ -71,14 +78,12 @@ impl KeyDirectory {
             wal.mark_lost()?;
             remove_marker(&marker_path)?;
         }
-        let is_unclaimed = AtomicBool::new(has_marker()?);
+        let is_unclaimed = AtomicBool::new(has_marker(&marker_path)?);
         Ok(move |public_key: &PublicKey| {
-            let key = keys
-                .read_voting_keys()
+            let (_, key) = keys
+                .find_key(VOTING_PREFIX, public_key.as_bytes())
                 .inspect_err(|error| tracing::error!(%error, "cannot read the voting keys"))
-                .ok()?
-                .into_iter()
-                .find(|key| key.public_key() == public_key)?;
+                .ok()??;
             if is_unclaimed.load(Ordering::Relaxed) {
                 if !keys.is_generated_for(&key, owner) {
                     tracing::error!(
@@ -98,6 +103,10 @@ impl KeyDirectory {
 
 fn format_origin(key: &SecretKey, owner: Digest) -> String {
     format!("{} {owner}\n", hash_bytes(key.public_key().as_bytes()))
+}
+
+fn has_marker(path: &Path) -> Result<bool> {
+    path.try_exists().add_file_context("read", path)
 }
 
 fn remove_marker(path: &Path) -> Result<(), FileError> {

@@ -3,7 +3,7 @@
 //! A peer accepts the keys of the two latest epochs that it knows, and its epoch is unknown until it
 //! is connected. Whenever several keys may be the right one, they are therefore presented in turn:
 //! - until a block of a new epoch is final, peers may know only the previous key;
-//! - while this validator is behind, peers may accept only a later generation than it knows of.
+//! - while this validator is behind or cut off, peers may accept only a later generation than it knows of.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::keys::KeyDirectory;
 
 /// Longer than two of the transport's longest delays between dials.
 const ALTERNATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Bounds the time without a named key, however many generations were never submitted.
+const MAX_CONSECUTIVE_UNNAMED_KEYS: usize = 2;
 
 pub(super) struct TransportKeys {
     directory: KeyDirectory,
@@ -23,6 +25,8 @@ pub(super) struct TransportKeys {
     keys: Vec<SecretKey>,
     selected_key: SecretKey,
     selected_at: Duration,
+    /// The index of `selected_key` among the candidates at its selection.
+    candidate_index: usize,
     /// The most likely key at the previous selection. A new one is presented at once.
     preferred_key: SecretKey,
     is_key_missing: bool,
@@ -37,6 +41,7 @@ impl TransportKeys {
             preferred_key: keys[0].clone(),
             keys,
             selected_at: now,
+            candidate_index: 0,
             is_key_missing: false,
         })
     }
@@ -55,27 +60,24 @@ impl TransportKeys {
         named_keys: &[Bytes],
         may_be_behind: bool,
     ) -> Option<TransportKey> {
-        if let Some(latest_key) = named_keys.first() {
-            self.load_missing_key(latest_key);
-        }
+        self.reload_keys(named_keys, may_be_behind);
         let candidates = self.list_candidates(named_keys, may_be_behind);
         let selected_index = self.find_index(self.selected_key.public_key().as_bytes());
-        let position = candidates
-            .iter()
-            .position(|&index| Some(index) == selected_index);
         let previous_key =
             std::mem::replace(&mut self.preferred_key, self.keys[candidates[0]].clone());
-        let position =
-            position.filter(|_| previous_key.public_key() == self.preferred_key.public_key());
-        if position.is_some()
+        let is_selection_valid = selected_index.is_some_and(|index| candidates.contains(&index))
+            && previous_key.public_key() == self.preferred_key.public_key();
+        if is_selection_valid
             && (candidates.len() == 1 || now < self.selected_at + ALTERNATION_INTERVAL)
         {
             return None;
         }
         self.selected_at = now;
-        Some(self.select_key(
-            candidates[position.map_or(0, |position| (position + 1) % candidates.len())],
-        ))
+        self.candidate_index = match is_selection_valid {
+            true => (self.candidate_index + 1) % candidates.len(),
+            false => 0,
+        };
+        Some(self.select_key(candidates[self.candidate_index]))
     }
 
     fn select_key(&mut self, index: usize) -> TransportKey {
@@ -98,23 +100,43 @@ impl TransportKeys {
             .collect();
         indexes.dedup();
         match indexes.iter().max() {
-            None => indexes.extend((0..self.keys.len()).rev()),
-            Some(&index) if may_be_behind => indexes.extend((index + 1..self.keys.len()).rev()),
-            Some(_) => {}
+            None => (0..self.keys.len()).rev().collect(),
+            Some(&index) if may_be_behind && index + 1 < self.keys.len() => {
+                let later_indexes = Vec::from_iter((index + 1..self.keys.len()).rev());
+                let chunks = later_indexes.chunks(MAX_CONSECUTIVE_UNNAMED_KEYS);
+                chunks
+                    .flat_map(|chunk| [&indexes, chunk].concat())
+                    .collect()
+            }
+            Some(_) => indexes,
         }
-        indexes
     }
 
-    fn load_missing_key(&mut self, public_key: &[u8]) {
+    fn lacks_latest_key(&self, named_keys: &[Bytes]) -> bool {
+        named_keys
+            .first()
+            .is_some_and(|key| self.find_index(key).is_none())
+    }
+
+    /// Reads the directory again if a key that was added to it may be needed. A named key stays
+    /// loaded even if its file has become unreadable.
+    fn reload_keys(&mut self, named_keys: &[Bytes], may_be_behind: bool) {
         let mut result = Ok(());
-        if self.find_index(public_key).is_none() {
-            result = self
-                .directory
-                .read_transport_keys()
-                .map(|keys| self.keys = keys);
+        if may_be_behind || self.lacks_latest_key(named_keys) {
+            result = self.directory.read_transport_keys().map(|keys| {
+                for key in std::mem::replace(&mut self.keys, keys) {
+                    let public_key = key.public_key().as_bytes();
+                    if named_keys.iter().any(|named_key| named_key == public_key)
+                        && self.find_index(public_key).is_none()
+                    {
+                        self.keys.insert(0, key);
+                    }
+                }
+            });
         }
-        let is_key_missing = self.find_index(public_key).is_none();
+        let is_key_missing = self.lacks_latest_key(named_keys);
         if !std::mem::replace(&mut self.is_key_missing, is_key_missing) && is_key_missing {
+            let result = result.and_then(|()| self.directory.check_key_files());
             let error = result.err().map(tracing::field::display);
             tracing::error!(
                 error,
@@ -180,5 +202,30 @@ mod tests {
     fn tries_later_generations_while_behind() {
         assert_eq!(list_presented_generations(&[0], true), [0, 2, 1, 0, 2]);
         assert_eq!(list_presented_generations(&[], true), [2, 1, 0, 2, 1]);
+    }
+
+    #[test]
+    fn alternates_the_named_key_with_generations_added_since_the_start() {
+        let root = TempDir::new().unwrap();
+        let directory = KeyDirectory::new(root.path().join("keys"));
+        let scheme = Scheme::falcon512();
+        let mut generations = vec![directory.initialize(scheme, &root.path().join("data"))];
+        let mut keys = TransportKeys::load(directory.clone(), Duration::ZERO).unwrap();
+        generations.extend((0..3).map(|_| directory.generate_next_keys(scheme)));
+        std::fs::write(directory.path().join("transport-0.key"), "damaged").unwrap();
+        let public_keys = Vec::from_iter(generations.into_iter().map(|keys| {
+            Bytes::copy_from_slice(keys.unwrap().transport_key.public_key().as_bytes())
+        }));
+        let presented_generations = (1..=5).map(|interval_index| {
+            let now = ALTERNATION_INTERVAL * interval_index;
+            let key = keys.select_next_key(now, &public_keys[..1], true)?;
+            public_keys
+                .iter()
+                .position(|other| other == key.public_key())
+        });
+        assert_eq!(
+            Vec::from_iter(presented_generations),
+            [3, 2, 0, 1, 0].map(Some)
+        );
     }
 }

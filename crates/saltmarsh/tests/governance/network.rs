@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use saltmarsh_client::Client;
+use saltmarsh_api::StatusResponse;
+use saltmarsh_client::{Client, ClientError};
 use saltmarsh_devnet::{LocalCluster, NetworkLayout, PortReservation};
 use saltmarsh_node::AccessTokens;
 use saltmarsh_node::read_json;
@@ -225,23 +226,27 @@ impl Network {
         );
     }
 
-    /// Waits until validator `index` votes in `epoch`.
-    pub fn wait_until_voting(&mut self, index: usize, epoch: u64) {
+    pub fn fetch_status(&self, index: usize) -> Result<StatusResponse, ClientError> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()
             .unwrap();
         let client = Client::from_config_file(self.workspace.get_path("client.toml")).unwrap();
+        runtime.block_on(async {
+            client.sync_transitions().await?;
+            client
+                .pin_validator(ValidatorId(index as u32))
+                .get_status()
+                .await
+        })
+    }
+
+    /// Waits until validator `index` votes in `epoch`.
+    pub fn wait_until_voting(&mut self, index: usize, epoch: u64) {
         wait_until(&format!("validator {index} votes in epoch {epoch}"), || {
             self.cluster.check_processes().unwrap();
-            let status = runtime.block_on(async {
-                client.sync_transitions().await?;
-                client
-                    .pin_validator(ValidatorId(index as u32))
-                    .get_status()
-                    .await
-            });
-            status.is_ok_and(|status| status.is_voting && status.epoch.0 == epoch)
+            self.fetch_status(index)
+                .is_ok_and(|status| status.is_voting && status.epoch.0 == epoch)
         });
     }
 

@@ -1,9 +1,10 @@
 //! Updates of one validator's keys and addresses, and proofs across the resulting epochs.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use saltmarsh_node::{NodeConfig, read_json};
-use saltmarsh_types::Parameters;
+use saltmarsh_types::{Parameters, ValidatorId};
 
 use crate::load::Load;
 use crate::network::{Network, select_validator, wait_until};
@@ -282,4 +283,44 @@ fn second_update_waits_for_the_shared_epoch() {
     let other_height = network.rotate_keys(1);
     let reserved_height = first_height + 4 * INTERVAL_BLOCKS;
     assert!(network.submit_change(&update) >= reserved_height.min(other_height + INTERVAL_BLOCKS));
+}
+
+#[test]
+fn rejoins_without_a_restart_after_missing_its_own_rotation_and_another_epoch() {
+    let mut network = start_network(16);
+    let update = network.sign_request(3, "update --new-keys");
+    network.cluster.pause_validator(3);
+    wait_until("the peers have closed their connections", || {
+        (0..3).all(|index| {
+            network
+                .fetch_status(index)
+                .is_ok_and(|status| !status.connected_peers.contains(&ValidatorId(3)))
+        })
+    });
+    network.submit_change(&update);
+    network.rotate_keys(0);
+    network.cluster.resume_validator(3);
+    network.wait_until_voting(3, 2);
+    network.cluster.kill_validator(1);
+    network.prove_new_transfer("proof.bin");
+}
+
+#[test]
+fn unreadable_next_keys_do_not_disable_the_current_keys() {
+    let mut network = start_network(16);
+    network.sign_request(3, "update --new-keys");
+    for name in ["voting-1.key", "transport-1.key"] {
+        let path = format!("validators/3/keys/{name}");
+        fs::set_permissions(
+            network.workspace.get_path(&path),
+            Permissions::from_mode(0o644),
+        )
+        .unwrap();
+    }
+    network.rotate_keys(0);
+    network.wait_until_voting(3, 1);
+    network.cluster.restart_validator(3).unwrap();
+    network.wait_until_voting(3, 1);
+    let log = network.workspace.read_file("validators/3/node.log");
+    assert!(String::from_utf8_lossy(&log).contains("voting-1.key"));
 }

@@ -181,7 +181,11 @@ fn find_own_entry<'a>(keys: &KeyDirectory, validators: &'a ValidatorSet) -> Resu
             .iter()
             .any(|key| *key.public_key() == member.voting_key)
     };
-    validators.members().iter().find(is_own).with_context(|| {
+    let member = validators.members().iter().find(is_own);
+    if member.is_none() {
+        keys.check_key_files()?;
+    }
+    member.with_context(|| {
         format!(
             "the validator set of epoch {} names no voting key of {}",
             validators.epoch(),
