@@ -39,6 +39,9 @@ impl Network {
         self.run_validator_command(source_index, "backup copy")
             .assert_result(0, "Wrote copy");
         self.restore_backup(index, "copy");
+        // Like the start in step 1, this notices the loss before the survivors report.
+        self.run_validator_command(index, "recover report --output-directory unused")
+            .assert_result(0, "lost");
     }
 
     /// Returns the arguments of `recover sign` for the reports of `indexes`.
@@ -185,6 +188,50 @@ fn restart_from_a_backup_alone_requires_accepting_data_loss() {
         .run_validator_command(0, &sign_arguments)
         .assert_result(1, "0 reports are of intact WALs, but 1 are needed");
     network.restart_network(&[0], &format!("{sign_arguments} --accept-data-loss"));
+    network.assert_transfer_count(1);
+}
+
+#[test]
+fn report_of_an_abandoned_restart_does_not_count_as_intact() {
+    let mut network = Network::start(4);
+    network.cluster.stop_all();
+    network.plan_restart(&[0, 1, 2, 3]);
+    for index in 0..3 {
+        network.cluster.start_validator(index).unwrap();
+    }
+    network
+        .cluster
+        .wait_until_validator_ready(0, TIMEOUT)
+        .unwrap();
+    network.settle_transfer();
+    network.cluster.kill_validators(&[0, 1, 2]);
+    for index in [1, 2] {
+        network
+            .run_validator_command(3, "backup copy")
+            .assert_result(0, "Wrote copy");
+        network.restore_backup(index, "copy");
+    }
+
+    let sign_arguments = network.plan_restart(&[1, 2, 3]);
+    let files = format_file_names(&[0, 1, 2, 3], "report");
+    let plan = network.run_validator_command(3, &format!("recover plan {files}"));
+    let digest = parse_field(&plan, "Restart block");
+    for arguments in [
+        sign_arguments,
+        format!("recover sign {files} --block {digest}"),
+    ] {
+        network
+            .run_validator_command(3, &arguments)
+            .assert_result(1, "1 reports are of intact WALs, but 2 are needed");
+    }
+    assert_eq!(parse_field(&plan, "Outdated report"), "validators [0]");
+
+    for index in 1..3 {
+        network.replace_disk(index, 0);
+    }
+    let sign_arguments = network.plan_restart(&[0, 1, 2, 3]);
+    network.restart_network(&[0, 1, 2], &sign_arguments);
+    network.cluster.start_validator(3).unwrap();
     network.assert_transfer_count(1);
 }
 

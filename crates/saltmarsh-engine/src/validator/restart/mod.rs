@@ -21,18 +21,45 @@ use saltmarsh_types::{
 };
 
 pub use self::error::RestartError;
-pub use self::plan::RestartPlan;
 pub(super) use self::plan::find_unfinished_vote;
 use self::plan::index_blocks;
+pub use self::plan::{ReportStatus, RestartPlan};
 pub use self::report::{Report, SignedReport};
 use super::{Validator, open_engine};
-use crate::{EngineConfig, Now, get_retention_key};
+use crate::{EngineConfig, EngineError, Now, get_retention_key};
 
 /// A data directory and its voting key, without a state machine. Every step can be repeated.
 pub struct StoppedValidator {
     validator: Validator,
     own_index: ValidatorIndex,
     voting_key: SecretKey,
+    opened_at_ms: u64,
+    /// Present if the report cannot be complete.
+    loss_time_ms: Option<u64>,
+}
+
+impl Validator {
+    /// Records that a lost WAL had been lost by `now`. Call it at each start.
+    pub fn record_wal_loss(&self, now: Now) -> Result<(), EngineError> {
+        let loss_time_ms = self.wal.is_lost().then_some(now.unix_ms);
+        Ok(self.wal.write_loss_time(loss_time_ms)?)
+    }
+
+    /// Returns the time by which the WAL had been lost, and records `now` if no start has.
+    fn find_loss_time(&self, now: Now) -> Result<Option<u64>, RestartError> {
+        // Records of a later epoch are not reported, so the report must not count as complete.
+        let mut records = self.unreplayed_records.iter();
+        let has_later_epoch =
+            records.any(|record| record.get_position().0 > self.validators.epoch());
+        if !self.wal.is_lost() && !has_later_epoch {
+            return Ok(None);
+        }
+        let stored_ms = self.wal.read_loss_time()?;
+        if stored_ms.is_none() {
+            self.wal.write_loss_time(Some(now.unix_ms))?;
+        }
+        Ok(stored_ms.or(Some(now.unix_ms)))
+    }
 }
 
 impl StoppedValidator {
@@ -53,6 +80,8 @@ impl StoppedValidator {
         let (own_index, voting_key) = find_signer(&validator.config, validators)
             .ok_or(RestartError::MissingVotingKey(validators.epoch()))?;
         Ok(Self {
+            opened_at_ms: now.unix_ms,
+            loss_time_ms: validator.find_loss_time(now)?,
             validator,
             own_index,
             voting_key,
@@ -108,21 +137,25 @@ impl StoppedValidator {
             Record::Certificate(certificate) => Some(certificate.clone()),
             _ => None,
         });
-        // Such records are not reported, so the report must not count as complete.
-        let has_later_epoch = self
-            .validator
-            .unreplayed_records
-            .iter()
-            .any(|record| record.get_position().0 > epoch);
         Report {
             network_id: *self.validators().network_id(),
             epoch,
             validator: self.own_id(),
-            is_wal_lost: self.validator.wal.is_lost() || has_later_epoch,
+            is_wal_lost: self.loss_time_ms.is_some(),
+            timestamp_ms: self.loss_time_ms.or(Some(self.opened_at_ms)),
             tip: self.get_tip().clone(),
             certificates: certificates.collect(),
             blocks: self.list_blocks().cloned().collect(),
         }
+    }
+
+    /// Whether `report` states what the disk holds now.
+    fn is_own_report_current(&self, report: &Report) -> bool {
+        let mut expected = self.build_report();
+        if !expected.is_wal_lost {
+            expected.timestamp_ms = report.timestamp_ms;
+        }
+        *report == expected
     }
 
     pub fn sign_report(&self) -> SignedReport {
@@ -151,7 +184,11 @@ impl StoppedValidator {
                 return Err(RestartError::AlreadySigned(signed.vote.digest));
             }
         }
-        if plan.own_report != Some(self.build_report()) {
+        if !plan
+            .own_report
+            .as_ref()
+            .is_some_and(|report| self.is_own_report_current(report))
+        {
             return Err(RestartError::StaleOwnReport);
         }
         if !accepts_data_loss {

@@ -11,6 +11,15 @@ use super::{Report, RestartError, SignedReport, StoppedValidator};
 /// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
 const TERM_GAP: u64 = 100;
 
+/// What a report shows about the votes of its validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReportStatus {
+    IntactWal,
+    LostWal,
+    /// The WAL was intact, but its validator may have voted since.
+    Outdated,
+}
+
 /// The block that a quorum must sign. Equal reports give every validator the same one.
 pub struct RestartPlan {
     pub(super) vote: Vote,
@@ -20,6 +29,7 @@ pub struct RestartPlan {
     /// The view of the notarization or finalization that the restart block extends.
     pub(super) certified_view: View,
     pub(super) own_report: Option<Report>,
+    statuses: BTreeMap<ValidatorId, ReportStatus>,
     intact_count: usize,
     required_count: usize,
 }
@@ -33,7 +43,12 @@ impl RestartPlan {
         &self.header
     }
 
-    /// Succeeds if every quorum includes a validator that reported an intact WAL.
+    /// Returns `None` if `validator` has no report.
+    pub fn get_report_status(&self, validator: ValidatorId) -> Option<ReportStatus> {
+        self.statuses.get(&validator).copied()
+    }
+
+    /// Succeeds if every quorum includes a validator with a current report of an intact WAL.
     pub fn check_completeness(&self) -> Result<(), RestartError> {
         let Self {
             intact_count,
@@ -100,7 +115,8 @@ impl StoppedValidator {
             certified_votes.last().map_or(tip.view, |vote| vote.view),
         );
         let mut header = blocks.last().map_or(tip, |block| block.header.clone());
-        let mut counts = count_intact_members(self.validators(), &reports);
+        let statuses = self.classify_reports(&reports);
+        let mut counts = count_intact_members(self.validators(), &statuses);
         let ledger = &self.validator.ledger;
         if blocks.is_empty() || !header.is_epoch_boundary() {
             let block = ledger
@@ -114,7 +130,7 @@ impl StoppedValidator {
                 .get_block(&header.compute_digest())
                 .expect("the block was executed");
             counts =
-                count_intact_members(&self.validator.derive_next_validator_set(block), &reports);
+                count_intact_members(&self.validator.derive_next_validator_set(block), &statuses);
         }
         Ok(RestartPlan {
             vote: Vote::finalize(self.validators().epoch(), view, header.compute_digest()),
@@ -122,9 +138,36 @@ impl StoppedValidator {
             blocks,
             certified_view,
             own_report: reports.remove(&self.validator.config.own_id).cloned(),
+            statuses,
             intact_count: counts.0,
             required_count: counts.1,
         })
+    }
+
+    /// Every signer's own report is current. A final block can therefore be absent from all reports
+    /// only if signers lost their WALs after voting for it, so a report that omits it is older than
+    /// those losses.
+    fn classify_reports(
+        &self,
+        reports: &BTreeMap<ValidatorId, &Report>,
+    ) -> BTreeMap<ValidatorId, ReportStatus> {
+        let lost_reports = reports.values().filter(|report| report.is_wal_lost);
+        let min_ms = lost_reports
+            .map(|report| report.timestamp_ms.unwrap_or(u64::MAX))
+            .max();
+        let max_ms = self.opened_at_ms + self.validators().parameters().max_clock_skew_ms;
+        let classify_report = |report: &Report| match (min_ms, report.timestamp_ms) {
+            _ if report.is_wal_lost => ReportStatus::LostWal,
+            (None, _) => ReportStatus::IntactWal,
+            (Some(min_ms), Some(timestamp_ms)) if (min_ms..=max_ms).contains(&timestamp_ms) => {
+                ReportStatus::IntactWal
+            }
+            _ => ReportStatus::Outdated,
+        };
+        reports
+            .iter()
+            .map(|(&id, report)| (id, classify_report(report)))
+            .collect()
     }
 
     /// Checks that the tip of `report` is a stored block or one of `blocks`.
@@ -228,13 +271,14 @@ pub(super) fn index_blocks<'a>(
 /// Returns how many of `validators` reported an intact WAL, and their f + 1.
 fn count_intact_members(
     validators: &ValidatorSet,
-    reports: &BTreeMap<ValidatorId, &Report>,
+    statuses: &BTreeMap<ValidatorId, ReportStatus>,
 ) -> (usize, usize) {
-    let intact_reports = reports
-        .values()
-        .filter(|report| !report.is_wal_lost && validators.find_index(report.validator).is_some());
+    let intact_members = validators
+        .members()
+        .iter()
+        .filter(|member| statuses.get(&member.id) == Some(&ReportStatus::IntactWal));
     (
-        intact_reports.count(),
+        intact_members.count(),
         validators.validator_count() - validators.quorum() + 1,
     )
 }

@@ -10,7 +10,9 @@ use saltmarsh_types::{
 
 use super::RestartError;
 
-const REPORT_TAG: &[u8; 8] = b"SM1:RPRT";
+const REPORT_TAG: [u8; 8] = *b"SM3:RPRT";
+/// Marks a report without `timestamp_ms`.
+const UNDATED_REPORT_TAG: [u8; 8] = *b"SM1:RPRT";
 /// Bound on the certificates, and separately on the blocks, of one report.
 const MAX_ITEM_COUNT: usize = 1 << 20;
 
@@ -21,6 +23,9 @@ pub struct Report {
     pub epoch: Epoch,
     pub validator: ValidatorId,
     pub is_wal_lost: bool,
+    /// The Unix time at which an intact WAL was read, or by which a lost one had been lost. Releases
+    /// up to 0.3.0 did not record it.
+    pub timestamp_ms: Option<u64>,
     pub tip: Header,
     pub certificates: Vec<Certificate>,
     pub blocks: Vec<Block>,
@@ -34,14 +39,17 @@ impl Encode for Report {
 
 impl Decode for Report {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        if reader.read::<[u8; 8]>()? != *REPORT_TAG {
-            return Err(DecodeError::invalid("tag", "expected SM1:RPRT"));
-        }
+        let has_timestamp = match reader.read()? {
+            REPORT_TAG => true,
+            UNDATED_REPORT_TAG => false,
+            _ => return Err(DecodeError::invalid("tag", "expected SM3:RPRT or SM1:RPRT")),
+        };
         Ok(Self {
             network_id: reader.read()?,
             epoch: reader.read()?,
             validator: reader.read()?,
             is_wal_lost: reader.read()?,
+            timestamp_ms: has_timestamp.then(|| reader.read()).transpose()?,
             tip: reader.read()?,
             certificates: reader.read_list("certificate_count", MAX_ITEM_COUNT)?,
             blocks: reader.read_list("block_count", MAX_ITEM_COUNT)?,
@@ -50,13 +58,20 @@ impl Decode for Report {
 }
 
 impl Report {
+    fn get_tag(&self) -> [u8; 8] {
+        self.timestamp_ms.map_or(UNDATED_REPORT_TAG, |_| REPORT_TAG)
+    }
+
     /// Passes the encoding to `visit_part` in parts, so that hashing needs no copy of the report.
     fn visit_encoding(&self, mut visit_part: impl FnMut(&[u8])) {
-        let mut part = REPORT_TAG.to_vec();
+        let mut part = self.get_tag().to_vec();
         self.network_id.encode(&mut part);
         self.epoch.encode(&mut part);
         self.validator.encode(&mut part);
         self.is_wal_lost.encode(&mut part);
+        if let Some(timestamp_ms) = self.timestamp_ms {
+            timestamp_ms.encode(&mut part);
+        }
         self.tip.encode(&mut part);
         visit_part(&part);
         visit_list(&self.certificates, &mut visit_part);
@@ -66,7 +81,7 @@ impl Report {
     fn get_signing_message(&self) -> Vec<u8> {
         let mut hasher = Hasher::new();
         self.visit_encoding(|part| hasher.update(part));
-        [&REPORT_TAG[..], hasher.finalize().as_bytes()].concat()
+        [&self.get_tag()[..], hasher.finalize().as_bytes()].concat()
     }
 
     pub(super) fn sign(self, voting_key: &SecretKey) -> SignedReport {
@@ -163,6 +178,7 @@ mod tests {
             epoch: Epoch(1),
             validator: ValidatorId(2),
             is_wal_lost: true,
+            timestamp_ms: Some(3),
             tip: Header::default(),
             certificates: Vec::new(),
             blocks: vec![Block {

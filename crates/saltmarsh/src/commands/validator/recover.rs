@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_engine::restart::{RestartPlan, SignedReport, StoppedValidator};
+use saltmarsh_engine::restart::{ReportStatus, RestartPlan, SignedReport, StoppedValidator};
 use saltmarsh_node::{NodeConfig, open_stopped_validator};
 use saltmarsh_types::{Digest, Encode, SignedVote};
 
@@ -117,19 +117,38 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         })
         .collect::<Result<_>>()?;
     let plan = validator.build_plan(&reports)?;
-    for (name, is_wal_lost) in [
-        ("Intact WAL", Some(false)),
-        ("Lost WAL", Some(true)),
+    for report in reports.iter().map(|signed| &signed.report) {
+        let event = if report.is_wal_lost {
+            "WAL lost by"
+        } else {
+            "written at"
+        };
+        let time = report
+            .timestamp_ms
+            .map_or("an unknown time".to_owned(), format_timestamp);
+        print_field(
+            &format!("Report {}", report.validator),
+            format_args!("stored height {}, {event} {time}", report.tip.height),
+        )?;
+    }
+    let list_ids = |status| {
+        let ids = validator
+            .validators()
+            .members()
+            .iter()
+            .map(|member| member.id);
+        Vec::from_iter(
+            ids.filter(|&id| plan.get_report_status(id) == status)
+                .map(|id| id.0),
+        )
+    };
+    for (name, status) in [
+        ("Intact WAL", Some(ReportStatus::IntactWal)),
+        ("Lost WAL", Some(ReportStatus::LostWal)),
+        ("Outdated report", Some(ReportStatus::Outdated)),
         ("No report", None),
     ] {
-        let members = validator.validators().members().iter().filter(|member| {
-            let signed = reports
-                .iter()
-                .find(|signed| signed.report.validator == member.id);
-            signed.map(|signed| signed.report.is_wal_lost) == is_wal_lost
-        });
-        let ids: Vec<_> = members.map(|member| member.id.0).collect();
-        print_field(name, format_args!("validators {ids:?}"))?;
+        print_field(name, format_args!("validators {:?}", list_ids(status)))?;
     }
     print_field("Restart height", plan.header().height)?;
     print_field("Restart view", plan.vote().view)?;
@@ -138,6 +157,12 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         format_timestamp(plan.header().timestamp_ms),
     )?;
     print_field("Restart block", plan.vote().digest)?;
+    if !list_ids(Some(ReportStatus::Outdated)).is_empty() {
+        print_line!(
+            "An outdated report does not count as intact, because it is not dated between the last loss of a WAL \
+             and now. Check the clocks, and write it and every report of an unknown time again with this release."
+        )?;
+    }
     match plan.check_completeness() {
         Ok(()) => {
             print_line!("If the reports of intact WALs are truthful, every final block is kept.")?
