@@ -228,4 +228,11 @@ pub struct IdentityResponse {
     /// The SHA-256 digest of each voting and transport public key whose secret key the validator has.
     pub key_digests: Vec<Digest>,
     pub protocol_versions: VersionRange,
+    /// Whether the WAL may lack votes of these keys, so that the validator votes only after a quorum
+    /// of others has answered it. Like the next field, it is absent in release 0.3.0.
+    #[serde(default)]
+    pub is_wal_lost: Option<bool>,
+    /// The epoch of the latest validator set whose members the process accepted as peers at its start.
+    #[serde(default)]
+    pub initial_peer_epoch: Option<Epoch>,
 }

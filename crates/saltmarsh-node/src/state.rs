@@ -12,7 +12,7 @@ use saltmarsh_consensus::Counters;
 use saltmarsh_engine::{Activity, EngineError, Now, Services, Task, Validator};
 use saltmarsh_net::{Transport, Waker};
 use saltmarsh_storage::BlockStore;
-use saltmarsh_types::{Digest, ValidatorId, View};
+use saltmarsh_types::{Digest, Epoch, ValidatorId, View};
 use tokio::sync::{Notify, watch};
 
 use crate::archive_store::ArchiveStore;
@@ -22,6 +22,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::error::{IoContext, Result};
 #[cfg(feature = "hooks")]
 use crate::hooks::NodeHooks;
+use crate::keys::KeyDirectory;
 use crate::metrics::Metrics;
 use crate::term_history::TermHistory;
 
@@ -36,6 +37,7 @@ pub(crate) struct ConsensusStatus {
     pub view: Option<View>,
     pub counters: Counters,
     pub wal_size_bytes: u64,
+    pub is_wal_lost: bool,
     pub view_timeout: Option<Duration>,
     pub term: Option<u64>,
     /// The leader of `term`, with its first view.
@@ -55,6 +57,7 @@ impl Default for ConsensusStatus {
             view: None,
             counters: Counters::default(),
             wal_size_bytes: 0,
+            is_wal_lost: true,
             term: None,
             leader: None,
             term_history: TermHistory::default(),
@@ -75,6 +78,8 @@ pub(crate) struct MonitorStatus {
     pub clock_skew: Option<String>,
     /// Those of the key directory. An anonymous request must not cause disk access.
     pub key_digests: Vec<Digest>,
+    /// Whether the next start would mark the unclaimed WAL as lost.
+    pub has_foreign_key: bool,
 }
 
 pub(crate) struct NodeState {
@@ -85,6 +90,8 @@ pub(crate) struct NodeState {
     pub history: BlockStore,
     pub archive: Option<Arc<ArchiveStore>>,
     pub transport: Transport,
+    /// The latest epoch whose validator set was known at the start.
+    pub initial_peer_epoch: Epoch,
     #[cfg(feature = "hooks")]
     pub hooks: Box<dyn NodeHooks>,
     pub metrics: Metrics,
@@ -163,6 +170,16 @@ impl NodeState {
             .borrow()
             .clone()
             .filter(|_| self.services.is_serving())
+    }
+
+    /// Updates what `monitor` states about the key directory.
+    pub fn inspect_key_directory(&self) {
+        let keys = KeyDirectory::new(&self.config.key_directory);
+        let key_digests = keys.list_key_digests();
+        let has_foreign_key = keys.has_foreign_key(&self.config.data_directory);
+        let mut monitor = self.monitor.lock();
+        monitor.key_digests = key_digests;
+        monitor.has_foreign_key = has_foreign_key.unwrap_or(true);
     }
 
     pub fn measure_free_space(&self) -> Result<()> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use saltmarsh_api::{MAX_RECENT_BLOCKS, RecentBlock, UpcomingLeader};
-use saltmarsh_consensus::{Body, LeaderState, Leadership, Message, TermLayout};
+use saltmarsh_consensus::{Body, LeaderState, Leadership, Message, TermLayout, VoteHistory};
 use saltmarsh_engine::{Destination, Now, StepOutput, Validator};
 use saltmarsh_types::{Header, HeaderVersion, Height, ValidatorId, View, VoteKind};
 
@@ -152,6 +152,7 @@ impl<'a> Publisher<'a> {
         let (activity, view) = (validator.get_activity(), validator.get_view());
         let mut status = self.node.status.lock();
         status.counters = validator.counters();
+        status.is_wal_lost = validator.vote_history() == VoteHistory::Lost;
         if mem::replace(&mut status.view, view) != view
             || self.peers_published_at.elapsed() >= PEER_REFRESH_INTERVAL
         {

@@ -211,3 +211,39 @@ fn refuses_to_add_a_needed_validator_whose_process_has_other_keys() {
     );
     assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 0);
 }
+
+#[test]
+fn refuses_to_add_a_needed_validator_without_its_wal() {
+    let mut network = start_network(16);
+    let descriptor = network.sign_entry(4, "join");
+    let approvals = network.approve_proposal(&format!("--remove 0 1 --add {descriptor}"));
+    std::fs::remove_dir_all(network.workspace.get_path("validators/4/data")).unwrap();
+    network.prepend_config(4, "validator_id = 4");
+    network.cluster.start_validator(4).unwrap();
+    network.workspace.assert_failure(
+        &format!("governance submit proposal.json {}", approvals.join(" ")),
+        "validator 4 (\"bank-004\") runs without the WAL",
+    );
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 0);
+}
+
+#[test]
+fn refuses_to_add_a_needed_validator_until_it_knows_a_current_transport_key() {
+    let mut network = start_network(16);
+    for index in 0..4 {
+        network.rotate_keys(index);
+    }
+    let descriptor = network.sign_entry(4, "join");
+    let approvals = network.approve_proposal(&format!("--remove 0 1 --add {descriptor}"));
+    let files = format!("proposal.json {}", approvals.join(" "));
+    network.prepend_config(4, "validator_id = 4");
+    network.cluster.start_validator(4).unwrap();
+    network.workspace.assert_failure(
+        &format!("governance submit {files}"),
+        "transition_chain_file",
+    );
+    network.prepend_config(4, "transition_chain_file = '../../chain.bin'");
+    network.cluster.restart_validator(4).unwrap();
+    network.submit_change(&files);
+    assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 5);
+}

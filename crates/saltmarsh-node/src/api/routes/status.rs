@@ -166,10 +166,13 @@ pub(super) async fn get_readiness(context: RequestContext) -> (StatusCode, Json<
     responses((status = 200, description = "The identity", body = IdentityResponse)))]
 pub(super) async fn get_identity(context: RequestContext) -> Json<IdentityResponse> {
     let node = context.node();
+    let monitor = node.monitor.lock().clone();
     Json(IdentityResponse {
         network_id: *node.services.genesis.network_id(),
         validator: node.own_id,
-        key_digests: node.monitor.lock().key_digests.clone(),
+        key_digests: monitor.key_digests,
+        is_wal_lost: Some(monitor.has_foreign_key || node.status.lock().is_wal_lost),
+        initial_peer_epoch: Some(node.initial_peer_epoch),
         protocol_versions: VersionRange {
             min: ProtocolVersion::SUPPORTED.start().0,
             max: ProtocolVersion::SUPPORTED.end().0,

@@ -17,7 +17,6 @@ use tokio::net::TcpListener;
 
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
-use crate::KeyDirectory;
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
 use crate::api::state::{ApiState, MemoryBudget};
 use crate::clock_monitor::ClockMonitor;
@@ -74,9 +73,7 @@ impl ApiServer {
                 api.node.disk.log_change();
                 self.credentials.reload_credentials();
                 clock_monitor.check_clock(&api.node);
-                let key_digests =
-                    KeyDirectory::new(&api.node.config.key_directory).list_key_digests();
-                api.node.monitor.lock().key_digests = key_digests;
+                api.node.inspect_key_directory();
             }
         };
         thread::scope(|scope| {

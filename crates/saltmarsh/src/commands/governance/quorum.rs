@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use saltmarsh_api::{IdentityResponse, MemberParticipation, VersionRange};
 use saltmarsh_client::Client;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{Digest, Validator, ValidatorId, ValidatorSet};
+use saltmarsh_types::{Digest, TransitionChain, Validator, ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionArguments;
 
@@ -30,9 +30,10 @@ struct Response {
 pub async fn check_next_quorum(
     connection: &ConnectionArguments,
     client: &Client,
-    current: &ValidatorSet,
+    chain: &TransitionChain,
     next: &ValidatorSet,
 ) -> Result<()> {
+    let current = chain.latest_validator_set();
     let (deadline, quorum) = (Instant::now() + RETRY_TIMEOUT, next.quorum());
     loop {
         let responses = collect_responses(client).await;
@@ -40,7 +41,13 @@ pub async fn check_next_quorum(
             let obstacle = match current.find_member(member.id) {
                 Some(entry) => find_obstacle(entry, member, next, &responses)?,
                 None => {
-                    find_candidate_obstacle(member, next, fetch_identity(connection, member).await)?
+                    let identity = fetch_identity(connection, member).await;
+                    let epoch = identity
+                        .as_ref()
+                        .and_then(|identity| identity.initial_peer_epoch);
+                    let known_set = epoch.and_then(|epoch| chain.get_validator_set(epoch));
+                    find_candidate_obstacle(member, next, identity)
+                        .or_else(|| find_peer_obstacle(known_set?, current, next, &responses))?
                 }
             };
             Some(format!(
@@ -118,9 +125,39 @@ fn find_candidate_obstacle(
         .all(|key| identity.key_digests.contains(key))
     {
         Some(MISSING_KEYS)
+    } else if !supports_protocol(identity.protocol_versions, next) {
+        Some(UNSUPPORTED_PROTOCOL)
     } else {
-        (!supports_protocol(identity.protocol_versions, next)).then_some(UNSUPPORTED_PROTOCOL)
+        match identity.is_wal_lost {
+            Some(false) => None,
+            Some(true) => Some(
+                "runs without the WAL that `validator init` created for its keys, so it votes only after a quorum of others has; to vote at once, it needs empty directories, `validator init` and a new descriptor",
+            ),
+            None => Some("runs a release that does not report whether its WAL is lost"),
+        }
     }
+}
+
+/// A new member whose peers are those of `known_set` learns of its admission only from a running
+/// validator that still has its transport key of that set.
+fn find_peer_obstacle(
+    known_set: &ValidatorSet,
+    current: &ValidatorSet,
+    next: &ValidatorSet,
+    responses: &[Response],
+) -> Option<&'static str> {
+    let mut reports = responses.iter().flat_map(|response| &response.members);
+    let has_peer = reports.any(|reported| {
+        let entry = next
+            .find_member(reported.id)
+            .or(current.find_member(reported.id));
+        let entries = entry.zip(known_set.find_member(reported.id));
+        reported.is_connected
+            && entries.is_some_and(|(entry, known)| entry.transport_key == known.transport_key)
+    });
+    (!has_peer).then_some(
+        "knows the transport key of no running validator; start it with a current transition_chain_file",
+    )
 }
 
 /// Returns why `member` of the next set, which is `current_entry` now, may be unable to vote.
@@ -168,6 +205,8 @@ mod tests {
                 network_id: *next.network_id(),
                 validator: candidate.id,
                 key_digests: list_keys(candidate).into(),
+                is_wal_lost: Some(false),
+                initial_peer_epoch: Some(next.epoch()),
                 protocol_versions: VersionRange {
                     min: 1,
                     max: next.protocol_version().0,
@@ -182,5 +221,9 @@ mod tests {
         assert!(find_obstacle(|identity| identity.key_digests[0].0[0] ^= 1).contains("keys"));
         assert!(find_obstacle(|identity| identity.key_digests[1].0[0] ^= 1).contains("keys"));
         assert!(find_obstacle(|identity| identity.protocol_versions.max -= 1).contains("release"));
+        assert!(
+            find_obstacle(|identity| identity.is_wal_lost = Some(true)).contains("without the WAL")
+        );
+        assert!(find_obstacle(|identity| identity.is_wal_lost = None).contains("does not report"));
     }
 }

@@ -68,7 +68,7 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
         check_account_limit(&client, current, &next).await?;
         if !arguments.allow_stall {
             check_measured_latency(&client, current, &next).await?;
-            check_next_quorum(&arguments.connection, &client, current, &next).await?;
+            check_next_quorum(&arguments.connection, &client, &chain, &next).await?;
         }
         client
             .submit_batch(&change.build_batch(client.generate_batch_id().await?)?)
