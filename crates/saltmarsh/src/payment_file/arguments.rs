@@ -179,12 +179,18 @@ impl FileArguments {
     }
 
     pub(super) fn check_truncation(&self, file: &PaymentFile) -> Result<()> {
-        match &file.truncation {
-            Some(evidence) if self.expect_total.is_none() && self.expect_digest.is_none() => bail!(
-                "{evidence}. If the file is complete, add the line break, or pass --expect-total or --expect-digest"
-            ),
-            _ => Ok(()),
-        }
+        let (Some(truncation), None) = (&file.truncation, self.expect_digest) else {
+            return Ok(());
+        };
+        let options = match truncation.is_only_amount {
+            true if self.expect_total.is_some() => return Ok(()),
+            true => "--expect-total or --expect-digest",
+            false => "--expect-digest",
+        };
+        bail!(
+            "{}. If the file is complete, add the line break, or pass {options}",
+            truncation.evidence
+        )
     }
 }
 

@@ -65,7 +65,10 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
         if let Some(Ok(timestamp)) = (text.len() > "2027-01-31".len()).then(|| text.parse()) {
             return Some((timestamp, timestamp));
         }
-        if let Ok(time) = text.parse() {
+        // A civil time discards the name of a time zone.
+        if let Ok(time) = text.parse()
+            && !text.contains('[')
+        {
             return convert_range(time);
         }
     }
@@ -100,18 +103,14 @@ pub fn parse_time_range(text: &str, order: Option<DateOrder>) -> Option<(Timesta
 fn parse_separated_date(text: &str, order: Option<DateOrder>) -> Option<([Option<Date>; 3], Time)> {
     let text = text.to_uppercase();
     let mut parts = text
-        .split(['-', '/', '.', ',', ' '])
+        .split(|character: char| character.is_whitespace() || "-/.,".contains(character))
         .filter(|part| !part.is_empty())
         .skip_while(|part| is_weekday(part));
     let components @ [first, second, _] = [parts.next()?, parts.next()?, parts.next()?];
-    let time = match (parts.next(), parts.next()) {
-        (None, _) => Time::midnight(),
-        (Some(time), suffix) => parse_time(time, suffix)?,
+    let time = match parts.next() {
+        None => Time::midnight(),
+        Some(time) => parse_time(time, parts)?,
     };
-    // The rest can be a time zone.
-    if parts.any(|part| !matches!(part, "UTC" | "GMT")) {
-        return None;
-    }
     // Common locales put the day first in `08.01.27` and `08-Jan-27`.
     let is_day_first = order.is_none()
         && is_digits(first)
@@ -151,16 +150,31 @@ fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
     Date::new(year, month, day.parse().ok()?).ok()
 }
 
-fn parse_time(text: &str, suffix: Option<&str>) -> Option<Time> {
-    let mut parts = text.split(':').map(|part| part.parse::<i8>().ok());
-    let (hour, minute) = (parts.next()??, parts.next()??);
-    let hour = match suffix {
-        Some("AM") => hour % 12,
-        Some("PM") => hour % 12 + 12,
-        None | Some("UTC" | "GMT") => hour,
-        Some(_) => return None,
+/// Parses `H:M`, `H:M:S` or `H:M:S:MS`. An attached suffix and `suffixes` can be `AM` or `PM`, and
+/// names of UTC.
+fn parse_time<'a>(text: &'a str, suffixes: impl Iterator<Item = &'a str>) -> Option<Time> {
+    let numbers = text.trim_end_matches(char::is_alphabetic);
+    let attached_suffix = Some(&text[numbers.len()..]).filter(|suffix| !suffix.is_empty());
+    let mut suffixes = attached_suffix.into_iter().chain(suffixes).peekable();
+    let parts: Vec<_> = numbers.split(':').collect();
+    let (hour, minute, second, millisecond) = match parts[..] {
+        _ if !parts.iter().all(|part| is_digits(part)) => return None,
+        [hour, minute] => (hour, minute, "0", "0"),
+        [hour, minute, second] => (hour, minute, second, "0"),
+        [hour, minute, second, millisecond] => (hour, minute, second, millisecond),
+        _ => return None,
     };
-    Time::new(hour, minute, 0, 0).ok()
+    let hour: i8 = hour.parse().ok().filter(|&hour| hour < 24)?;
+    let hour = match suffixes.next_if(|suffix| matches!(*suffix, "AM" | "PM")) {
+        Some("AM") => (hour <= 12).then_some(hour % 12)?,
+        Some(_) => hour % 12 + 12,
+        None => hour,
+    };
+    if suffixes.any(|suffix| !matches!(suffix, "UTC" | "GMT" | "Z")) {
+        return None;
+    }
+    let nanosecond = millisecond.parse::<i32>().ok()?.checked_mul(1_000_000)?;
+    Time::new(hour, minute.parse().ok()?, second.parse().ok()?, nanosecond).ok()
 }
 
 fn convert_to_timestamp(time: DateTime) -> Option<Timestamp> {

@@ -4,6 +4,8 @@ use csv::StringRecord;
 use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::{Digest, Encode, Transfer};
 
+use super::structure::Truncation;
+
 #[derive(Debug, Default)]
 pub struct PaymentFile {
     pub delimiter: u8,
@@ -24,8 +26,7 @@ pub struct PaymentFile {
     pub skipped_fields: StringRecord,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
-    /// The evidence that the file was cut off inside its last row.
-    pub truncation: Option<String>,
+    pub truncation: Option<Truncation>,
 }
 
 impl PaymentFile {

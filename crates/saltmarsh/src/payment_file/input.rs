@@ -1,7 +1,9 @@
 //! Turns the text of a payment file into transfers. Every nonempty record becomes a transfer, a row
 //! that the mapping skips, a checked title or an error, unless it repeats the header.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use std::borrow::Cow;
+
+use anyhow::{Context, Result, ensure};
 use rangemap::RangeSet;
 use saltmarsh_client::OwnerDirectory;
 
@@ -13,6 +15,7 @@ use super::row::RowParser;
 use super::structure::{StructureChecker, check_text, resembles_payment};
 use super::table::{MAX_HEADER_RECORDS, Table};
 use super::titles::{TitleChecker, TitleMatch, TitleMatcher, describe_unknown_title, join_words};
+use super::total_candidates::TotalCandidateChecker;
 use super::values::ValueChecker;
 
 const MAX_ROWS: usize = 5_000_000;
@@ -37,6 +40,7 @@ pub fn parse_payments(
     ledger: &LedgerFacts,
     mut report_error: impl FnMut(usize, anyhow::Error),
 ) -> Result<PaymentFile> {
+    let text = &*remove_byte_order_marks(text);
     let resolver = RoleResolver::new(mapping, format);
     let header = resolver.find_header(text).with_context(|| {
         format!("none of the first {MAX_HEADER_RECORDS} rows is a header with the columns payer, payee and amount, or with those of a mapping; the file must be CSV, separated by commas, semicolons, tabs or vertical bars")
@@ -61,7 +65,8 @@ pub fn parse_payments(
         columns: &columns,
         format,
         header_line_number: header.line_number,
-        structure: StructureChecker::new(&columns, format, ledger.account_count),
+        structure: StructureChecker::new(&columns, format, ledger),
+        total_candidates: TotalCandidateChecker::new(&columns, format),
         rows: RowParser::new(&columns, checker, ledger, mapping.references_per_payee),
         title_matcher: TitleMatcher::new(mapping, format),
         title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
@@ -104,14 +109,11 @@ pub fn parse_payments(
         invalid_count += usize::from(is_invalid);
     }
     let file = parser.file;
-    for &line_number in parser.structure.list_shifted_lines() {
-        invalid_count += usize::from(file.line_numbers.binary_search(&line_number).is_ok());
-        report_error(
-            line_number,
-            anyhow!(
-                "the row has fewer fields than the header, so its last number can belong to the column after the amount; add the missing fields"
-            ),
-        );
+    for (line_number, error) in parser.structure.field_counts.list_errors(header.delimiter) {
+        let mut valid_lines = [&file.line_numbers, &file.skipped_line_numbers].into_iter();
+        invalid_count +=
+            usize::from(valid_lines.any(|lines| lines.binary_search(&line_number).is_ok()));
+        report_error(line_number, error);
     }
     ensure!(
         invalid_count == 0,
@@ -122,7 +124,21 @@ pub fn parse_payments(
         "the file has no rows to pay below its header"
     );
     parser.title_checker.check_end()?;
+    parser
+        .total_candidates
+        .check_end(parser.title_checker.file_sums)?;
     Ok(file)
+}
+
+/// Removes the marks that the concatenation of files leaves at the start of lines.
+fn remove_byte_order_marks(text: &str) -> Cow<'_, str> {
+    if !text.contains('\u{feff}') {
+        return text.into();
+    }
+    let lines = text.split_inclusive(['\r', '\n']);
+    lines
+        .map(|line| line.trim_start_matches('\u{feff}'))
+        .collect()
 }
 
 struct FileParser<'a> {
@@ -133,6 +149,7 @@ struct FileParser<'a> {
     rows: RowParser<'a>,
     title_matcher: TitleMatcher<'a>,
     title_checker: TitleChecker<'a>,
+    total_candidates: TotalCandidateChecker<'a>,
     file: PaymentFile,
 }
 
@@ -152,12 +169,12 @@ impl<'a> FileParser<'a> {
         {
             return Ok(match_row());
         }
-        // The row can be a payment, so only a correct sum shows that it is none.
+        // The row can be a payment, so only a total, whose sum is checked, can be a title.
         if account_count == 1 {
             return Ok(match_row().filter(|title| *title.role == Role::Total));
         }
         if !self.title_checker.is_sum(amount) {
-            return Ok(None);
+            return Ok(match_row().filter(|title| title.is_exact_total(&self.format)));
         }
         let title = match_row().filter(|title| self.title_checker.can_label_total(title));
         ensure!(
@@ -181,6 +198,9 @@ impl<'a> FileParser<'a> {
         let amount = table.get_field(self.columns.amount_index);
         if let Some(title) = self.find_title(table, account_count)? {
             check_text(table, &self.format)?;
+            if account_count < 2 {
+                self.total_candidates.add_distinct_title(&title);
+            }
             self.file
                 .titles
                 .extend(title.pattern.map(|_| join_words(record)));
@@ -208,11 +228,17 @@ impl<'a> FileParser<'a> {
             .map(|&index| table.get_field(index));
         if self.rows.is_skipped(table) {
             let amount = self.format.parse_signed_amount(amount);
-            self.title_checker.add_amounts(0, amount.unwrap_or(0));
+            self.title_checker.add_amounts(None, amount.unwrap_or(0));
             file.skipped_line_numbers.push(table.line_number);
             file.skipped_fields.extend(extra_fields);
         } else if let Some(row) = self.rows.parse_row(table, report_error) {
-            self.title_checker.add_amounts(row.transfer.amount, 0);
+            self.total_candidates.check_payment(
+                table,
+                row.transfer.amount,
+                self.title_matcher.match_pattern(record).as_ref(),
+                self.title_checker.list_sums(),
+            )?;
+            self.title_checker.add_amounts(Some(row.transfer.amount), 0);
             file.transfers.push(row.transfer);
             file.execution_times_ms.push(row.execution_time_ms);
             file.has_text_reference.push(row.has_text_reference);

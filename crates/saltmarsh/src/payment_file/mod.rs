@@ -10,6 +10,7 @@ mod arguments;
 mod columns;
 mod date;
 mod draft;
+mod field_counts;
 mod file;
 mod history;
 mod import;
@@ -27,6 +28,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod titles;
+mod total_candidates;
 mod values;
 
 use std::io::{BufWriter, Write};

@@ -8,6 +8,8 @@ use saltmarsh_types::Reference;
 use super::amount::{AmountFormat, is_digits};
 use super::columns::{Columns, is_free_text};
 use super::date::parse_time_range;
+use super::field_counts::FieldCountChecker;
+use super::input::LedgerFacts;
 use super::mapping::{Role, contains_value, normalize_name};
 use super::table::{Quoting, Table};
 
@@ -16,6 +18,14 @@ const MAX_AMOUNT_COMMAS: usize = 6;
 
 pub fn parse_account_number(text: &str) -> Option<u32> {
     text.strip_suffix(".0").unwrap_or(text).parse().ok()
+}
+
+/// The evidence that a file was cut off inside its last row.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Truncation {
+    pub evidence: String,
+    /// Whether the cut can have changed nothing but the amount, which a total covers.
+    pub is_only_amount: bool,
 }
 
 /// Checks the rows of one file in order.
@@ -28,26 +38,25 @@ pub struct StructureChecker<'a> {
     has_empty_reference: bool,
     /// Whether the column after the amount is one of free text.
     has_text_after_amount: bool,
-    /// Whether a row has a number in the column after the amount.
-    has_number_after_amount: bool,
-    /// The lines whose fields end at the amount, although the header continues.
-    short_line_numbers: Vec<usize>,
+    /// The length of the longest execution date in the last column.
+    max_date_length: usize,
+    pub field_counts: FieldCountChecker<'a>,
 }
 
 impl<'a> StructureChecker<'a> {
-    pub fn new(columns: &'a Columns, format: AmountFormat<'a>, account_count: u32) -> Self {
+    pub fn new(columns: &'a Columns, format: AmountFormat<'a>, ledger: &'a LedgerFacts) -> Self {
         Self {
             columns,
             format,
-            account_count,
+            account_count: ledger.account_count,
             has_decimal_marks: [false; 2],
             has_empty_reference: false,
             has_text_after_amount: columns
                 .header
                 .get(columns.amount_index + 1)
                 .is_some_and(|name| is_free_text(&normalize_name(name))),
-            has_number_after_amount: false,
-            short_line_numbers: Vec::new(),
+            max_date_length: 0,
+            field_counts: FieldCountChecker::new(columns, format, ledger),
         }
     }
 
@@ -79,25 +88,28 @@ impl<'a> StructureChecker<'a> {
         if let Some(joined) = split_amount {
             bail!("the amount is ambiguous: it can be {amount} or {joined}; put it in quotes");
         }
-        // An unquoted comma in an earlier field moves the amount into the next column.
+        // An unquoted delimiter in an earlier field moves the amount into the next column.
         let next_field = table.get_field(amount_index + 1);
         ensure!(
             !(self.has_text_after_amount
-                && table.delimiter == b','
                 && quotings.get(amount_index) != Some(&Quoting::Closed)
                 && is_digits(amount)
-                && next_field.contains('.')
+                && (table.delimiter != b',' || next_field.contains('.'))
+                && next_field.contains(['.', ','])
                 && self.format.is_complete(next_field)
-                && self.format.parse_amount(next_field).is_ok()),
-            "the amount is ambiguous: it can be {amount}, or {next_field} if an earlier value contains a comma; put it in quotes"
+                && self.format.parse_amount(next_field).is_ok()
+                && (table.delimiter == b',' || self.field_counts.can_have_split_text(table))),
+            "the amount is ambiguous: it can be {amount}, or {next_field} if an earlier value contains {:?}; put it in quotes",
+            char::from(table.delimiter)
         );
-        if field_count == amount_index + 1 && field_count < column_count {
-            self.short_line_numbers.push(table.line_number);
-        }
-        self.has_number_after_amount |= self.format.is_number(table.get_field(amount_index + 1));
+        self.field_counts.add_row(table);
         if table.is_terminated() {
             if let Some(index) = find_decimal_mark(amount) {
                 self.has_decimal_marks[index] = true;
+            }
+            if self.columns.roles.last() == Some(&Role::ExecutionDate) {
+                let length = table.get_field(column_count - 1).len();
+                self.max_date_length = self.max_date_length.max(length);
             }
             self.has_empty_reference |= self
                 .columns
@@ -135,18 +147,6 @@ impl<'a> StructureChecker<'a> {
         Ok(())
     }
 
-    /// Returns the lines that may lack a field before the amount, which then is the next column's.
-    pub fn list_shifted_lines(&self) -> &[usize] {
-        let Columns { amount_index, .. } = *self.columns;
-        let is_optional = |role: &Role| !matches!(role, Role::Payer | Role::Payee);
-        let can_shift = self.columns.roles[..amount_index].iter().any(is_optional);
-        if can_shift && self.has_number_after_amount {
-            &self.short_line_numbers
-        } else {
-            &[]
-        }
-    }
-
     /// Returns the amount that the row has if the commas after its amount field are part of it.
     fn find_split_amount(&self, table: &Table<'_>) -> Option<String> {
         let columns = self.columns;
@@ -167,19 +167,9 @@ impl<'a> StructureChecker<'a> {
         })
     }
 
-    /// Returns the line and the evidence if the file may be cut off inside the current row.
-    pub fn find_truncation(&self, table: &Table<'_>) -> Option<String> {
+    pub fn find_truncation(&self, table: &Table<'_>) -> Option<Truncation> {
         if table.is_terminated() {
             return None;
-        }
-        let describe_cut = |evidence: &str| {
-            format!(
-                "line {}: the file may be cut off: the row has no line break, and {evidence}",
-                table.line_number
-            )
-        };
-        if table.record.len() < self.columns.header.len() {
-            return Some(describe_cut("it has fewer fields than the header"));
         }
         let index = table.record.len() - 1;
         let value = table.get_field(index);
@@ -203,6 +193,7 @@ impl<'a> StructureChecker<'a> {
                         "2027-01-31"
                     }
                     .len()
+                    || value.len() < self.max_date_length
                     || value.contains(char::is_alphabetic) && !value.ends_with('Z')
             }
             Role::Condition(condition) => {
@@ -218,10 +209,19 @@ impl<'a> StructureChecker<'a> {
             _ => false,
         };
         let name = &self.columns.keys[index];
-        can_continue.then(|| {
-            describe_cut(&format!(
-                "{name} {value:?} can be the start of a longer value"
-            ))
+        let missing_roles = &self.columns.roles[index + 1..];
+        let evidence = match (missing_roles, can_continue) {
+            ([], false) => return None,
+            ([], true) => format!("{name} {value:?} can be the start of a longer value"),
+            _ => "it has fewer fields than the header".into(),
+        };
+        Some(Truncation {
+            evidence: format!(
+                "line {}: the file may be cut off: the row has no line break, and {evidence}",
+                table.line_number
+            ),
+            is_only_amount: (!can_continue || index == self.columns.amount_index)
+                && missing_roles.iter().all(|role| *role == Role::Ignore),
         })
     }
 
@@ -257,11 +257,23 @@ pub fn check_text(table: &Table<'_>, format: &AmountFormat<'_>) -> Result<Vec<Qu
             format,
         )
     };
-    // The lines of the record are split, because a row may continue after the stray quote.
-    let mut continuation_lines = table.get_text().split(['\r', '\n']).skip(1);
-    let has_line_break = |field: &str| field.contains(['\r', '\n']);
+    let count_payment_rows = |text: &str, skipped_count| {
+        let lines = text.split(['\r', '\n']).skip(skipped_count);
+        lines.filter(|line| is_payment_row(line)).count()
+    };
+    // A row may continue after the stray quote, so the lines of the whole record count too. One of
+    // them can be the record's own payment, after a cell with a line break.
+    let has_merged_rows = |field: &str| {
+        let own_count = usize::from(resembles_payment(&table.record, format));
+        count_payment_rows(table.get_text(), 1) > 0
+            && (count_payment_rows(field, 0) > 0
+                || count_payment_rows(table.get_text(), 0) > own_count)
+    };
+    let multiline_fields: Vec<_> = (table.record.iter())
+        .filter(|field| field.contains(['\r', '\n']))
+        .collect();
     ensure!(
-        !(table.record.iter().any(has_line_break) && continuation_lines.any(is_payment_row)),
+        multiline_fields.is_empty() || !has_merged_rows(&multiline_fields.join("\n")),
         "a quoted field contains the following rows; add the closing quote"
     );
     let quotings = table.list_quotings();

@@ -31,6 +31,17 @@ pub struct TitleMatch<'a> {
     value: String,
 }
 
+impl TitleMatch<'_> {
+    /// Whether this is a total of the mapping that has no word besides those of its pattern.
+    pub fn is_exact_total(&self, format: &AmountFormat<'_>) -> bool {
+        let mut words = self.value.split_whitespace();
+        self.pattern
+            .is_some_and(|pattern| pattern.contains(char::is_alphabetic))
+            && *self.role == Role::Total
+            && words.all(|word| format.is_number(word) || format.is_currency(word))
+    }
+}
+
 pub struct TitleMatcher<'a> {
     /// Each pattern in its normalized and its original form, from the longest to the shortest.
     patterns: Vec<(String, &'a str, &'a Role)>,
@@ -54,10 +65,13 @@ impl<'a> TitleMatcher<'a> {
         Self { patterns, format }
     }
 
-    pub fn match_row(&self, record: &StringRecord) -> Option<TitleMatch<'a>> {
+    /// Matches only the patterns of the mapping.
+    pub fn match_pattern(&self, record: &StringRecord) -> Option<TitleMatch<'a>> {
+        if self.patterns.is_empty() {
+            return None;
+        }
         let text = join_words(record).to_uppercase();
-        let mapped = self
-            .patterns
+        self.patterns
             .iter()
             .find_map(|(normalized, pattern, role)| {
                 let value = match split_pattern(normalized) {
@@ -69,14 +83,17 @@ impl<'a> TitleMatcher<'a> {
                     role,
                     value: value.trim().into(),
                 })
-            });
-        mapped.or_else(|| {
+            })
+    }
+
+    pub fn match_row(&self, record: &StringRecord) -> Option<TitleMatch<'a>> {
+        self.match_pattern(record).or_else(|| {
             let labels = list_values(record)
                 .filter(|value| !self.format.is_number(value) && !self.format.is_currency(value));
             let role = match join_words(labels).to_uppercase().trim_end_matches(':') {
                 "TOTAL" | "SUBTOTAL" | "GRAND TOTAL" => &Role::Total,
                 // Excel's declaration of the delimiter.
-                _ if text == "SEP=" => &Role::Ignore,
+                _ if join_words(record).eq_ignore_ascii_case("SEP=") => &Role::Ignore,
                 _ => return None,
             };
             Some(TitleMatch {
@@ -90,13 +107,15 @@ impl<'a> TitleMatcher<'a> {
 
 /// Sums of minor units. An export's total can include or exclude the rows that the mapping skips.
 #[derive(Clone, Copy, Default)]
-struct Sums {
-    paid: i128,
-    skipped: i128,
+pub struct Sums {
+    pub paid: i128,
+    pub skipped: i128,
+    pub paid_count: u32,
+    pub skipped_count: u32,
 }
 
 impl Sums {
-    fn matches_total(self, total: u64) -> bool {
+    pub fn matches_total(self, total: u64) -> bool {
         [self.paid, self.paid + self.skipped].contains(&total.into())
     }
 }
@@ -107,7 +126,7 @@ pub struct TitleChecker<'a> {
     amount_index: usize,
     /// The patterns that no row has matched.
     missing_patterns: BTreeMap<String, Role>,
-    file_sums: Sums,
+    pub file_sums: Sums,
     /// The sums since the last total, or `None` if no row has followed it.
     section_sums: Option<Sums>,
     has_payments: bool,
@@ -130,20 +149,28 @@ impl<'a> TitleChecker<'a> {
         }
     }
 
-    pub fn add_amounts(&mut self, paid: u64, skipped: i128) {
+    /// Adds one row. `paid` is `None` if the mapping skips it.
+    pub fn add_amounts(&mut self, paid: Option<u64>, skipped: i128) {
         self.has_payments = true;
         for sums in [
             &mut self.file_sums,
             self.section_sums.get_or_insert_default(),
         ] {
-            sums.paid += i128::from(paid);
+            sums.paid += i128::from(paid.unwrap_or(0));
+            sums.paid_count += u32::from(paid.is_some());
+            sums.skipped_count += u32::from(paid.is_none());
             sums.skipped += skipped;
         }
     }
 
+    /// Returns the sums that a total at the current row can state.
+    pub fn list_sums(&self) -> impl Iterator<Item = Sums> + use<> {
+        self.section_sums.into_iter().chain([self.file_sums])
+    }
+
     /// Whether `amount` would be a correct total at the current row.
     pub fn is_sum(&self, amount: &str) -> bool {
-        let mut sums = self.section_sums.iter().chain([&self.file_sums]);
+        let mut sums = self.list_sums();
         let total = self.checker.format.parse_amount(amount);
         self.has_payments && total.is_ok_and(|total| sums.any(|sums| sums.matches_total(total)))
     }

@@ -21,4 +21,5 @@ mod references;
 mod sdk;
 mod streams;
 mod support;
+mod truncated_files;
 mod verify;

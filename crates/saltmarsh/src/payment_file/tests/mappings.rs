@@ -397,12 +397,7 @@ fn does_not_pay_a_total_that_has_numbers_in_both_account_columns() {
     );
     let file = parse_with_mapping(trailer, "titles.'End *' = 'total'").unwrap();
     assert_eq!(file.compute_total(), 300);
-    assert_eq!(
-        parse_text(&build_text("Total,1,15,4.00"))
-            .unwrap()
-            .compute_total(),
-        700
-    );
+    assert_refused(&build_text("Total,1,15,4.00"), "", "a payment or the total");
 }
 
 #[test]

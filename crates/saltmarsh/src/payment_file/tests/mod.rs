@@ -1,5 +1,6 @@
 //! Parsing of amounts and files, and recovery of the journal.
 
+mod ambiguity;
 mod mappings;
 
 use std::fs;

@@ -1,0 +1,219 @@
+//! Rows with a second interpretation: shifted fields, totals with accounts, cuts and times of day.
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use saltmarsh_types::testing::build_transfer;
+
+use super::{assert_refused, parse_text, parse_with_mapping};
+
+#[test]
+fn refuses_a_row_whose_field_count_allows_another_payment() {
+    let header = "payer;description;payee;amount_EUR;note";
+    for rows in [
+        "0;Invoice 16;156;80,00;\n0;Invoices 217; 218;157;2500,00;",
+        "0;Invoices 215; 216;156;80,00;\n0;Invoices 217; 218;157;2500,00;",
+        "0;Invoice 16;156;80,00;;\n0;Invoices 217; 218;157;2500;;",
+        "0;Invoice 16;156;80,00\n0;Invoices 217; 218;157;2500",
+        "0;Invoice 16;156;80,00;\n0;Invoices 217; 218;157;2500 USD;",
+        "0;Invoice 16;156;80,00;19\n0;157;250;19",
+    ] {
+        assert_refused(&format!("{header}\n{rows}\n"), "line 3: the ");
+    }
+    assert_refused(
+        &format!("{header}\n0;Invoices 217; 218;157;2500,00\n"),
+        "line 2: the amount is ambiguous",
+    );
+    assert_refused(
+        "payer,payee,amount,name,EndToEndId,note\n0,1,1.00,Ann,E1,\n0,2,1.00,Lee, Bob,E2,\n",
+        "line 3: the row has 7 fields",
+    );
+    for rows in [
+        "0;Invoice 16;156;80;19\n0;17;157;250;19",
+        "0;Invoice 16;156;80,00;a;\n0;Invoice 17;157;250;19;",
+        "0;Invoice 16;156;80,00\n0;Invoice 17;157;250;Rent",
+        "0;Invoice 16;156;80,00;\n0;Invoice 17;157;250;;;",
+        "0;\"Invoice 16\";156;80\n0;\"Invoice 17\";157;250;19",
+    ] {
+        assert_eq!(
+            parse_text(&format!("{header}\n{rows}\n"))
+                .unwrap()
+                .transfers,
+            [build_transfer(0, 156, 8000), build_transfer(0, 157, 25_000)]
+        );
+    }
+}
+
+/// Generates exports that never quote, with any column order, delimiter and row ending.
+#[test]
+fn an_export_without_quotes_is_refused_or_read_as_intended() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut refused_count = 0;
+    for _ in 0..10_000 {
+        let mut names = ["payer", "payee", "amount_EUR", "note", "memo", "name"];
+        names.shuffle(&mut random);
+        let delimiter = *[",", ";", "\t", "|"].choose(&mut random).unwrap();
+        let row_ending = *["full", "trimmed", "delimiter"]
+            .choose(&mut random)
+            .unwrap();
+        let (mut text, mut expected) = (names.join(delimiter) + "\n", Vec::new());
+        let mut has_split_value = false;
+        for row_index in 0..3 {
+            let (payer, payee) = (random.random_range(0..250), random.random_range(10..1000));
+            let amount = random.random_range(1..1000);
+            let decimals = if row_index == 0 || random.random() {
+                ".00"
+            } else {
+                ""
+            };
+            expected.push(build_transfer(payer, payee, amount * 100));
+            let fields = names.map(|name| match name {
+                "payer" => payer.to_string(),
+                "payee" => payee.to_string(),
+                "amount_EUR" => format!("{amount}{decimals}"),
+                _ if row_index == 0 => String::new(),
+                _ => {
+                    let values = match random.random_bool(0.2) {
+                        true => ["No. 7# 18", "5#6#7", "Lee# Ann"],
+                        false => ["", "", "Rent"],
+                    };
+                    let value = values.choose(&mut random).unwrap();
+                    has_split_value |= value.contains('#');
+                    value.replace('#', delimiter)
+                }
+            });
+            let row = fields.join(delimiter);
+            text += &match row_ending {
+                "trimmed" => format!("{}\n", row.trim_end_matches(delimiter)),
+                "delimiter" => format!("{row}{delimiter}\n"),
+                _ => format!("{row}\n"),
+            };
+        }
+        match parse_text(&text) {
+            Ok(file) => assert_eq!(file.transfers, expected, "{text}"),
+            Err(message) => {
+                assert!(has_split_value, "{text}{message}");
+                refused_count += 1;
+            }
+        }
+    }
+    assert!((1000..9000).contains(&refused_count));
+}
+
+#[test]
+fn refuses_a_total_with_both_accounts_at_any_position() {
+    let (header, payments) = (
+        "name,payer,payee,amount_EUR,note\n",
+        "Ann,0,100,10.00,\nBob,0,101,20.00,\nEve,0,102,40.00,\n",
+    );
+    for row in [
+        "Total,0,3,70.00,",
+        "Total,0,4,90.00,",
+        "Sub-total (EUR):,0,4,90.00,January",
+        "Summe,0,4,90.00,",
+        "Total of January,0,17,70.00,",
+        ",0,3,70.00,",
+    ] {
+        for rows in [format!("{row}\n{payments}"), format!("{payments}{row}\n")] {
+            assert_refused(&format!("{header}{rows}"), "a payment or the total");
+        }
+    }
+    for row in [
+        "Total Energies,0,3,9.00,",
+        "Joe,0,103,70.00,",
+        "Joe,0,3,9.00,Total",
+    ] {
+        let file = parse_text(&format!("{header}{payments}{row}\n")).unwrap();
+        assert_eq!(file.transfers.len(), 4, "{row}");
+    }
+    let count_payments = |before: &str, after: &str| {
+        let text = format!("{header}{before}{payments}{after}");
+        parse_with_mapping(text, "titles.'Run *' = 'total'").map(|file| file.transfers.len())
+    };
+    assert_eq!(count_payments("Run,0,3,70.00,\n", ""), Ok(3));
+    assert_eq!(
+        count_payments("", "Run Ltd,0,9,1.00,\nRun,,,71.00,\n"),
+        Ok(4)
+    );
+    for (rows, expected) in [
+        (
+            "Run,0,3,70.00,\nJoe,0,9,1.00,\nRun,0,2,5.00,\n",
+            "the total is 500",
+        ),
+        (
+            "Run A,0,4,90.00,\nRun B,0,4,160.00,\n",
+            "line 5: the row matches the mapping's total",
+        ),
+    ] {
+        let message = count_payments("", rows).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+/// The network's time is 12:00:00 on that day.
+#[test]
+fn every_part_of_a_time_of_day_is_read_or_refused() {
+    let build_text = |time| format!("payer;payee;amount;value date\n0;1;1.00;{time}\n");
+    for time in [
+        "11:13:00PM",
+        "11:13pm",
+        "11:13:00\u{202f}PM",
+        "11:13:00:000PM",
+        "12:00:01",
+    ] {
+        assert_refused(
+            &build_text(format!("Jan 08 2027 {time}")),
+            "executes at once",
+        );
+    }
+    for time in [
+        "11:13:00EST",
+        "11:13:00P",
+        "11:13:00+05:00",
+        "13:00 AM",
+        "11:13:61",
+    ] {
+        assert_refused(&build_text(format!("Jan 08 2027 {time}")), "is not a date");
+    }
+    assert_refused(
+        &build_text("2027-01-08T11:00[America/New_York]".into()),
+        "is not a date",
+    );
+    for time in [
+        "11:13:00AM",
+        "12:30AM",
+        "11:13:00Z",
+        "11:13:00:000AM",
+        "12:00:00 PM UTC",
+    ] {
+        parse_text(&build_text(format!("Jan 08 2027 {time}"))).unwrap();
+    }
+}
+
+#[test]
+fn detects_a_cut_that_removes_a_time_of_day() {
+    let text = "payer;payee;amount;value date\n0;1;1.00;2027-01-08 09:00\n0;2;1.00;2027-01-08";
+    assert!(parse_text(text).unwrap().truncation.is_some());
+}
+
+#[test]
+fn accepts_line_breaks_in_cells_and_concatenated_files() {
+    for text in [
+        "name,payer,payee,amount\n\"ACME Ltd\nAccounts\",0,100,1.00\nBob,0,101,2.00\n",
+        "name,payer,payee,amount,note\n\"A\r\nB\",0,100,1.00,\"C\r\nD\"\nBob,0,101,2.00,\n",
+        "payer,payee,amount\n0,100,1.00\n\u{feff}payer,payee,amount\n0,101,2.00\n",
+        "\"payer\",payee,amount\r0,100,1.00\r\u{feff}\"payer\",payee,amount\r0,101,2.00\r",
+    ] {
+        assert_eq!(
+            parse_text(text).unwrap().transfers,
+            [build_transfer(0, 100, 100), build_transfer(0, 101, 200)]
+        );
+    }
+    for text in [
+        "name,payer,payee,amount\n\"Ann,0,100,1.00\nBob\",0,101,2.00\n",
+        "payer,name,payee,amount\n0,\"Ann,100,1.00\n0,\"Bob\",101,2.00\n",
+        "payer,name,payee,amount,note\n0,\"A\nB\",100,1.00,\"C\n0,Bob,101,2.00,D\"\n",
+    ] {
+        assert_refused(text, "a quoted field contains the following rows");
+    }
+}

@@ -1,0 +1,25 @@
+//! Payment files that are cut off inside their last row.
+
+use std::fs;
+
+use crate::support::{INITIAL_BALANCE, Network};
+
+#[test]
+fn a_correct_total_excuses_only_a_cut_amount() {
+    let network = Network::start(1);
+    let pay_file = |text| {
+        fs::write(network.get_path("payments.csv"), text).unwrap();
+        network.run_command("transfer --file payments.csv --expect-rows 1 --expect-total 9.00")
+    };
+    for text in [
+        "amount_EUR,payer,payee\n9.00,0,25",
+        "amount_EUR,payer,payee,note\n9.00,0,25",
+        "amount_EUR,payee,payer\n9.00,25,1",
+        "payer,payee,amount_EUR,EndToEndId\n0,25,9.00,E2E-1",
+        "payer,payee,amount_EUR,value date\n0,25,9.00",
+    ] {
+        pay_file(text).assert_result(1, "add the line break, or pass --expect-digest");
+    }
+    pay_file("payer,payee,amount_EUR,note\n0,25,9").assert_result(0, "");
+    assert_eq!(network.get_balance(25), INITIAL_BALANCE + 900);
+}

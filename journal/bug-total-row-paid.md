@@ -1,0 +1,15 @@
+# A total row was paid
+
+**Found** by an independent test of payment files, by a model. `Total,0,3,70.00`, with the debit account and the number of payments,
+paid 70.00 to account 3 if it preceded the payments, or if a payment was missing.
+
+**Cause.** The label of a row with two accounts counted only if its amount equalled the sum above it, so a total was
+paid exactly when it should have revealed an error. `does_not_pay_a_total_that_has_numbers_in_both_account_columns` asserted that
+behavior; it now asserts the refusal.
+
+**Fix.** `payment_file/total_candidates.rs` refuses a row whose first label is only a word for "total", whatever its
+amount. It also refuses a row that equals the sum above it, or a first row that equals the sum below it, if it has two of three
+features: such a word anywhere, the count as its payee, and a sum of several rows. A row that matches a mapping's total is
+checked or refused, unless that pattern's real totals lack a payee. The cost is that a payee named only `Total` needs a longer name.
+
+**Tests.** `refuses_a_total_with_both_accounts_at_any_position`.
