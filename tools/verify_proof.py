@@ -15,6 +15,7 @@ import json
 import re
 import struct
 import sys
+import unicodedata
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -683,8 +684,14 @@ def parse_json_object(data: bytes) -> JsonObject:
         require(len(dict(pairs)) == len(pairs), "a JSON object has a repeated key")
         return dict(pairs)
 
+    def parse_integer(text: str) -> int:
+        require(not text.startswith("-"), f"the JSON number {text} has a sign")
+        return int(text)
+
     try:
-        document = json.loads(data.decode(), object_pairs_hook=build_object)
+        document = json.loads(
+            data.decode(), object_pairs_hook=build_object, parse_int=parse_integer
+        )
     except (ValueError, RecursionError) as error:
         raise VerificationError(f"malformed JSON: {error}") from error
     require(isinstance(document, dict), "the JSON document is not an object")
@@ -1367,6 +1374,22 @@ MAX_JSON_SIZE = 2**27
 MAX_CHAIN_SIZE = 2**28
 
 
+def parse_reference(text: str) -> uuid.UUID:
+    """Return the UUID that `text` spells, or the one derived from it (docs/payment-files.md)."""
+    text = text.strip()
+    hyphenated = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
+    if re.fullmatch(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{hyphenated}|\{{{hyphenated}\}}", text):
+        return uuid.UUID(text)
+    digits = text.removesuffix(".0")
+    if re.fullmatch("[0-9]*", digits) and len(digits) != 32:
+        text = digits.lstrip("0")
+    data = b"SM1:TREF" + unicodedata.normalize("NFKC", text).encode()
+    digest = bytearray(hashlib.sha256(data).digest()[:16])
+    digest[6] = digest[6] & 0x0F | 0x80  # Version 8.
+    digest[8] = digest[8] & 0x3F | 0x80  # The variant of RFC 9562.
+    return uuid.UUID(bytes=bytes(digest))
+
+
 def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -1386,7 +1409,13 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         default=[],
         help="a proof of both the pinned and the certified block; repeatable",
     )
-    parser.add_argument(
+    outcomes = parser.add_mutually_exclusive_group()
+    outcomes.add_argument(
+        "--allow-rejected",
+        action="store_true",
+        help="do not require that every receipt in the file is settled",
+    )
+    outcomes.add_argument(
         "--require-settled",
         action="store_true",
         help="exit with status 3 unless the file has receipts, and each is of a settled transfer "
@@ -1398,7 +1427,7 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
     expected.add_argument("--expect-payer", type=int, metavar="ACCOUNT")
     expected.add_argument("--expect-payee", type=int, metavar="ACCOUNT")
     expected.add_argument("--expect-amount", type=int, metavar="MINOR_UNITS")
-    expected.add_argument("--expect-reference", type=uuid.UUID, metavar="UUID")
+    expected.add_argument("--expect-reference", type=parse_reference, metavar="UUID_OR_TEXT")
     parser.add_argument(
         "--max-proof-mib",
         type=int,
@@ -1479,6 +1508,9 @@ def find_violation(receipts: list[JsonObject], arguments: argparse.Namespace) ->
         for name in ("payer", "payee", "amount", "reference")
         if (value := getattr(arguments, f"expect_{name}")) is not None
     }
+    has_rejection = any(receipt["outcome"] != "settled" for receipt in receipts)
+    if has_rejection and not expected and not arguments.allow_rejected:
+        return "a transfer or operation was REJECTED, and --allow-rejected is not set"
     if expected and not any(
         all(str(payment[name]) == value for name, value in expected.items()) for payment in payments
     ):

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use saltmarsh_client::SecretKey;
 use saltmarsh_client::api::TransferJson;
-use saltmarsh_client::api::files::FileError;
+use saltmarsh_client::api::files::read_trust_anchor;
 use saltmarsh_client::api::report::ProofReport;
 use saltmarsh_client::keys::write_key_file;
-use saltmarsh_client::types::{Decode, Proof, TransitionChain, TrustAnchor, json};
-use saltmarsh_client::{SecretKey, read_genesis};
+use saltmarsh_client::types::{Decode, Genesis, Proof, TransitionChain, TrustAnchor, json};
 
 use crate::convert::{build_value_error, decode_batch, format_json, parse_argument};
 use crate::error::{build_config_error, build_proof_error};
@@ -65,18 +65,13 @@ fn build_anchor(arguments: AnchorArguments) -> PyResult<TrustAnchor> {
     let (genesis_file, validators_file, network_id, chain) = arguments;
     let genesis = genesis_file
         .as_deref()
-        .map(read_genesis)
+        .map(read_trust_anchor::<Genesis>)
         .transpose()
         .map_err(build_config_error)?;
     let (network_id, chain) = match (genesis, validators_file, network_id, chain) {
         (Some(genesis), None, None, None) => return Ok(TrustAnchor::from_genesis(&genesis)),
         (None, Some(path), None, None) => {
-            return std::fs::read(&path)
-                .map_err(|cause| FileError::io("read", &path, cause))
-                .and_then(|contents| {
-                    serde_json::from_slice(&contents)
-                        .map_err(|cause| FileError::invalid(&path, cause))
-                })
+            return read_trust_anchor(&path)
                 .map(TrustAnchor::from_validator_set)
                 .map_err(build_config_error);
         }

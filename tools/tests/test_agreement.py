@@ -10,8 +10,9 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from pathlib import Path
 
-from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, verifier
+from test_verify_proof import VECTOR_DIRECTORY, VECTORS, build_arguments, run_verifier, verifier
 
 PROGRAM = os.environ.get("SALTMARSH_PROGRAM")
 NOBLE_SCRIPT = os.environ.get("SALTMARSH_NOBLE_SCRIPT")
@@ -38,7 +39,7 @@ class AgreementTests(unittest.TestCase):
 
     def verify_with_both(self, arguments):
         options = [] if "--require-settled" in arguments else ["--allow-rejected"]
-        commands = ([PROGRAM, "verify", *options], [sys.executable, verifier.__file__])
+        commands = ([PROGRAM, "verify", *options], [sys.executable, verifier.__file__, *options])
         rust_report, python_report = (
             json.loads(self.run_process([*command, *arguments, "--json"])) for command in commands
         )
@@ -49,6 +50,12 @@ class AgreementTests(unittest.TestCase):
         for key in ("validator",) if "validator" in python_report else COMPARED_KEYS:
             self.assertEqual(rust_report[key], python_report[key], key)
         return python_report
+
+    def assert_equal_statuses(self, arguments):
+        command = [PROGRAM, "verify", *arguments]
+        status = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode
+        self.assertEqual(status, run_verifier(arguments)[0], arguments)
+        return status
 
     @contextlib.contextmanager
     def run_devnet(self):
@@ -85,6 +92,51 @@ class AgreementTests(unittest.TestCase):
                     self.run_process([PROGRAM, "verify", *build_arguments(vector)], 1)
                 else:
                     self.verify_with_both(build_arguments(vector))
+                    self.assert_equal_statuses(build_arguments(vector))
+
+    def test_verifiers_agree_on_malformed_trust_anchors(self):
+        anchors = {
+            next(iter(vector["anchor"].items())): vector["file"]
+            for vector in VECTORS
+            if "expected" in vector and len(vector["anchor"]) == 1
+        }
+        path = Path(self.directory, "anchor.json")
+        for (option, anchor_file), proof_file in anchors.items():
+            document = json.loads((VECTOR_DIRECTORY / anchor_file).read_text())
+            optional_keys = ("authority", "authority_key", "protocol", "protocol_version", "digest")
+            variants = [{**document, key: None} for key in (*optional_keys, "network_id")]
+            variants += [list(document.values()), document]
+            for key, value in document.items():
+                if isinstance(value, dict):
+                    variants.append({**document, key: list(value.values())})
+                elif isinstance(value, list):
+                    variants.append({**document, key: [list(item.values()) for item in value]})
+            negative_zero = json.dumps(document).replace('"id": 0', '"id": -0')
+            statuses = set()
+            for index, text in enumerate([*map(json.dumps, variants), negative_zero]):
+                path.write_text(text)
+                with self.subTest(anchor_file, index=index):
+                    arguments = [str(VECTOR_DIRECTORY / proof_file), f"--{option}", str(path)]
+                    statuses.add(self.assert_equal_statuses([*arguments, "--allow-rejected"]))
+            self.assertEqual(statuses, {0, 1})
+
+    def test_verifiers_derive_the_same_reference_from_text(self):
+        uuid_text = "8a562c67-ca16-48ba-b074-65581be6f001"
+        spellings = {
+            "007": ["7.0", " 7 "],
+            "M\u00fcller-1": ["Mu\u0308ller-1"],
+            uuid_text: [f"{{{uuid_text.upper()}}}", uuid_text.replace("-", "")],
+            uuid_text.replace("-", "", 1): [],
+        }
+        proof_file = str(Path(self.directory, "proof.bin"))
+        arguments = [proof_file, "--genesis", str(Path(self.directory, "devnet/genesis.json"))]
+        with self.run_devnet():
+            for reference, other_spellings in spellings.items():
+                options = f"--reference {reference} --proof proof.bin"
+                self.run_program(f"transfer --from 0 --to 9 --amount 7 {options}")
+                for text in [*spellings, *other_spellings]:
+                    status = self.assert_equal_statuses([*arguments, "--expect-reference", text])
+                    self.assertEqual(status, 0 if text in (reference, *other_spellings) else 3)
 
     def test_noble_agrees_on_the_signatures_of_the_vectors(self):
         vectors = [

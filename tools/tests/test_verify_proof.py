@@ -103,7 +103,8 @@ class VectorTests(unittest.TestCase):
                 self.assertEqual({key: report[key] for key in expected}, expected)
                 outcomes = {receipt["outcome"] for receipt in expected.get("receipts", [])}
                 pattern = "^VERIFIED" if outcomes <= {"settled"} else "^REJECTED"
-                self.assertRegex(run_verifier(build_arguments(vector))[1], pattern)
+                arguments = [*build_arguments(vector), "--allow-rejected"]
+                self.assertRegex(run_verifier(arguments)[1], pattern)
 
     def test_accepts_only_the_expected_payment(self):
         reference = "--expect-reference 01010101-0101-0101-0101-010101010101"
@@ -205,7 +206,7 @@ class ProcessTests(unittest.TestCase):
 
     def test_marks_a_rejected_transfer(self):
         result = self.run_without_site_packages(build_arguments(find_vector("rejected-transfer")))
-        self.assertEqual(result.returncode, 0)
+        self.assertEqual(result.returncode, verifier.EXIT_NOT_SETTLED)
         self.assertIn("REJECTED", result.stdout)
         self.assertNotIn("SETTLED", result.stdout)
 

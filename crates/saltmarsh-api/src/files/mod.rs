@@ -5,6 +5,7 @@
 
 mod client_file;
 mod secret;
+mod trust_anchor;
 mod write;
 
 use std::fs::File;
@@ -19,6 +20,7 @@ pub use self::client_file::{ClientFile, EndpointEntry};
 pub use self::secret::{
     OPERATOR_TOKEN_FILE_NAME, parse_secret_key, read_secret_file, read_secret_key, write_secret_key,
 };
+pub use self::trust_anchor::read_trust_anchor;
 pub use self::write::{
     replace_file, replace_private_file, sync_parent_directory, write_secret_file,
 };
@@ -126,20 +128,23 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 
 /// Reads a JSON file, such as a genesis or a validator set.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    read_json_within(path, MAX_JSON_BYTES, MAX_JSON_VALUES)
+    parse_json_file(path, &read_bytes(path, MAX_JSON_BYTES)?, MAX_JSON_VALUES)
 }
 
 /// Like [`read_json`], with the lower limits that a `T` needs if its parser buffers unchecked values.
 pub fn read_json_document<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    read_json_within(path, MAX_DOCUMENT_BYTES, MAX_DOCUMENT_VALUES)
+    parse_json_file(
+        path,
+        &read_bytes(path, MAX_DOCUMENT_BYTES)?,
+        MAX_DOCUMENT_VALUES,
+    )
 }
 
-fn read_json_within<T: DeserializeOwned>(
+fn parse_json_file<T: DeserializeOwned>(
     path: &Path,
-    max_bytes: usize,
+    contents: &[u8],
     max_value_count: usize,
 ) -> Result<T, FileError> {
-    let contents = read_bytes(path, max_bytes)?;
     // The parser and its error message each copy a string.
     let length = contents.split(|&byte| byte == b'"').map(<[u8]>::len).max();
     FileError::check_limit(
@@ -148,7 +153,7 @@ fn read_json_within<T: DeserializeOwned>(
         MAX_JSON_STRING_BYTES,
         "bytes per string",
     )?;
-    crate::parse_json(&contents, max_value_count).map_err(|error| FileError::invalid(path, error))
+    crate::parse_json(contents, max_value_count).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Writes `value` as indented JSON with [`replace_file`].

@@ -10,9 +10,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::ArgGroup;
-use saltmarsh_api::files::FileError;
+use saltmarsh_api::files::{FileError, read_trust_anchor};
 use saltmarsh_api::report::ProofReport;
-use saltmarsh_node::read_json;
 use saltmarsh_types::{
     EvidenceFile, FileKind, Genesis, MAX_PROOF_FILE_BYTES, NetworkId, PinnedCheckpoint,
     TrustAnchor, ValidatorSet,
@@ -65,8 +64,12 @@ pub struct Arguments {
 impl Arguments {
     fn build_anchor(&self) -> Result<TrustAnchor> {
         let validators: Option<ValidatorSet> = match &self.genesis {
-            Some(path) => Some(read_json::<Genesis>(path)?.validator_set().clone()),
-            None => self.validators.as_deref().map(read_json).transpose()?,
+            Some(path) => Some(read_trust_anchor::<Genesis>(path)?.validator_set().clone()),
+            None => self
+                .validators
+                .as_deref()
+                .map(read_trust_anchor)
+                .transpose()?,
         };
         let file_network_id = validators
             .as_ref()
