@@ -5,6 +5,7 @@
 
 #[macro_use]
 mod output;
+mod output_file;
 
 mod commands;
 mod connection;

@@ -71,7 +71,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         print_field("status", text)?;
         print_field(
             "other signers",
-            "not searched; for a payment that you received, pass the participant of its feed entry as --participant",
+            "not searched; for a payment that you received, use `find REFERENCE`, or `proof transfer` with the --participant and --index of its feed entry",
         )
     };
     arguments.output.print_result(&report, || match &status {

@@ -7,13 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::ClaimRequest;
 use saltmarsh_client::{Client, Participant, TransferReceipt};
 use saltmarsh_devnet::{GeneratedNetwork, NetworkSpec, generate_network};
-use saltmarsh_node::write_json;
 use saltmarsh_types::{AccountId, ParticipantId, Transfer};
 use tokio::task::JoinSet;
 
 use super::verify::verify_with_validators;
-use crate::files::{create_directory, write_private_file};
+use crate::files::create_directory;
 use crate::local_network::{listen_for_shutdown, start_cluster};
+use crate::output_file::{write_json_output, write_proof_output};
 
 const PARTICIPANT_COUNT: u32 = 4;
 const ACCOUNTS_PER_PARTICIPANT: u32 = 250;
@@ -66,8 +66,8 @@ async fn run_network(
     let proof = client
         .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, receipt.index)])
         .await?;
-    write_private_file(proof_file, &proof.file)?;
-    write_json(validators_file, network.genesis.validator_set())?;
+    write_proof_output(proof_file, &proof.file)?;
+    write_json_output(validators_file, network.genesis.validator_set())?;
     print_line!(
         "Wrote {} ({} bytes) and {}",
         proof_file.display(),

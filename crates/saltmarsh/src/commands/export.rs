@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use saltmarsh_client::Client;
-use saltmarsh_node::write_json;
-use saltmarsh_types::{Decode, Encode, Epoch, EvidenceFile, TrustAnchor};
+use saltmarsh_types::{Decode, Epoch, EvidenceFile, TrustAnchor};
 
 use crate::connection::ConnectionArguments;
 use crate::files::{create_directory, write_file};
+use crate::output_file::{write_chain_output, write_json_output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,7 +53,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let validators = chain.get_validator_set(epoch).with_context(|| {
                 format!("epoch {epoch} is above the current epoch {current_epoch}")
             })?;
-            write_json(&output, validators)?;
+            write_json_output(&output, validators)?;
             print_line!(
                 "Wrote {}: the {} validators of epoch {epoch}, digest {}",
                 output.display(),
@@ -62,7 +62,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             )
         }
         Subject::Chain { output } => {
-            write_file(&output, &chain.to_bytes())?;
+            write_chain_output(&output, &chain)?;
             print_line!(
                 "Wrote {}: epochs 0 to {current_epoch} of network {network_id}",
                 output.display()

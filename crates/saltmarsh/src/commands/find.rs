@@ -11,8 +11,8 @@ use super::feed::format_entry;
 use super::transfer::parse_reference_argument;
 use crate::connection::ConnectionArguments;
 use crate::exit;
-use crate::files::write_private_file;
 use crate::output::{OutputArguments, format_outcome, format_signer};
+use crate::output_file::write_proof_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,7 +34,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let found = client.find_transfers(reference).await?;
     let proof_file = arguments.proof.as_ref().zip(found.proof.as_ref());
     if let Some((path, proof)) = proof_file {
-        write_private_file(path, &proof.file)?;
+        write_proof_output(path, &proof.file)?;
     }
     let report = json!({
         "reference": reference,

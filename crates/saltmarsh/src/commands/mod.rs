@@ -33,6 +33,8 @@ use anyhow::Result;
 
 use crate::connection::block_on;
 
+pub use self::authority::proposal::Proposal as AuthorityProposal;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a small network, settle transfers, and verify a proof offline

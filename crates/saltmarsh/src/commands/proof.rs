@@ -9,7 +9,7 @@ use saltmarsh_types::{AccountId, BatchKey, Height};
 
 use super::batch::BatchArguments;
 use crate::connection::ConnectionArguments;
-use crate::files::write_private_file;
+use crate::output_file::write_proof_output;
 use crate::parsers::parse_signer;
 
 #[derive(clap::Args)]
@@ -132,7 +132,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         claims.len()
     );
     let proof = connection.build_client()?.get_proof(&claims).await?;
-    write_private_file(&arguments.output, &proof.file)?;
+    write_proof_output(&arguments.output, &proof.file)?;
     let header = proof.contents.finalization().header();
     print_line!(
         "Wrote {} ({} bytes), certified at height {} in epoch {}",

@@ -8,15 +8,15 @@ use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{BatchQuery, BatchStatus, ClaimRequest, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
-use saltmarsh_types::{AccountId, BatchId, BatchKey, Reference, Transfer};
+use saltmarsh_types::{AccountId, BatchId, BatchKey, FileKind, Reference, Transfer};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
 use crate::exit;
-use crate::files::write_private_file;
 use crate::output::{
     OutputArguments, format_amount, format_outcome, format_route, format_timestamp, print_field,
 };
+use crate::output_file::{check_binary_output, write_proof_output};
 use crate::parsers::parse_amount;
 use crate::payment_file::{
     FileArguments, check_reference, is_absent_reference, normalize_reference,
@@ -173,6 +173,9 @@ impl PaymentArguments {
         payee: AccountId,
         payee_institution: Option<&str>,
     ) -> Result<ExitCode> {
+        if let Some(path) = &self.proof {
+            check_binary_output(path, FileKind::Proof)?;
+        }
         let participant = self.connection.build_participant()?;
         if let Some(expected) = payee_institution {
             let confirmation = participant.client().confirm_payee(payee, expected);
@@ -258,7 +261,7 @@ impl PaymentArguments {
                 print_field("latency", format!("{latency_ms} ms"))
             })?;
             if let Some(path) = &self.proof {
-                write_private_file(
+                write_proof_output(
                     path,
                     &client
                         .get_proof(&[ClaimRequest::for_transfer(receipt.batch_key, receipt.index)])

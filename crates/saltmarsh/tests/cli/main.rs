@@ -13,6 +13,7 @@ mod leaders;
 mod local_network;
 mod old_journals;
 mod outbox;
+mod output_files;
 mod payees;
 mod payment_files;
 mod payments;

@@ -138,9 +138,12 @@ fn batch_succeeds_only_for_a_settled_batch() {
 fn only_the_owner_can_read_outputs_with_payment_data() {
     use std::os::unix::fs::{MetadataExt, PermissionsExt};
     let network = Network::start(1);
-    for name in ["payments.csv", "replaced.bin"] {
+    for (name, contents) in [
+        ("payments.csv", "payer,payee,amount\n0,700,0.01\n"),
+        ("replaced.bin", "SALTPROF"),
+    ] {
         let path = network.get_path(name);
-        std::fs::write(&path, "payer,payee,amount\n0,700,0.01\n").unwrap();
+        std::fs::write(&path, contents).unwrap();
         std::fs::set_permissions(path, PermissionsExt::from_mode(0o644)).unwrap();
     }
     network.get_json("transfer --file payments.csv");
@@ -289,7 +292,10 @@ fn names_the_cause_of_invalid_arguments() {
 fn the_status_of_an_absent_batch_names_the_signer_that_was_searched() {
     let network = Network::start(1);
     let command = format!("batch {EXPIRED_BATCH_ID} --config participants/2.toml");
-    for expected in ["no batch of participant 2 with this ID", "as --participant"] {
+    for expected in [
+        "no batch of participant 2 with this ID",
+        "`proof transfer` with the --participant",
+    ] {
         network.run_command(&command).assert_result(6, expected);
     }
     let report = network

@@ -18,8 +18,8 @@ use serde_json::json;
 use super::report::classify_lookup;
 use super::{DataDirectory, start_progress_bar};
 use crate::commands::proof::BundleArguments;
-use crate::files::{write_file, write_private_file};
 use crate::output::OutputArguments;
+use crate::output_file::{write_chain_output, write_proof_output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -71,9 +71,9 @@ pub(super) fn extract_proof(
         size_bytes <= MAX_PROOF_FILE_BYTES,
         "the proof has {size_bytes} bytes; the limit is {MAX_PROOF_FILE_BYTES}"
     );
-    write_private_file(&arguments.output, &file)?;
+    write_proof_output(&arguments.output, &file)?;
     if let Some(path) = &arguments.chain_output {
-        write_file(path, &chain.to_bytes())?;
+        write_chain_output(path, &chain)?;
     }
     let summary = json!({ "size_bytes": size_bytes, "certified_height": height, "epoch": epoch });
     output.print_result(&summary, || {

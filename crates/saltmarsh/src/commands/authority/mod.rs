@@ -1,13 +1,12 @@
 //! `saltmarsh authority`: actions of the authority that a quorum of its keys approves as files.
 
-mod proposal;
+pub(super) mod proposal;
 mod propose;
 mod submit;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use saltmarsh_api::files::write_json;
 use saltmarsh_client::read_genesis;
 use saltmarsh_types::{Authority, AuthorityError, ValidatorId};
 
@@ -17,6 +16,7 @@ use super::validator::descriptor::format_fingerprint;
 use crate::connection::{ConnectionArguments, block_on};
 use crate::keys::{open_signer, read_public_key};
 use crate::output::{OutputArguments, print_field};
+use crate::output_file::write_json_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -106,7 +106,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                     .with_extension(format!("approval-{key_index}.json"))
             });
             let approver = ValidatorId(key_index as u32);
-            write_json(
+            write_json_output(
                 &output,
                 &sign_approval(&key, approver, proposal.compute_digest())?,
             )?;

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use saltmarsh_api::files::write_json;
 use saltmarsh_api::{OperationJson, TransferJson};
 use saltmarsh_client::Client;
 use saltmarsh_crypto::generate_seed;
@@ -17,6 +16,7 @@ use super::read_authority;
 use crate::commands::participant::get_suspension_height;
 use crate::connection::ConnectionArguments;
 use crate::keys::read_public_key;
+use crate::output_file::write_proposal_output;
 use crate::parsers::parse_amount;
 
 #[derive(clap::Args)]
@@ -153,7 +153,7 @@ pub async fn write_proposal(arguments: Arguments) -> Result<()> {
         authority: Authority::new(current.threshold, current.keys)?,
     };
     proposal.check_contents(client.genesis())?;
-    write_json(output, &proposal)?;
+    write_proposal_output(output, &proposal)?;
     proposal.print_summary(client.genesis())?;
     print_line!(
         "Wrote {}. {} of the authority's keys must sign it with `saltmarsh authority approve`.",

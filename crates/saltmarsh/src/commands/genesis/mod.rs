@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use saltmarsh_node::{read_json, write_json};
+use saltmarsh_node::read_json;
 use saltmarsh_types::{DescriptorContext, Genesis, NetworkId, ValidatorId};
 use serde_json::Value;
 
@@ -16,6 +16,7 @@ use self::usability::check_usability;
 use super::authority::print_authority;
 use super::validator::descriptor::{describe_changes, read_descriptor};
 use crate::output::{format_amount, format_timestamp, print_field};
+use crate::output_file::write_json_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -74,7 +75,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 "{} exists and is not this genesis; delete it or choose another --output",
                 output.display()
             );
-            write_json(&output, &genesis)?;
+            write_json_output(&output, &genesis)?;
             print_summary(&genesis)?;
             print_line!("Wrote {}", output.display())
         }

@@ -9,7 +9,7 @@ mod submit;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use saltmarsh_api::files::{read_json_document, write_json};
+use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Signer;
 use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{
@@ -23,6 +23,7 @@ use super::genesis::usability::check_timing_change;
 use super::validator::descriptor::{check_descriptor, print_changes};
 use crate::connection::block_on;
 use crate::output::print_field;
+use crate::output_file::write_json_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -95,7 +96,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             })?;
             let output = output.unwrap_or_else(|| format!("approval-{}.json", approver.id).into());
             let approval = sign_approval(&key, approver.id, proposal.compute_digest())?;
-            write_json(&output, &approval)?;
+            write_json_output(&output, &approval)?;
             print_line!(
                 "Wrote {}: the approval of validator {} ({:?})",
                 output.display(),

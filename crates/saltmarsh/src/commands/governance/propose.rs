@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_crypto::Scheme;
-use saltmarsh_node::write_json;
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
     DescriptorContext, DescriptorFields, MembershipProposal, Replacement, ValidatorId, ValidatorSet,
@@ -14,6 +13,7 @@ use super::protocol::{CurrentSetArguments, ProtocolArguments};
 use super::{check_proposal, print_proposal};
 use crate::commands::authority::read_authority;
 use crate::commands::validator::descriptor::{UsedValues, read_descriptor};
+use crate::output_file::write_proposal_output;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
@@ -111,7 +111,7 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
         "--scheme {scheme} requires replacing or removing validators {unchanged_ids:?}"
     );
     let next = check_proposal(&proposal, &current)?;
-    write_json(&arguments.output, &proposal)?;
+    write_proposal_output(&arguments.output, &proposal)?;
     print_proposal(&proposal, &current, &next)?;
     print_line!(
         "Wrote {}. Members sign it with `saltmarsh governance approve`.",

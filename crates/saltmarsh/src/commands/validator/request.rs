@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use saltmarsh_crypto::Scheme;
-use saltmarsh_node::{KeyDirectory, NodeKeys, read_json, write_json};
+use saltmarsh_node::{KeyDirectory, NodeKeys, read_json};
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
     DescriptorContext, DescriptorFields, GovernanceError, Validator, ValidatorDescriptor,
@@ -16,6 +16,7 @@ use super::descriptor::{parse_api_url, parse_name, parse_peer_address, print_cha
 use super::find_own_entry;
 use crate::keys::read_public_key;
 use crate::output::print_field;
+use crate::output_file::{check_json_output, write_json_output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -195,6 +196,7 @@ fn encode_transport_key(keys: &NodeKeys) -> Bytes {
 }
 
 pub fn write_request(arguments: Arguments, directory: &KeyDirectory) -> Result<()> {
+    check_json_output::<ValidatorDescriptor>(&arguments.output)?;
     let request = match arguments.purpose {
         Purpose::Genesis {
             network_name,
@@ -218,7 +220,7 @@ pub fn write_request(arguments: Arguments, directory: &KeyDirectory) -> Result<(
             directory,
         ),
     }?;
-    write_json(&arguments.output, &request)?;
+    write_json_output(&arguments.output, &request)?;
     print_request(&request)?;
     print_line!(
         "Wrote {}. Sign it with `saltmarsh validator sign`.",

@@ -3,13 +3,15 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_api::files::{read_json_document, write_json};
+use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{DescriptorContext, ValidatorChange, ValidatorDescriptor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::descriptor::{check_descriptor, format_fingerprint};
 use super::request::print_request;
 use crate::keys::open_signer;
+use crate::output_file::write_json_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +26,25 @@ pub struct Arguments {
     /// The file to write [default: update.json for an update, otherwise descriptor.json]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+}
+
+/// The outputs of this command, which can replace each other.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum SignedRequest {
+    Update(Box<ValidatorChange>),
+    Descriptor(
+        #[serde(deserialize_with = "deserialize_signed_descriptor")] Box<ValidatorDescriptor>,
+    ),
+}
+
+/// An unsigned request has the form of a descriptor, but is this command's input.
+fn deserialize_signed_descriptor<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Box<ValidatorDescriptor>, D::Error> {
+    Some(Box::<ValidatorDescriptor>::deserialize(deserializer)?)
+        .filter(|descriptor| !descriptor.administration_signature.is_empty())
+        .ok_or_else(|| serde::de::Error::missing_field("administration_signature"))
 }
 
 pub fn sign_request(arguments: Arguments) -> Result<()> {
@@ -57,12 +78,12 @@ pub fn sign_request(arguments: Arguments) -> Result<()> {
         let output = arguments.output.unwrap_or("update.json".into());
         let message = ValidatorChange::build_update_message(&descriptor);
         let authorization = sign_and_verify(&previous_key.unwrap_or(key), &message)?;
-        write_json(
+        write_json_output(
             &output,
-            &ValidatorChange::Update {
+            &SignedRequest::Update(Box::new(ValidatorChange::Update {
                 descriptor,
                 authorization,
-            },
+            })),
         )?;
         print_line!(
             "Wrote {}. Submit it with `saltmarsh governance submit`.",
@@ -70,7 +91,7 @@ pub fn sign_request(arguments: Arguments) -> Result<()> {
         )
     } else {
         let output = arguments.output.unwrap_or("descriptor.json".into());
-        write_json(&output, &descriptor)?;
+        write_json_output(&output, &SignedRequest::Descriptor(Box::new(descriptor)))?;
         print_line!(
             "Wrote {}. It contains no secret and can be published.",
             output.display()
