@@ -1,9 +1,10 @@
 //! Keys that Rust opens, and signers that Python implements.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use pyo3::exceptions::PyTypeError;
+use pyo3::exceptions::{PyException, PyTypeError};
 use pyo3::prelude::*;
 use saltmarsh_client::keys::{Passphrase, SignerError, load_signer, sign_and_verify};
 use saltmarsh_client::types::json::format_public_key;
@@ -42,6 +43,11 @@ impl Key {
     }
 }
 
+thread_local! {
+    /// The `KeyboardInterrupt` or `SystemExit` that ended this thread's last call of a Python signer.
+    pub static SIGNER_INTERRUPT: Cell<Option<PyErr>> = const { Cell::new(None) };
+}
+
 struct PythonSigner {
     public_key: PublicKey,
     sign_message: Py<PyAny>,
@@ -57,7 +63,12 @@ impl Signer for PythonSigner {
             let signature = self.sign_message.bind(py).call1((message,));
             signature
                 .and_then(|value| value.extract::<Vec<u8>>())
-                .map_err(|error| error.to_string())
+                .map_err(|error| {
+                    let message = error.to_string();
+                    SIGNER_INTERRUPT
+                        .set((!error.is_instance_of::<PyException>(py)).then_some(error));
+                    message
+                })
         });
         Ok(result.ok_or("the interpreter is shutting down")??)
     }

@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::convert::{extract_transfers, parse_argument, parse_public_key};
 use crate::error::{IntoException, build_config_error};
 use crate::executor::Executor;
-use crate::keys::extract_signer;
+use crate::keys::{SIGNER_INTERRUPT, extract_signer};
 
 #[pyclass(frozen, module = "saltmarsh._native")]
 pub struct Participant {
@@ -70,7 +70,11 @@ impl Participant {
         );
         let batch = py.detach(|| self.inner.sign_transfers(batch_id, &transfers));
         Ok(batch
-            .map_err(SubmitError::into_exception)?
+            .map_err(|error| {
+                SIGNER_INTERRUPT
+                    .take()
+                    .unwrap_or_else(|| error.into_exception())
+            })?
             .encoding()
             .to_vec())
     }

@@ -10,6 +10,7 @@ from saltmarsh import (
     Participant,
     SignerError,
     Transfer,
+    generate_batch_id,
     generate_key,
     open_outbox,
 )
@@ -59,3 +60,18 @@ def test_rotates_to_an_external_signer_and_reports_its_failures(devnet, tmp_path
     assert bank.client.get_balance(account) == 900
     with pytest.raises(TypeError, match="sign_message"):
         Participant(config_file, signer=object())
+
+
+@pytest.mark.parametrize("exception", [KeyboardInterrupt, SystemExit])
+def test_an_interrupt_of_the_signer_is_no_signer_error(bank, devnet, exception):
+    def raise_exception(message):
+        raise exception
+
+    signer = RemoteSigner(Key(devnet / "participants/0.key"))
+    participant = Participant(bank.client, signer=signer)
+    for signer.compute_signature, expected in (
+        (raise_exception, exception),
+        (lambda message: 1 / 0, SignerError),
+    ):
+        with pytest.raises(expected):
+            participant.sign_transfers([Transfer(0, 670, 1)], generate_batch_id())
