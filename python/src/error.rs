@@ -82,8 +82,13 @@ impl IntoException for OutboxError {
             ),
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
-            Self::Pending(_) => ("UnresolvedError", "unresolved", None),
-            Self::UnsignedRetry { key, .. } => ("UnresolvedError", "unresolved", Some(key)),
+            Self::Pending(_) | Self::OutdatedBatches { .. } => {
+                ("UnresolvedError", "unresolved", None)
+            }
+            Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
+            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } => {
+                ("UnresolvedError", "unresolved", Some(key))
+            }
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),

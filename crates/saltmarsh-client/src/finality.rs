@@ -47,6 +47,10 @@ impl Finality {
         self.chain.read().latest_validator_set().clone()
     }
 
+    pub fn get_latest_finalization(&self) -> Option<Arc<VerifiedFinalization>> {
+        self.highest.lock().clone()
+    }
+
     /// Returns the height and timestamp of the highest verified block.
     pub fn get_latest_block(&self) -> (Height, u64) {
         let highest = self.highest.lock();

@@ -4,16 +4,27 @@ use saltmarsh_types::Reference;
 use unicode_normalization::UnicodeNormalization;
 use uuid::{Builder, Uuid};
 
-/// Returns the reference that `text` spells if it is a UUID. Any other text becomes the UUID of
-/// version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(normalize_number(text)))`.
+/// Returns the reference that `normalize_number(text)` spells if it is a UUID. Any other text becomes
+/// the UUID of version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(normalize_number(text)))`.
 /// Surrounding white space, as in a fixed-width database column, is removed first.
 pub fn parse_reference(text: &str) -> Reference {
-    let text = text.trim();
-    Reference(Uuid::try_parse(text).unwrap_or_else(|_| {
-        let text: String = normalize_number(text).nfkc().collect();
-        let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
-        Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
-    }))
+    let text = normalize_number(text.trim());
+    Uuid::try_parse(text).map_or_else(|_| derive_reference(text), Reference)
+}
+
+fn derive_reference(text: &str) -> Reference {
+    let text: String = text.nfkc().collect();
+    let digest = saltmarsh_crypto::hash_parts(&[b"SM1:TREF", text.as_bytes()]);
+    Reference(Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid())
+}
+
+/// If `reference` spells a number of 32 digits, returns the one that the SDKs of release 0.3.0 derived
+/// from that number with leading zeros.
+pub(crate) fn find_former_reference(reference: Reference) -> Option<Reference> {
+    let mut buffer = Uuid::encode_buffer();
+    let text = reference.0.simple().encode_lower(&mut buffer);
+    let is_number = text.bytes().all(|byte| byte.is_ascii_digit()) && !text.starts_with('0');
+    is_number.then(|| derive_reference(text))
 }
 
 /// Returns a spelling of `text` that does not change when a spreadsheet saves it again, as `007`

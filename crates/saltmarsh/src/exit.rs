@@ -41,7 +41,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     print_diagnostic!("error: {error:#}");
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),
-        Some(OutboxError::UnsignedRetry { .. }) => return UNRESOLVED.into(),
+        Some(OutboxError::UnsignedRetry { .. } | OutboxError::OldBatch { .. }) => {
+            return UNRESOLVED.into();
+        }
         _ => error.downcast_ref(),
     };
     ExitCode::from(match cause {

@@ -4,18 +4,20 @@
 //! the reference log reveals that, so one validator's feed suffices. Earlier blocks, and the range
 //! of an omission, are read from `confirmation_count` validators.
 
-use std::sync::Arc;
+mod verification;
+
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use saltmarsh_api::{Cursor, ErrorCode, ReadQuery, ReferenceLogResponse, StatusResponse, paths};
-use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, Reference};
+use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion};
 use tokio::time::Instant;
 
+use super::anchor::{Anchor, build_policy};
 use super::history::{History, Lookup};
 use super::record::Progress;
 use super::{OutboxError, PaymentReceipt, run_blocking};
-use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
 
 /// The number of payments in memory that causes a write to the record.
@@ -36,10 +38,31 @@ pub(super) enum SyncTarget {
     Repair(Guard),
 }
 
+/// The last failure of a step that callers run in turn. Those that were waiting at that time share
+/// the error, instead of each timing out.
+#[derive(Default)]
+struct LastFailure(Option<(Instant, OutboxError)>);
+
+impl LastFailure {
+    fn check_since(&self, requested_at: Instant) -> Result<(), OutboxError> {
+        match &self.0 {
+            Some((failed_at, error)) if *failed_at > requested_at => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    fn record_result<T>(&mut self, result: Result<T, OutboxError>) -> Result<T, OutboxError> {
+        self.0 = result
+            .as_ref()
+            .err()
+            .map(|error| (Instant::now(), error.clone()));
+        result
+    }
+}
+
 #[derive(Default)]
 struct SyncState {
-    /// Callers that were waiting at that time share the error, instead of each timing out in turn.
-    last_failure: Option<(Instant, OutboxError)>,
+    last_failure: LastFailure,
     /// Guards below this height predate the last repair.
     repaired_height: Height,
 }
@@ -51,6 +74,11 @@ pub(super) struct Follower {
     accepts_pruned_history: bool,
     has_synchronized: AtomicBool,
     state: tokio::sync::Mutex<SyncState>,
+    opened_at: Instant,
+    /// Held while the anchors are being proven. It is locked after `state`.
+    verification: tokio::sync::Mutex<LastFailure>,
+    /// Of a block that the client has verified and that the chain no longer has.
+    reversed_height: OnceLock<Height>,
 }
 
 impl Follower {
@@ -67,6 +95,9 @@ impl Follower {
             accepts_pruned_history,
             has_synchronized: AtomicBool::new(false),
             state: tokio::sync::Mutex::default(),
+            opened_at: Instant::now(),
+            verification: tokio::sync::Mutex::default(),
+            reversed_height: OnceLock::new(),
         }
     }
 
@@ -85,11 +116,14 @@ impl Follower {
         operation: impl FnOnce(&History, Height) -> Result<T, OutboxError> + Send + 'static,
     ) -> Result<T, OutboxError> {
         let (history, log_start) = (self.history.clone(), self.get_log_start());
+        let latest = self.client.shared.finality.get_latest_finalization();
+        let anchor = latest.as_deref().map(Anchor::from);
+        history.anchors.lock().tips.extend(anchor);
         run_blocking(move || operation(&history, log_start)).await
     }
 
-    pub async fn find_payments(&self, references: Vec<Reference>) -> Result<Lookup, OutboxError> {
-        self.access_history(move |history, log_start| history.find_payments(&references, log_start))
+    pub async fn import_payments(&self, payments: Vec<PaymentReceipt>) -> Result<(), OutboxError> {
+        self.access_history(move |history, _| history.import_payments(&payments))
             .await
     }
 
@@ -102,7 +136,7 @@ impl Follower {
         &self,
         edit: impl Fn(&mut Progress) + Send + 'static,
     ) -> Result<(), OutboxError> {
-        self.access_history(move |history, log_start| history.edit_record(&[], log_start, edit))
+        self.access_history(move |history, log_start| history.edit_record(log_start, edit))
             .await
     }
 
@@ -121,14 +155,9 @@ impl Follower {
     pub async fn synchronize_history(&self, target: SyncTarget) -> Result<(), OutboxError> {
         let requested_at = Instant::now();
         let mut state = self.state.lock().await;
-        if let Some((failed_at, error)) = &state.last_failure
-            && *failed_at > requested_at
-        {
-            return Err(error.clone());
-        }
+        state.last_failure.check_since(requested_at)?;
         let result = Box::pin(self.reach_target(target, &mut state)).await;
-        state.last_failure = result.clone().err().map(|error| (Instant::now(), error));
-        result
+        state.last_failure.record_result(result)
     }
 
     async fn reach_target(
@@ -192,7 +221,7 @@ impl Follower {
         self.edit_progress(|progress| progress.position = progress.confirmed)
             .await?;
         let can_merge =
-            self.build_policy(true).response_count == self.client.get_confirmation_count();
+            build_policy(&self.client, true).response_count == self.client.get_confirmation_count();
         let is_pruned = self.read_feed(end.height, can_merge).await?;
         if is_pruned && !self.complete_by_count(end).await? {
             self.edit_progress(move |progress| {
@@ -306,22 +335,6 @@ impl Follower {
         .await
     }
 
-    /// With `should_confirm`, a read asks `confirmation_count` validators, or all if they are fewer.
-    fn build_policy(&self, should_confirm: bool) -> ReadPolicy {
-        let response_count = match should_confirm {
-            true => self
-                .client
-                .list_validators()
-                .len()
-                .clamp(1, self.client.get_confirmation_count()),
-            false => 1,
-        };
-        ReadPolicy {
-            response_count,
-            ..ReadPolicy::default()
-        }
-    }
-
     /// Returns the longest stated end of the log at a verified height, and the height of its last entry.
     async fn read_log_end(&self, should_confirm: bool) -> Result<(Guard, Height), ClientError> {
         let (client, min_height) = (&self.client, self.client.get_read_height());
@@ -346,7 +359,7 @@ impl Follower {
                 log.last_height,
             ))
         };
-        let policy = self.build_policy(should_confirm);
+        let policy = build_policy(&self.client, should_confirm);
         let ends = client
             .collect_responses(&request, policy, check_response)
             .await?;
@@ -364,7 +377,7 @@ impl Follower {
                 .parse_json::<StatusResponse>()?
                 .first_available_height)
         };
-        let policy = self.build_policy(true);
+        let policy = build_policy(&self.client, true);
         let heights = self
             .client
             .collect_responses(&request, policy, check_response)

@@ -3,19 +3,29 @@
 //! Invariant: a lookup's guard counts exactly the payments that the same lookup searched. So if
 //! the record is replaced, deleted or shared, the guard changes with it, and the chain judges it.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::path::Path;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use saltmarsh_api::files::{FileError, replace_private_file};
 use saltmarsh_types::{Guard, Height, Reference};
 
-use super::record::{Owner, Progress, Record};
+use super::anchor::{Anchor, KnownAnchors};
+use super::imports::ImportDirectory;
+use super::record::{Metadata, Progress, Record, Rollback, Snapshot};
 use super::{OutboxError, PaymentReceipt};
+use crate::reference::find_former_reference;
+
+/// Of a file in the [`ImportDirectory`] with final payments.
+pub(super) const PAYMENTS_EXTENSION: &str = "payments";
 
 pub(super) struct Lookup {
-    pub results: Vec<Option<PaymentReceipt>>,
+    /// All payments of each requested reference, in any order.
+    pub results: Vec<Vec<PaymentReceipt>>,
+    pub metadata: Metadata,
     pub guard: Guard,
     /// See [`Progress::gap_start`].
     pub gap_start: Option<Guard>,
@@ -28,19 +38,30 @@ pub(super) struct History {
     /// Locked before `view`. Lookups continue while it writes.
     writer: Mutex<Record>,
     view: Mutex<View>,
+    imports: ImportDirectory,
+    /// They cover every block in `view`.
+    pub anchors: Mutex<KnownAnchors>,
 }
 
 struct View {
     reader: Record,
     /// The payments that may be missing from the record, by height and index in the block.
     blocks: BTreeMap<Height, BTreeMap<u16, PaymentReceipt>>,
-    /// The result of each reference in `blocks`.
-    results: HashMap<Reference, PaymentReceipt>,
+    /// The payments in `blocks`, by reference.
+    results: HashMap<Reference, Vec<PaymentReceipt>>,
     /// `blocks` has every payment above this height, up to `complete_height`.
     base_height: Height,
     complete_height: Height,
     /// The last guard that the chain accepted.
     accepted_guard: Guard,
+    /// The record's salt and number of imports when it last had all of them.
+    complete_imports: Option<([u8; 32], usize)>,
+}
+
+fn derive_import_id(path: &Path) -> u64 {
+    let name = path.file_name().unwrap_or_default();
+    let digest = saltmarsh_crypto::hash_bytes(name.as_encoded_bytes());
+    u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
 }
 
 /// Returns the position at `height`, given the one at `start` and the size of each later block.
@@ -59,16 +80,13 @@ fn advance_position(
 }
 
 impl View {
-    fn read_record(
-        &mut self,
-        references: &[Reference],
-    ) -> Result<(Vec<Option<PaymentReceipt>>, Progress), OutboxError> {
-        let (results, progress) = self.reader.find_payments(references)?;
-        let stored_height = progress.position.height;
+    fn read_record(&mut self, references: &[Reference]) -> Result<Snapshot, OutboxError> {
+        let snapshot = self.reader.find_payments(references)?;
+        let stored_height = snapshot.progress.position.height;
         if !(self.base_height..=self.complete_height).contains(&stored_height) {
             (self.base_height, self.complete_height) = (stored_height, stored_height);
         }
-        Ok((results, progress))
+        Ok(snapshot)
     }
 
     fn get_block_sizes(&self) -> BTreeMap<Height, u64> {
@@ -80,7 +98,9 @@ impl View {
 }
 
 impl History {
-    pub fn open(path: &Path, owner: Owner) -> Result<Self, OutboxError> {
+    /// Also returns the height up to which the record has the payments.
+    pub fn open(path: &Path, imports: ImportDirectory) -> Result<(Self, Height), OutboxError> {
+        let owner = imports.owner;
         let mut view = View {
             reader: Record::new(path.into(), owner),
             blocks: BTreeMap::new(),
@@ -88,12 +108,16 @@ impl History {
             base_height: Height(0),
             complete_height: Height(0),
             accepted_guard: Guard::default(),
+            complete_imports: None,
         };
-        view.read_record(&[])?;
-        Ok(Self {
+        let height = view.read_record(&[])?.progress.position.height;
+        let history = Self {
             writer: Mutex::new(Record::new(path.into(), owner)),
             view: Mutex::new(view),
-        })
+            imports,
+            anchors: Mutex::default(),
+        };
+        Ok((history, height))
     }
 
     pub fn find_payments(
@@ -101,15 +125,37 @@ impl History {
         references: &[Reference],
         log_start: Height,
     ) -> Result<Lookup, OutboxError> {
-        let mut view = self.view.lock();
-        let (mut results, progress) = view.read_record(references)?;
-        for (result, reference) in results.iter_mut().zip(references) {
-            let candidates = result.iter().chain(view.results.get(reference));
-            *result = PaymentReceipt::select_result(candidates.copied());
+        let aliases = references.iter().enumerate();
+        let (alias_indexes, aliases): (Vec<_>, Vec<_>) = aliases
+            .filter_map(|(index, &reference)| Some((index, find_former_reference(reference)?)))
+            .unzip();
+        let keys = [references, &aliases].concat();
+        let (view, snapshot) = loop {
+            let mut view = self.view.lock();
+            let snapshot = view.read_record(&keys)?;
+            if view.complete_imports == Some((snapshot.salt, snapshot.metadata.import_ids.len())) {
+                break (view, snapshot);
+            }
+            drop(view);
+            self.load_imports()?;
+        };
+        let (mut results, progress) = (snapshot.results, snapshot.progress);
+        for (payments, key) in results.iter_mut().zip(&keys) {
+            payments.extend(view.results.get(key).into_iter().flatten());
+        }
+        for (index, payments) in alias_indexes
+            .into_iter()
+            .zip(results.split_off(references.len()))
+        {
+            results[index].extend(payments.into_iter().map(|mut found| {
+                found.payment.reference = references[index];
+                found
+            }));
         }
         let sizes = view.get_block_sizes();
         Ok(Lookup {
             results,
+            metadata: snapshot.metadata,
             guard: advance_position(progress.position, view.complete_height, log_start, &sizes),
             gap_start: progress.gap_start,
             gap_end: progress.gap_end,
@@ -126,12 +172,15 @@ impl History {
                 ..*payment
             };
             let block = view.blocks.entry(payment.height()).or_default();
-            block.insert(payment.receipt.cursor.index, payment);
-            let result = view
-                .results
-                .entry(payment.payment.reference)
-                .or_insert(payment);
-            *result = PaymentReceipt::select_result([*result, payment]).unwrap_or(payment);
+            if block
+                .insert(payment.receipt.cursor.index, payment)
+                .is_none()
+            {
+                let results = view.results.entry(payment.payment.reference);
+                results
+                    .or_insert_with(|| Vec::with_capacity(1))
+                    .push(payment);
+            }
         }
     }
 
@@ -147,7 +196,7 @@ impl History {
     /// many payments.
     pub fn complete_by_count(&self, end: Guard, log_start: Height) -> Result<bool, OutboxError> {
         let mut view = self.view.lock();
-        let stored = view.read_record(&[])?.1.position;
+        let stored = view.read_record(&[])?.progress.position;
         // No count covers the payments below `log_start`.
         let is_complete = view.complete_height.next() >= log_start
             && (stored.height > end.height
@@ -172,7 +221,9 @@ impl History {
         payments.extend(blocks.flat_map(BTreeMap::values));
         let sizes = view.get_block_sizes();
         drop(view);
-        writer.add_payments(&payments, |progress| {
+        let anchors = self.anchors.lock().clone();
+        writer.add_payments(&payments, |progress, metadata| {
+            metadata.add_anchors(&anchors);
             let stored = progress.position;
             if !heights.contains(&stored.height) {
                 return;
@@ -191,8 +242,11 @@ impl History {
             let mut view = self.view.lock();
             view.base_height = view.base_height.max(heights.end);
             for payment in view.blocks.remove(height).unwrap_or_default().values() {
-                if view.results.get(&payment.payment.reference) == Some(payment) {
-                    view.results.remove(&payment.payment.reference);
+                if let Entry::Occupied(mut entry) = view.results.entry(payment.payment.reference) {
+                    entry.get_mut().retain(|other| other != payment);
+                    if entry.get().is_empty() {
+                        entry.remove();
+                    }
                 }
             }
         }
@@ -202,15 +256,88 @@ impl History {
     /// Writes to the record directly. The history then continues at the record's position.
     pub fn edit_record(
         &self,
-        payments: &[PaymentReceipt],
         log_start: Height,
         edit_progress: impl Fn(&mut Progress),
     ) -> Result<(), OutboxError> {
         self.flush_payments(0, log_start)?;
-        let mut writer = self.writer.lock();
-        writer.add_payments(payments, edit_progress)?;
+        let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
+        writer.add_payments(&[], |progress, metadata| {
+            metadata.add_anchors(&anchors);
+            edit_progress(progress);
+        })?;
+        self.reset_view()
+    }
+
+    fn reset_view(&self) -> Result<(), OutboxError> {
         let mut view = self.view.lock();
         (view.base_height, view.complete_height) = (Height(0), Height(0));
         view.read_record(&[]).map(drop)
+    }
+
+    pub fn import_payments(&self, payments: &[PaymentReceipt]) -> Result<(), OutboxError> {
+        if !payments.is_empty() {
+            let result = self.imports.write_items(PAYMENTS_EXTENSION, payments);
+            result.map_err(|error| error.add_path(&self.imports.path))?;
+        }
+        self.load_imports()
+    }
+
+    /// Adds the imported payments that the record lacks.
+    fn load_imports(&self) -> Result<(), OutboxError> {
+        let mut writer = self.writer.lock();
+        // A record has no lasting salt before its first write.
+        writer.add_payments(&[], |_, _| {})?;
+        loop {
+            let Snapshot { metadata, salt, .. } = writer.find_payments(&[])?;
+            let mut paths = self.imports.list_files(PAYMENTS_EXTENSION)?;
+            paths.retain(|path| !metadata.import_ids.contains(&derive_import_id(path)));
+            if paths.is_empty() {
+                self.view.lock().complete_imports = Some((salt, metadata.import_ids.len()));
+                return Ok(());
+            }
+            for path in paths {
+                let payments: Vec<PaymentReceipt> = self.imports.read_items(&path)?;
+                writer.add_payments(&payments, |_, metadata| {
+                    metadata.import_ids.insert(derive_import_id(&path));
+                    metadata
+                        .tips
+                        .extend(payments.iter().map(Anchor::from).max());
+                })?;
+            }
+        }
+    }
+
+    /// Returns the record's tips, and every block that it names.
+    ///
+    /// The first call also saves the imports that release 0.3.0 kept only in the record, beside
+    /// links to their directories. They are among the payments below `log_start`.
+    pub fn list_blocks(
+        &self,
+        log_start: Height,
+    ) -> Result<(BTreeSet<Anchor>, BTreeSet<Anchor>), OutboxError> {
+        let exists = |path: &Path| {
+            path.try_exists()
+                .map_err(|error| FileError::io("read", path, error))
+        };
+        let marker_path = self.imports.path.join("saved-from-record");
+        let should_save =
+            exists(&self.imports.path.with_extension("imports"))? && !exists(&marker_path)?;
+        let blocks = self.writer.lock().list_blocks(|mut payments| {
+            if should_save {
+                payments.retain(|payment| payment.height() < log_start);
+                self.imports.write_items(PAYMENTS_EXTENSION, &payments)?;
+            }
+            Ok(())
+        })?;
+        if should_save && exists(&self.imports.path)? {
+            replace_private_file(&marker_path, &[])?;
+        }
+        Ok(blocks)
+    }
+
+    pub fn remove_blocks(&self, rollback: &Rollback, log_start: Height) -> Result<(), OutboxError> {
+        let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
+        writer.remove_blocks(rollback, &anchors, log_start)?;
+        self.reset_view()
     }
 }

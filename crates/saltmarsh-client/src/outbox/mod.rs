@@ -7,11 +7,17 @@
 #![doc = include_str!("../../examples/outbox_payment.rs")]
 //! ```
 
+mod anchor;
+mod batch_job;
 mod database;
 mod follower;
+mod fork;
 mod history;
+mod imports;
 mod index;
 mod migration;
+mod old_batches;
+mod origin;
 mod payment;
 mod pending;
 mod queue;
@@ -23,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use saltmarsh_types::{BatchId, Height, Reference};
@@ -33,6 +39,8 @@ use tokio::task::AbortHandle;
 pub use database::{STATE_DIRECTORY_VARIABLE, find_state_directory};
 use follower::{Follower, SyncTarget};
 use history::History;
+use imports::ImportDirectory;
+use old_batches::OldBatches;
 pub use payment::{OutboxError, Payment, PaymentReceipt, PaymentResult};
 pub use pending::PendingPayment;
 use pending::PendingSet;
@@ -114,19 +122,38 @@ impl Outbox {
         let [record_path, queue_path, legacy_path] = ["record.sqlite", "queue.sqlite", "sqlite"]
             .map(|extension| prefix.with_extension(extension));
         let owner = (*client.genesis().network_id(), signer);
-        let history = run_blocking(move || History::open(&record_path, owner)).await?;
+        let imports = ImportDirectory {
+            path: prefix.with_extension("imported"),
+            owner,
+        };
+        let (is_migrated, old_batches, (history, record_height)) = run_blocking(move || {
+            Ok((
+                migration::migrate_record(&legacy_path, &imports, options.accept_pruned_history)?,
+                OldBatches::open(&imports)?,
+                History::open(&record_path, imports)?,
+            ))
+        })
+        .await?;
         let follower = Follower::new(&client, signer, history, options.accept_pruned_history);
-        migration::migrate_record(&legacy_path, &participant, &follower).await?;
+        if is_migrated {
+            // Their blocks may be pruned later. A payment that needs a result repeats a failure.
+            let batches = old_batches.list_batches();
+            let resolutions = batches
+                .iter()
+                .map(|batch| old_batches.resolve_batch(batch, &client, &follower));
+            let _ = tokio::time::timeout(client.shared.options.read_timeout, join_all(resolutions))
+                .await;
+        }
         let open_queue = move || {
             options
                 .is_durable
-                .then(|| Queue::open(queue_path))
+                .then(|| Queue::open(queue_path, owner))
                 .transpose()
         };
         let (queue, rows) = run_blocking(open_queue).await?.unzip();
 
         let (group_sender, groups) = mpsc::unbounded_channel();
-        let pending = PendingSet::new(queue, group_sender);
+        let pending = PendingSet::new(queue, group_sender, record_height);
         let resumed_payments = rows.into_iter().flatten().flat_map(|row| {
             let futures = pending.resume_row(&row);
             row.payments.into_iter().zip(futures)
@@ -136,8 +163,11 @@ impl Outbox {
             client,
             participant: watch::Sender::new(participant),
             rotation_lock: tokio::sync::RwLock::new(()),
+            candidate_signers: Mutex::default(),
             follower,
+            old_batches,
             pending,
+            last_failure: watch::Sender::new(None),
             executed_height: watch::Sender::new(Height(0)),
             batch_recorder: Mutex::default(),
         });
@@ -160,12 +190,14 @@ impl Outbox {
         let Sender {
             pending, client, ..
         } = &*self.0.sender;
-        let (mut futures, storage) = pending
+        let mut futures = pending
             .add_payments(&[payment], client.min_height())
             .await?;
         // The chain has stored a final payment, so its result does not wait for the local disk.
         match futures.remove(0).await {
-            Err(error @ OutboxError::Pending(_)) => storage.await.and(Err(error)),
+            Err(error @ OutboxError::Pending(_)) => {
+                pending.wait_for_storage().await.and(Err(error))
+            }
             result => result,
         }
     }
@@ -209,13 +241,11 @@ impl Outbox {
         let Sender {
             pending, client, ..
         } = &*self.0.sender;
-        let (mut futures, mut writes) = (Vec::with_capacity(payments.len()), Vec::new());
+        let mut futures = Vec::with_capacity(payments.len());
         for chunk in payments.chunks(PAYMENTS_PER_BATCH) {
-            let (results, storage) = pending.add_payments(chunk, client.min_height()).await?;
-            futures.extend(results);
-            writes.push(storage);
+            futures.extend(pending.add_payments(chunk, client.min_height()).await?);
         }
-        try_join_all(writes).await?;
+        pending.wait_for_storage().await?;
         Ok(futures)
     }
 
@@ -240,7 +270,12 @@ impl Outbox {
         {
             let lookup = follower.find_payments(chunk.to_vec()).await?;
             match follower.is_sufficient(&lookup, height) {
-                true => results.extend(lookup.results),
+                true => results.extend(
+                    lookup
+                        .results
+                        .into_iter()
+                        .map(PaymentReceipt::select_result),
+                ),
                 false => {
                     follower
                         .synchronize_history(SyncTarget::Height(height))
@@ -275,19 +310,27 @@ impl Outbox {
     /// Adds final transfers that were signed without their reference. The chain does not know
     /// these references, so only this state directory protects them.
     pub async fn import_payments(&self, payments: Vec<PaymentReceipt>) -> Result<(), OutboxError> {
-        let follower = &self.0.sender.follower;
-        follower
-            .access_history(move |history, log_start| {
-                history.edit_record(&payments, log_start, |_| {})
-            })
-            .await
+        self.0.sender.follower.import_payments(payments).await
     }
 
-    /// Replaces the participant's key on the chain, and signs the unfinished payments with it.
+    /// Permits paying the references of a batch that has no result in the record of release 0.2.0.
+    /// The caller must know that it did not execute and never will: see [`OutboxError::OldBatch`].
+    pub async fn release_old_batch(&self, id: BatchId) -> Result<(), OutboxError> {
+        self.0.sender.old_batches.release_batch(id).await
+    }
+
+    /// Replaces the participant's key on the chain, and signs the unfinished payments with it. If the
+    /// rotation executes after an error or a cancellation, the outbox still changes to `new_key`.
     pub async fn rotate_key(&self, new_key: impl Signer) -> Result<TransferReceipt, SubmitError> {
-        let new_key = Arc::new(new_key);
-        let _rotation = self.0.sender.rotation_lock.write().await;
-        let participant = self.0.sender.participant.borrow().clone();
+        let (sender, new_key) = (&self.0.sender, Arc::new(new_key));
+        let _rotation = sender.rotation_lock.write().await;
+        sender.select_signer().await.map_err(SubmitError::NotSent)?;
+        let participant = sender.participant.borrow().clone();
+        let candidate = Participant::new(sender.client.clone(), participant.id(), new_key.clone());
+        sender
+            .candidate_signers
+            .lock()
+            .extend([participant.clone(), candidate]);
         let receipt = participant.rotate_own_key(&new_key).await?;
         self.set_signer(new_key);
         Ok(receipt)
@@ -295,6 +338,7 @@ impl Outbox {
 
     /// Signs the unfinished and all later payments with `signer`, after a rotation elsewhere.
     pub fn set_signer(&self, signer: impl Signer) {
+        self.0.sender.candidate_signers.lock().clear();
         self.0.sender.participant.send_modify(|participant| {
             *participant = Participant::new(participant.client().clone(), participant.id(), signer);
         });

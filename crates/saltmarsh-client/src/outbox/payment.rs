@@ -2,7 +2,9 @@
 
 use saltmarsh_api::FeedEntry;
 use saltmarsh_api::files::FileError;
-use saltmarsh_types::{AccountId, BatchKey, Height, Reference, Transfer, impl_struct_codec};
+use saltmarsh_types::{
+    AccountId, BatchKey, GUARD_WINDOW_BLOCKS, Height, Reference, Transfer, impl_struct_codec,
+};
 
 use crate::{ClientError, SubmitError, TransferReceipt};
 
@@ -120,6 +122,19 @@ pub enum OutboxError {
     HistoryPruned,
     #[error("the chain counts other payments of this participant than the validators' feeds show")]
     IncompleteFeed,
+    /// The validators' chain lacks a block that this client has verified. Nothing more is paid.
+    #[error(
+        "the network has reversed the final block at height {height}, as a restart with data loss does; create a new client and outbox, and repeat the payments since the restart block"
+    )]
+    ChainReplaced { height: Height },
+    /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
+    #[error("batch {} of an earlier release has this reference, and its outcome is unknown: {reason}", key.id)]
+    OldBatch { key: BatchKey, reason: String },
+    /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
+    #[error(
+        "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"
+    )]
+    OutdatedBatches { batch_count: usize },
     /// A durable outbox retains the payment, and keeps trying to pay it.
     #[error("the payment is stored and will be retried: {0}")]
     Pending(Box<Self>),

@@ -1,20 +1,19 @@
 //! The payments that have no result yet, and the callers that wait for them.
 
-use std::collections::hash_map::Entry;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::FutureExt;
-use futures_util::future::Shared;
 use parking_lot::Mutex;
 use saltmarsh_types::{Height, Reference};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
+use super::origin::{BatchTag, Origin};
 use super::queue::{Completion, Queue, QueueRow};
 use super::{OutboxError, PAYMENTS_PER_BATCH, Payment, PaymentReceipt, PaymentResult};
+use crate::chain_time::get_unix_time_ms;
 
 /// Further payments wait before they are stored. It bounds the memory to about 100 MB.
 const MAX_PENDING_PAYMENTS: usize = 1 << 18;
@@ -38,142 +37,205 @@ impl Future for PendingPayment {
 #[derive(Clone, Copy)]
 pub(super) struct Instruction {
     pub payment: Payment,
-    /// A rejection above this height is its result. `None` until a new payment's first attempt.
+    /// Its own batches are above this height. `None` until a new payment's first attempt.
     pub start_height: Option<Height>,
-    /// Whether an ended process may have sent it.
-    pub is_resumed: bool,
+    /// Only a resumed payment has it, which an ended process may have sent.
+    pub origin: Option<Origin>,
+    /// Whether a caller was told that it will be retried.
+    pub is_reported_pending: bool,
+}
+
+impl Instruction {
+    fn new(payment: Payment, origin: Option<Origin>) -> Self {
+        Self {
+            payment,
+            start_height: origin.map(|origin| origin.height),
+            origin,
+            is_reported_pending: false,
+        }
+    }
+}
+
+/// A row of the queue. The last entry that releases it deletes the row.
+struct RowHandle {
+    id: i64,
+    /// Only a resumed row has it.
+    origin: Option<Origin>,
 }
 
 struct PendingEntry {
     payment: Payment,
     waiters: Vec<oneshot::Sender<PaymentResult>>,
-    /// The last entry that releases a row's ID deletes the row.
-    row_id: Option<Arc<i64>>,
-    has_permit: bool,
+    row: Option<Arc<RowHandle>>,
+}
+
+impl PendingEntry {
+    fn get_origin(&self) -> Option<Origin> {
+        self.row.as_ref().and_then(|row| row.origin)
+    }
 }
 
 /// The new payments that will form the next group.
+#[derive(Default)]
 struct OpenGroup {
     payments: Vec<Payment>,
+    /// Those of `payments` that wait for no resumed payment.
+    instructions: Vec<Instruction>,
     /// The highest one among the calls that added `payments`.
     enqueued_height: Height,
-    row_id: Option<Arc<i64>>,
-    completion: Completion,
+    row: Option<Arc<RowHandle>>,
+    completions: Vec<Completion>,
 }
 
 #[derive(Default)]
 struct State {
-    entries: HashMap<Reference, PendingEntry>,
+    /// The entries of a reference run in turn. All but the last are resumed: such a payment may have
+    /// had its rejection long ago, so a later one needs an attempt of its own.
+    entries: HashMap<Reference, Vec<PendingEntry>>,
     open_group: Option<OpenGroup>,
-    /// The write of the latest group, which follows those of all earlier ones.
-    last_write: Option<Shared<oneshot::Receiver<Result<(), OutboxError>>>>,
 }
 
 impl State {
-    /// Returns the future of `payment`, and its entry if it was not pending yet.
-    fn add_waiter(&mut self, payment: Payment) -> (PendingPayment, Option<&mut PendingEntry>) {
-        let (waiter, receiver) = oneshot::channel();
-        let mut new_entry = None;
-        match self.entries.entry(payment.reference) {
-            _ if payment.reference.0.is_nil() || payment.reference.0.is_max() => {
-                _ = waiter.send(Err(OutboxError::NilReference))
-            }
-            Entry::Occupied(entry) if entry.get().payment != payment => {
-                let (existing, receipt) = (entry.get().payment, None);
-                let _ = waiter.send(Err(OutboxError::Conflict { existing, receipt }));
-            }
-            Entry::Occupied(entry) => entry.into_mut().waiters.push(waiter),
-            Entry::Vacant(entry) => {
-                new_entry = Some(entry.insert(PendingEntry {
-                    payment,
-                    waiters: vec![waiter],
-                    row_id: None,
-                    has_permit: false,
-                }));
-            }
+    /// Returns whether `entry` is the first of its reference.
+    fn add_entry(&mut self, entry: PendingEntry) -> bool {
+        let entries = self.entries.entry(entry.payment.reference);
+        let entries = entries.or_insert_with(|| Vec::with_capacity(1));
+        entries.push(entry);
+        entries.len() == 1
+    }
+
+    /// Returns the entry of an earlier call whose result a call with `payment` shares.
+    fn find_shared_entry(
+        &mut self,
+        payment: Payment,
+    ) -> Result<Option<&mut PendingEntry>, OutboxError> {
+        if payment.reference.0.is_nil() || payment.reference.0.is_max() {
+            return Err(OutboxError::NilReference);
         }
-        (PendingPayment(receiver), new_entry)
+        let Some(entries) = self.entries.get_mut(&payment.reference) else {
+            return Ok(None);
+        };
+        let is_pending = entries.iter().any(|entry| entry.payment == payment);
+        let last = entries.last_mut().expect("no list of entries is empty");
+        match last.get_origin() {
+            Some(_) if is_pending => Ok(None),
+            None if last.payment == payment => Ok(Some(last)),
+            _ => Err(OutboxError::Conflict {
+                existing: last.payment,
+                receipt: None,
+            }),
+        }
     }
 }
 
-/// Invariant: a reference is in at most one unfinished group.
+/// Invariant: a reference is in at most one unfinished group of instructions.
 pub(super) struct PendingSet {
     /// `None` once closed.
     state: Mutex<Option<State>>,
     group_opened: Notify,
+    /// Resumed payments take no permits.
     capacity: Semaphore,
     queue: Option<Queue>,
     groups: mpsc::UnboundedSender<Vec<Instruction>>,
+    /// The height of the record when the outbox was opened.
+    initial_height: Height,
+    batch_tag: BatchTag,
 }
 
 impl PendingSet {
-    pub fn new(queue: Option<Queue>, groups: mpsc::UnboundedSender<Vec<Instruction>>) -> Self {
+    pub fn new(
+        queue: Option<Queue>,
+        groups: mpsc::UnboundedSender<Vec<Instruction>>,
+        initial_height: Height,
+    ) -> Self {
         Self {
             state: Mutex::new(Some(State::default())),
             group_opened: Notify::new(),
             capacity: Semaphore::new(MAX_PENDING_PAYMENTS),
             queue,
             groups,
+            initial_height,
+            batch_tag: BatchTag::generate(),
         }
     }
 
-    /// Adds at most [`PAYMENTS_PER_BATCH`] `payments` to one group. The second future completes once
-    /// they are stored. They are sent meanwhile, because no safety depends on the queue.
+    /// Returns the tag of the batches of `group`, which all its instructions share.
+    pub fn get_batch_tag(&self, group: &[Instruction]) -> BatchTag {
+        let origin = group.first().and_then(|instruction| instruction.origin);
+        origin.map_or(self.batch_tag, |origin| origin.batch_tag)
+    }
+
+    /// Adds at most [`PAYMENTS_PER_BATCH`] `payments` to one group. They are sent while they are being
+    /// stored, because no safety depends on the queue.
     pub async fn add_payments(
         &self,
         payments: &[Payment],
         height: Height,
-    ) -> Result<
-        (
-            Vec<PendingPayment>,
-            impl Future<Output = Result<(), OutboxError>> + use<>,
-        ),
-        OutboxError,
-    > {
+    ) -> Result<Vec<PendingPayment>, OutboxError> {
         let permits = self.capacity.acquire_many(payments.len() as u32).await;
         permits.map_err(|_| OutboxError::Closed)?.forget();
-        let (mut futures, mut unused_permits) = (Vec::with_capacity(payments.len()), 0);
+        let (mut futures, mut unused_permits) =
+            (Vec::with_capacity(payments.len()), payments.len());
         let mut state = self.state.lock();
         let state = state.as_mut().ok_or(OutboxError::Closed)?;
         let mut open_group = state.open_group.take();
         self.close_group(
             open_group.take_if(|group| group.payments.len() + payments.len() > PAYMENTS_PER_BATCH),
         );
-        let mut last_write = state.last_write.take();
         for &payment in payments {
-            let (future, entry) = state.add_waiter(payment);
-            futures.push(future);
-            let Some(entry) = entry else {
-                unused_permits += 1;
-                continue;
-            };
-            let group = open_group.get_or_insert_with(|| {
-                let (completion, write) = oneshot::channel();
-                last_write = self.is_durable().then(|| write.shared());
-                self.group_opened.notify_one();
-                OpenGroup {
-                    payments: Vec::new(),
-                    enqueued_height: height,
-                    row_id: self
-                        .queue
-                        .as_ref()
-                        .map(|queue| queue.allocate_row_id().into()),
-                    completion,
+            let (waiter, receiver) = oneshot::channel();
+            futures.push(PendingPayment(receiver));
+            match state.find_shared_entry(payment) {
+                Err(error) => _ = waiter.send(Err(error)),
+                Ok(Some(entry)) => entry.waiters.push(waiter),
+                Ok(None) => {
+                    unused_permits -= 1;
+                    let group = open_group.get_or_insert_with(|| self.open_group());
+                    group.payments.push(payment);
+                    group.enqueued_height = group.enqueued_height.max(height);
+                    let (waiters, row) = (vec![waiter], group.row.clone());
+                    if state.add_entry(PendingEntry {
+                        payment,
+                        waiters,
+                        row,
+                    }) {
+                        group.instructions.push(Instruction::new(payment, None));
+                    }
                 }
-            });
-            group.payments.push(payment);
-            group.enqueued_height = group.enqueued_height.max(height);
-            (entry.row_id, entry.has_permit) = (group.row_id.clone(), true);
+            }
         }
         self.capacity.add_permits(unused_permits);
         self.close_group(open_group.take_if(|group| group.payments.len() == PAYMENTS_PER_BATCH));
-        (state.open_group, state.last_write) = (open_group, last_write.clone());
-        Ok((futures, async move {
-            match last_write {
-                Some(write) => write.await.unwrap_or(Err(OutboxError::Closed)),
-                None => Ok(()),
-            }
-        }))
+        state.open_group = open_group;
+        Ok(futures)
+    }
+
+    /// Succeeds once the queue's file has every payment that was added and has no result.
+    pub async fn wait_for_storage(&self) -> Result<(), OutboxError> {
+        let Some(queue) = &self.queue else {
+            return Ok(());
+        };
+        let (completion, receiver) = oneshot::channel();
+        match self
+            .state
+            .lock()
+            .as_mut()
+            .and_then(|state| state.open_group.as_mut())
+        {
+            Some(group) => group.completions.push(completion),
+            None => queue.flush_changes(completion),
+        }
+        receiver.await.unwrap_or(Err(OutboxError::Closed))
+    }
+
+    fn open_group(&self) -> OpenGroup {
+        self.group_opened.notify_one();
+        let id = self.queue.as_ref().map(Queue::allocate_row_id);
+        OpenGroup {
+            enqueued_height: self.initial_height,
+            row: id.map(|id| RowHandle { id, origin: None }.into()),
+            ..OpenGroup::default()
+        }
     }
 
     /// Closes each group at most [`GROUP_DELAY`] after it opened. It never returns.
@@ -189,49 +251,57 @@ impl PendingSet {
 
     fn close_group(&self, group: Option<OpenGroup>) {
         let Some(group) = group else { return };
-        if let Some((queue, id)) = self.queue.as_ref().zip(group.row_id) {
-            queue.insert_row(
-                *id,
-                group.enqueued_height,
-                &group.payments,
-                group.completion,
-            );
+        if let Some((queue, row)) = self.queue.as_ref().zip(group.row.as_ref()) {
+            queue.insert_row(QueueRow {
+                id: row.id,
+                origin: Origin {
+                    height: group.enqueued_height,
+                    time_ms: get_unix_time_ms(),
+                    batch_tag: self.batch_tag,
+                },
+                payments: group.payments,
+            });
+            for completion in group.completions {
+                queue.flush_changes(completion);
+            }
         }
-        self.send_group(&group.payments, None);
+        self.release_row(group.row);
+        self.send_instructions(&group.instructions);
     }
 
     /// Adds the payments of a stored `row`.
     pub fn resume_row(&self, row: &QueueRow) -> Vec<PendingPayment> {
-        let mut state = self.state.lock();
-        let (row_id, mut new_payments) = (Arc::new(row.id), Vec::new());
+        let (mut state, origin) = (self.state.lock(), Some(row.origin));
+        let (handle, mut instructions) = (Arc::new(RowHandle { id: row.id, origin }), Vec::new());
         let futures = Vec::from_iter(row.payments.iter().map(|&payment| {
-            let (future, entry) = state.get_or_insert_default().add_waiter(payment);
-            if let Some(entry) = entry {
-                entry.row_id = Some(row_id.clone());
-                new_payments.push(payment);
+            let (waiter, receiver) = oneshot::channel();
+            let (waiters, row) = (vec![waiter], Some(handle.clone()));
+            if state.get_or_insert_default().add_entry(PendingEntry {
+                payment,
+                waiters,
+                row,
+            }) {
+                instructions.push(Instruction::new(payment, origin));
             }
-            future
+            PendingPayment(receiver)
         }));
-        self.release_row(Some(row_id));
-        if !new_payments.is_empty() {
-            self.send_group(&new_payments, Some(row.enqueued_height));
-        }
+        self.release_row(Some(handle));
+        self.send_instructions(&instructions);
         futures
     }
 
-    fn send_group(&self, payments: &[Payment], start_height: Option<Height>) {
-        let group = payments.iter().map(|&payment| Instruction {
-            payment,
-            start_height,
-            is_resumed: start_height.is_some(),
-        });
-        // The receiver ends only with `close`, which reports that to the waiters.
-        let _ = self.groups.send(group.collect());
+    fn send_instructions(&self, instructions: &[Instruction]) {
+        let get_tag = |instruction: &Instruction| instruction.origin.map(|origin| origin.batch_tag);
+        let groups = instructions.chunk_by(|left, right| get_tag(left) == get_tag(right));
+        for group in groups.flat_map(|group| group.chunks(PAYMENTS_PER_BATCH)) {
+            // The receiver ends only with `close`, which reports that to the waiters.
+            let _ = self.groups.send(group.to_vec());
+        }
     }
 
-    fn release_row(&self, row_id: Option<Arc<i64>>) {
-        if let Some((queue, id)) = self.queue.as_ref().zip(row_id.and_then(Arc::into_inner)) {
-            queue.delete_row(id);
+    fn release_row(&self, row: Option<Arc<RowHandle>>) {
+        if let Some((queue, row)) = self.queue.as_ref().zip(row.and_then(Arc::into_inner)) {
+            queue.delete_row(row.id);
         }
     }
 
@@ -243,42 +313,56 @@ impl PendingSet {
         self.finish_payments([(reference, result)].into_iter());
     }
 
-    /// Takes each lock once, because new payments compete for them.
-    pub fn finish_payments(
-        &self,
-        results: impl Iterator<Item = (Reference, PaymentResult)> + Clone,
-    ) {
-        let entries: Vec<_> = match &mut *self.state.lock() {
-            Some(state) => results
-                .clone()
-                .map(|(reference, _)| state.entries.remove(&reference))
-                .collect(),
-            None => return,
-        };
+    /// Finishes the first entry of each reference, and starts the next one. It takes each lock once,
+    /// because new payments compete for them.
+    pub fn finish_payments(&self, results: impl Iterator<Item = (Reference, PaymentResult)>) {
+        let (mut finished, mut successors) = (Vec::new(), Vec::new());
+        let mut guard = self.state.lock();
+        let Some(state) = &mut *guard else { return };
+        for (reference, result) in results {
+            let Some(mut entries) = state.entries.remove(&reference) else {
+                continue;
+            };
+            let is_rejection = matches!(&result, Ok(paid) if !paid.receipt.outcome.is_settled());
+            let first = entries.remove(0);
+            let payment = first.payment;
+            let equal_entries =
+                entries.extract_if(.., |entry| !is_rejection && entry.payment == payment);
+            finished.extend(equal_entries.map(|entry| (entry, mark_repeated(result.clone()))));
+            finished.push((first, result));
+            if let Some(next) = entries.first() {
+                successors.push(Instruction::new(next.payment, next.get_origin()));
+                state.entries.insert(reference, entries);
+            }
+        }
+        drop(guard);
         let mut permit_count = 0;
-        for (entry, (_, mut result)) in entries.into_iter().zip(results) {
-            let Some(entry) = entry else { continue };
-            self.release_row(entry.row_id);
-            permit_count += usize::from(entry.has_permit);
+        for (entry, mut result) in finished {
+            permit_count += usize::from(entry.get_origin().is_none());
+            self.release_row(entry.row);
             for waiter in entry.waiters {
                 let _ = waiter.send(result.clone());
-                result = result.map(|receipt| PaymentReceipt {
-                    is_repeated: true,
-                    ..receipt
-                });
+                result = mark_repeated(result);
             }
         }
         self.capacity.add_permits(permit_count);
+        self.send_instructions(&successors);
     }
 
-    /// Reports `error` to the current waiters, and retains the payment.
-    pub fn report_failure(&self, reference: Reference, error: &OutboxError) {
+    /// Reports `error` to the current waiters, and retains the payments.
+    pub fn report_failure(&self, instructions: &mut [Instruction], error: &OutboxError) {
         let mut state = self.state.lock();
-        let entry = state
-            .as_mut()
-            .and_then(|state| state.entries.get_mut(&reference));
-        for waiter in entry.into_iter().flat_map(|entry| entry.waiters.drain(..)) {
-            let _ = waiter.send(Err(OutboxError::Pending(Box::new(error.clone()))));
+        let Some(state) = &mut *state else { return };
+        for instruction in instructions {
+            instruction.is_reported_pending = true;
+            let entries = state.entries.get_mut(&instruction.payment.reference);
+            for waiter in entries
+                .into_iter()
+                .flatten()
+                .flat_map(|entry| entry.waiters.drain(..))
+            {
+                let _ = waiter.send(Err(OutboxError::Pending(Box::new(error.clone()))));
+            }
         }
     }
 
@@ -296,4 +380,11 @@ impl PendingSet {
             None => Ok(()),
         }
     }
+}
+
+fn mark_repeated(result: PaymentResult) -> PaymentResult {
+    result.map(|receipt| PaymentReceipt {
+        is_repeated: true,
+        ..receipt
+    })
 }

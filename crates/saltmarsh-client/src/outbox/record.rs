@@ -4,6 +4,8 @@
 //! holds the [`Progress`] and the description of the [`Index`]. A file that mixes pages of
 //! different times, as the backup of a running process can, fails a checksum and is discarded.
 
+mod metadata;
+mod rollback;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +23,8 @@ use super::database::{Database, DatabaseError};
 use super::index::{Entry, FINGERPRINT_BITS, FilterCache, Index};
 use super::{OutboxError, PaymentReceipt};
 use crate::TransferReceipt;
+pub(super) use metadata::Metadata;
+pub(super) use rollback::{PAYMENTS_PER_CHUNK, Rollback};
 
 /// A power loss may undo the last transactions, which the chain then supplies again.
 const SCHEMA: &str = "
@@ -28,6 +32,9 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS root (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS payments (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;";
+
+const ROOT_ROW_ID: u64 = 0;
+const METADATA_ROW_ID: u64 = 1;
 
 type Result<T, E = DatabaseError> = std::result::Result<T, E>;
 
@@ -85,6 +92,16 @@ impl Decode for PaymentReceipt {
 /// The network and the signer whose payments a record has.
 pub(super) type Owner = (NetworkId, ParticipantId);
 
+/// The record at one time.
+pub(super) struct Snapshot {
+    /// All payments of each requested reference.
+    pub results: Vec<Vec<PaymentReceipt>>,
+    pub progress: Progress,
+    pub metadata: Metadata,
+    /// Differs after the record was created again.
+    pub salt: [u8; 32],
+}
+
 /// One connection to the record. Its methods block.
 pub(super) struct Record {
     database: Database,
@@ -101,11 +118,7 @@ impl Record {
         }
     }
 
-    /// Returns the result of each of `references`, and the progress, from one snapshot.
-    pub fn find_payments(
-        &mut self,
-        references: &[Reference],
-    ) -> Result<(Vec<Option<PaymentReceipt>>, Progress), OutboxError> {
+    pub fn find_payments(&mut self, references: &[Reference]) -> Result<Snapshot, OutboxError> {
         self.run_transaction(
             TransactionBehavior::Deferred,
             |connection, root, filters| {
@@ -113,25 +126,30 @@ impl Record {
                     let fingerprint = root.compute_fingerprint(reference);
                     let mut results = root.read_payments(connection, filters, fingerprint)?;
                     results.retain(|result| result.payment.reference == *reference);
-                    Ok(PaymentReceipt::select_result(results))
+                    Ok(results)
                 });
-                Ok((results.collect::<Result<_>>()?, root.progress))
+                Ok(Snapshot {
+                    results: results.collect::<Result<_>>()?,
+                    progress: root.progress,
+                    metadata: std::mem::take(&mut root.metadata),
+                    salt: root.salt,
+                })
             },
         )
     }
 
-    /// Adds those of `payments` that the record lacks, and edits the progress, atomically.
+    /// Adds those of `payments` that the record lacks, and edits the root, atomically.
     pub fn add_payments(
         &mut self,
         payments: &[PaymentReceipt],
-        edit_progress: impl Fn(&mut Progress),
+        edit_root: impl Fn(&mut Progress, &mut Metadata),
     ) -> Result<(), OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
             |connection, root, filters| {
                 root.insert_payments(connection, filters, payments)?;
-                edit_progress(&mut root.progress);
-                write_row(connection, "REPLACE INTO root VALUES (?1, ?2, ?3)", 0, root)
+                edit_root(&mut root.progress, &mut root.metadata);
+                root.write_rows(connection)
             },
         )
     }
@@ -142,34 +160,12 @@ impl Record {
         behavior: TransactionBehavior,
         run_queries: impl Fn(&Connection, &mut Root, &mut FilterCache) -> Result<T>,
     ) -> Result<T, OutboxError> {
-        let mut run_attempt = |database: &mut Database| {
-            database.run_transaction(behavior, |connection| {
-                let mut statement = connection.prepare_cached("SELECT checksum FROM root")?;
-                let mut root = match statement.exists([])? {
-                    false => Root::generate(self.owner),
-                    true => read_row(
-                        connection,
-                        "SELECT checksum, data FROM root WHERE id = ?1",
-                        0,
-                    )?,
-                };
-                if root.owner != self.owner {
-                    return Err(
-                        DecodeError::invalid("owner", "it is another network or signer").into(),
-                    );
-                }
-                self.filters.retain_runs(&root.index);
-                run_queries(connection, &mut root, &mut self.filters)
-            })
-        };
-        let database = &mut self.database;
-        let result = match run_attempt(database) {
-            Err(error) if error.is_corruption() => {
-                database.discard_file().and_then(|()| run_attempt(database))
-            }
-            result => result,
-        };
-        result.map_err(|error| error.add_path(&database.path))
+        let result = self.database.run_transaction(behavior, |connection| {
+            let mut root = Root::read_rows(connection, self.owner)?;
+            self.filters.retain_runs(&root.index);
+            run_queries(connection, &mut root, &mut self.filters)
+        });
+        result.map_err(|error| error.add_path(&self.database.path))
     }
 }
 
@@ -180,6 +176,8 @@ struct Root {
     payment_count: u64,
     progress: Progress,
     index: Index,
+    /// It has a row of its own, because release 0.3.0 would discard a record with a longer root.
+    metadata: Metadata,
 }
 
 impl Encode for Root {
@@ -201,6 +199,7 @@ impl Decode for Root {
             payment_count: reader.read()?,
             progress: reader.read()?,
             index: reader.read()?,
+            metadata: Metadata::default(),
         })
     }
 }
@@ -213,7 +212,39 @@ impl Root {
             payment_count: 0,
             progress: Progress::default(),
             index: Index::default(),
+            metadata: Metadata {
+                is_anchored: true,
+                ..Metadata::default()
+            },
         }
+    }
+
+    fn read_rows(connection: &Connection, owner: Owner) -> Result<Self> {
+        let sql = "SELECT checksum, data FROM root WHERE id = ?1";
+        let mut statement = connection.prepare_cached("SELECT count(*) FROM root")?;
+        let row_count: u32 = statement.query_row([], |row| row.get(0))?;
+        if row_count == 0 {
+            return Ok(Self::generate(owner));
+        }
+        let mut root: Self = read_row(connection, sql, ROOT_ROW_ID)?;
+        if root.owner != owner {
+            return Err(DecodeError::invalid("owner", "it is another network or signer").into());
+        }
+        if row_count > 1 {
+            root.metadata = read_row(connection, sql, METADATA_ROW_ID)?;
+            if root.metadata.root_checksum != crc32fast::hash(&root.to_bytes()) {
+                root.metadata.is_anchored = false;
+                root.metadata.import_ids.clear();
+            }
+        }
+        Ok(root)
+    }
+
+    fn write_rows(&mut self, connection: &Connection) -> Result<()> {
+        let sql = "REPLACE INTO root VALUES (?1, ?2, ?3)";
+        self.metadata.root_checksum = crc32fast::hash(&self.to_bytes());
+        write_row(connection, sql, ROOT_ROW_ID, self)?;
+        write_row(connection, sql, METADATA_ROW_ID, &self.metadata)
     }
 
     fn compute_fingerprint(&self, reference: &Reference) -> u64 {
@@ -230,8 +261,7 @@ impl Root {
     ) -> Result<Vec<PaymentReceipt>> {
         let entries = self.index.find_entries(connection, filters, fingerprint)?;
         let payments = entries.into_iter().map(|entry| {
-            let sql = "SELECT checksum, data FROM payments WHERE id = ?1";
-            let row: PaymentReceipt = read_row(connection, sql, entry.payment_id)?;
+            let row = read_payment(connection, entry.payment_id)?;
             if self.compute_fingerprint(&row.payment.reference) != fingerprint {
                 return Err(DecodeError::invalid("payment", "it differs from the index").into());
             }
@@ -275,6 +305,14 @@ impl Root {
         }
         self.index.insert_entries(connection, entries)
     }
+}
+
+fn read_payment(connection: &Connection, id: u64) -> Result<PaymentReceipt> {
+    read_row(
+        connection,
+        "SELECT checksum, data FROM payments WHERE id = ?1",
+        id,
+    )
 }
 
 fn read_row<T: Decode>(connection: &Connection, sql: &str, id: u64) -> Result<T> {

@@ -10,6 +10,7 @@ use saltmarsh_devnet::{LocalCluster, NetworkLayout, PortReservation};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::outbox::omission::start_proxy_without_payments;
 use crate::support::{TIMEOUT, run_command};
 
 /// The releases whose archives have the same contents.
@@ -57,7 +58,11 @@ impl Fixture {
 
     /// Starts the validator of `single/`. Only its configuration files change.
     fn start(release: &str) -> Self {
-        let mut fixture = Self::extract(release, "single");
+        Self::extract(release, "single").start_validator()
+    }
+
+    fn start_validator(self) -> Self {
+        let mut fixture = self;
         let endpoints = &fixture.ports.list_endpoints()[0];
         fixture.edit_file("validators/0/node.toml", |text| {
             let mut config: toml::Table = text.parse().unwrap();
@@ -77,6 +82,13 @@ impl Fixture {
         }
         fixture.restart_validator();
         fixture
+    }
+
+    /// Leaves `client.toml` only the payment record as a source of payments.
+    async fn hide_payments(&self) {
+        let url = self.ports.list_endpoints()[0].get_api_url();
+        let proxy_url = start_proxy_without_payments(url.clone()).await;
+        self.edit_file("client.toml", |text| text.replace(&url, &proxy_url));
     }
 
     fn restart_validator(&mut self) {
@@ -307,9 +319,9 @@ fn pays_no_text_reference_that_release_0_2_0_ignored_again() {
     fixture.assert_balance(704, INITIAL_BALANCE + 150);
 }
 
-#[test]
-fn answers_from_the_migrated_payment_record_without_a_validator() {
-    let mut fixture = Fixture::start("0.2.0");
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_from_the_migrated_payment_record_without_the_feed() {
+    let fixture = Fixture::start("0.2.0");
     for (name, amount) in [("sealed", 1), ("open", 20), ("unflushed", 300)] {
         let report = fixture.get_json(&format!(
             "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
@@ -318,7 +330,7 @@ fn answers_from_the_migrated_payment_record_without_a_validator() {
         for field in ["batch_id", "index", "height", "timestamp_ms", "outcome"] {
             assert_eq!(report[field], expected[field], "{field} of {name}");
         }
-        // Only the migration reads the chain's time, to see that the unresolved batches have expired.
-        fixture.cluster.stop_all();
+        // Only the migration reads the status of the unresolved batches.
+        fixture.hide_payments().await;
     }
 }

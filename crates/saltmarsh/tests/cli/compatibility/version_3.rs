@@ -118,10 +118,10 @@ fn pays_with_the_encrypted_key() {
     fixture.assert_balance(705, INITIAL_BALANCE + 9);
 }
 
-#[test]
-fn answers_from_the_payment_record_without_a_validator() {
-    let mut fixture = Fixture::start(RELEASE);
-    fixture.cluster.stop_all();
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_from_the_payment_record_without_the_feed() {
+    let fixture = Fixture::start(RELEASE);
+    fixture.hide_payments().await;
     for (name, amount) in TRANSFERS {
         let report = fixture.get_json(&format!(
             "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
@@ -148,15 +148,19 @@ fn pays_no_file_again_with_or_without_the_payment_record() {
     }
 }
 
-#[tokio::test]
-async fn resumes_the_queued_payment() {
-    let fixture = Fixture::start(RELEASE);
+async fn open_outbox(fixture: &Fixture) -> Outbox {
     let participant = Participant::from_config_file(fixture.directory.join("client.toml")).unwrap();
     let options = OutboxOptions {
         state_directory: Some(fixture.directory.join(STATE_DIRECTORY)),
         ..OutboxOptions::default()
     };
-    let outbox = Outbox::open(participant, options).await.unwrap();
+    Outbox::open(participant, options).await.unwrap()
+}
+
+#[tokio::test]
+async fn resumes_the_queued_payment() {
+    let fixture = Fixture::start(RELEASE);
+    let outbox = open_outbox(&fixture).await;
     let mut resumed = outbox.take_resumed_payments();
     assert_eq!(resumed.len(), 1);
     let (payment, result) = resumed.remove(0);
@@ -175,4 +179,33 @@ fn plans_a_restart_from_a_stored_report() {
         "validator --config validators/0/node.toml recover plan 0.report",
     )
     .assert_result(0, "every final block is kept");
+}
+
+#[tokio::test]
+async fn resumes_the_rows_of_two_processes_once() {
+    let fixture = Fixture::start("0.3.0-outbox");
+    for expected in [&[300, 4000, 50_000][..], &[]] {
+        let (outbox, mut amounts) = (open_outbox(&fixture).await, Vec::new());
+        for (_, result) in outbox.take_resumed_payments() {
+            amounts.push(result.await.unwrap().payment.amount);
+        }
+        assert_eq!(amounts, expected);
+        outbox.close().await.unwrap();
+    }
+    fixture.assert_balance(700, INITIAL_BALANCE + 54_321);
+}
+
+#[test]
+fn removes_a_reversed_payment_from_a_record_without_anchors() {
+    let fixture = Fixture::extract("0.3.0-outbox", "single");
+    let data_directory = fixture.directory.join(super::DATA_DIRECTORY);
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(fixture.directory.join("earlier-data"), data_directory).unwrap();
+    let fixture = fixture.start_validator();
+    for (amount, is_paid) in [(1, true), (20, false)] {
+        let arguments =
+            format!("transfer --from 0 --to 700 --amount {amount} --reference INV-{amount}");
+        assert_eq!(fixture.get_json(&arguments)["already_paid"], is_paid);
+    }
+    fixture.assert_balance(700, INITIAL_BALANCE + 21);
 }

@@ -1,9 +1,13 @@
 //! The outbox against real validators. The feed decides what was paid.
 
 mod kills;
-mod omission;
+mod old_records;
+pub mod omission;
 mod payments;
 mod records;
+mod rejections;
+mod reversals;
+mod stalls;
 mod suspension;
 
 use std::collections::BTreeMap;
@@ -18,7 +22,7 @@ use saltmarsh_client::{AccountId, FeedOptions, Participant, parse_reference};
 use saltmarsh_types::ProtocolVersion;
 
 use crate::sdk::load_participant;
-use crate::support::Network;
+use crate::support::{Network, wait_until};
 
 fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> Network {
     let mut network = Network::generate(validator_count, |spec| {
@@ -31,6 +35,29 @@ fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> N
     network
 }
 
+fn start_pruning_network(protocol_version: ProtocolVersion) -> Network {
+    let mut network = Network::generate(1, |spec| {
+        spec.protocol_version = protocol_version;
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.parameters.checkpoint_interval_blocks = 4;
+        spec.parameters.checkpoint_delay_blocks = 2;
+        spec.node_config.storage.max_payload_bytes = Some(0);
+        spec.node_config.storage.prune_without_archive = true;
+    });
+    network.start_validators();
+    network
+}
+
+fn wait_for_pruning(network: &Network, height: &serde_json::Value) {
+    let arguments = format!("feed --cursor {height}");
+    wait_until(|| {
+        network
+            .run_command(&arguments)
+            .stderr
+            .contains("history_pruned")
+    });
+}
+
 fn build_payment(number: u32) -> Payment {
     Payment {
         reference: parse_reference(&format!("INV-{number}")),
@@ -38,6 +65,16 @@ fn build_payment(number: u32) -> Payment {
         payee: AccountId(700),
         amount: u64::from(1 + number % 3),
     }
+}
+
+fn format_transfer(number: u32) -> String {
+    let Payment {
+        reference,
+        payer,
+        payee,
+        amount,
+    } = build_payment(number);
+    format!("transfer --from {payer} --to {payee} --amount {amount} --reference {reference}")
 }
 
 fn build_options(state_directory: PathBuf) -> OutboxOptions {

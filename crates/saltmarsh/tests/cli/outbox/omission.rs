@@ -71,6 +71,21 @@ async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
     url
 }
 
+/// Returns the URL of a proxy that neither reveals nor accepts any payment.
+pub async fn start_proxy_without_payments(validator_url: String) -> String {
+    start_proxy(move |request| {
+        let mut segments = request.uri().path().split('/');
+        let is_refused =
+            segments.any(|name| ["feed", "batches", "references", "transfers"].contains(&name));
+        let response = forward_request(validator_url.clone(), request, false);
+        async move {
+            anyhow::ensure!(!is_refused);
+            response.await
+        }
+    })
+    .await
+}
+
 /// Returns participant 0 with the first `endpoint_count` validators, of which validator 0 lies.
 async fn connect_through_proxy(network: &Network, endpoint_count: usize) -> Participant {
     let genesis = load_participant(network, 0).client().genesis().clone();

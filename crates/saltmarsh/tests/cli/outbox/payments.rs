@@ -271,3 +271,14 @@ async fn two_hosts_pay_once_through_the_upgrade_to_guards() {
     pay_numbers(&open_outbox(&network, "third").await, 0..payment_count + 1).await;
     assert_paid_once(&network, payment_count + 1).await;
 }
+
+#[tokio::test]
+async fn a_receipt_from_the_record_raises_the_height_of_later_reads() {
+    let network = start_network(1, ProtocolVersion::V3);
+    network.get_json(&format_transfer(0));
+    let participant = load_participant(&network, 0);
+    let options = build_options(network.get_path(crate::support::STATE_DIRECTORY));
+    let outbox = Outbox::open(participant.clone(), options).await.unwrap();
+    let receipt = pay_numbers(&outbox, 0..1).await[0].receipt;
+    assert!(participant.client().min_height() >= receipt.cursor.height);
+}

@@ -3,17 +3,7 @@
 use saltmarsh_client::outbox::OutboxError;
 
 use super::*;
-use crate::support::{STATE_DIRECTORY, wait_until};
-
-fn format_transfer(number: u32) -> String {
-    let Payment {
-        reference,
-        payer,
-        payee,
-        amount,
-    } = build_payment(number);
-    format!("transfer --from {payer} --to {payee} --amount {amount} --reference {reference}")
-}
+use crate::support::STATE_DIRECTORY;
 
 #[tokio::test]
 async fn the_command_pays_once_after_each_kind_of_damage() {
@@ -121,26 +111,12 @@ async fn pays_once_without_guards_if_another_participants_record_is_restored() {
 #[tokio::test]
 async fn refuses_to_pay_if_the_record_lacks_pruned_payments() {
     let networks = [ProtocolVersion::V3, ProtocolVersion::V2].map(|version| {
-        let mut network = Network::generate(1, |spec| {
-            spec.protocol_version = version;
-            spec.parameters.batch_ttl_ms = 6000;
-            spec.parameters.checkpoint_interval_blocks = 4;
-            spec.parameters.checkpoint_delay_blocks = 2;
-            spec.node_config.storage.max_payload_bytes = Some(0);
-            spec.node_config.storage.prune_without_archive = true;
-        });
-        network.start_validators();
+        let network = start_pruning_network(version);
         let height = network.get_json(&format_transfer(0))["height"].clone();
         (network, version, height)
     });
     for (network, version, height) in networks {
-        let arguments = format!("feed --cursor {height}");
-        wait_until(|| {
-            network
-                .run_command(&arguments)
-                .stderr
-                .contains("history_pruned")
-        });
+        wait_for_pruning(&network, &height);
         network.get_json(&format_transfer(1));
         fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
         for _ in 0..2 {
@@ -183,16 +159,7 @@ async fn does_not_resume_a_payment_that_can_be_in_accepted_pruned_blocks() {
     outbox.enqueue_payments(&[build_payment(0)]).await.unwrap();
     outbox.close().await.unwrap();
     network.start_validators();
-    let arguments = format!(
-        "feed --cursor {}",
-        network.get_json(&format_transfer(0))["height"]
-    );
-    wait_until(|| {
-        network
-            .run_command(&arguments)
-            .stderr
-            .contains("history_pruned")
-    });
+    wait_for_pruning(&network, &network.get_json(&format_transfer(0))["height"]);
     let options = OutboxOptions {
         accept_pruned_history: true,
         ..build_options(directory)

@@ -1,0 +1,173 @@
+//! Ties the history to the chain from which it was read.
+//!
+//! A restart with data loss, or the resolution of a fork, reverses final blocks. So the history
+//! names anchors: blocks whose ancestors contain all that it knows. It answers only while the
+//! validators prove that their chain has those blocks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use saltmarsh_api::{ClaimRequest, NetworkResponse, ReadQuery, paths};
+use saltmarsh_types::{Digest, Height, VerifiedFinalization, impl_struct_codec};
+use tokio::time::Instant;
+
+use super::PaymentReceipt;
+use crate::hedge::ReadPolicy;
+use crate::{Client, ClientError, Request, Response};
+
+pub(super) const MAX_ANCHORS_PER_PROOF: usize = 256;
+/// The pause before validators that are below an anchor are asked again.
+const LAG_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Anchor {
+    pub height: Height,
+    timestamp_ms: u64,
+    /// `None` for a block that is known only from a receipt.
+    digest: Option<Digest>,
+}
+
+impl_struct_codec!(Anchor {
+    height,
+    timestamp_ms,
+    digest
+});
+
+impl From<&VerifiedFinalization> for Anchor {
+    fn from(finalization: &VerifiedFinalization) -> Self {
+        Self {
+            height: finalization.header().height,
+            timestamp_ms: finalization.header().timestamp_ms,
+            digest: Some(finalization.digest()),
+        }
+    }
+}
+
+impl From<&PaymentReceipt> for Anchor {
+    fn from(payment: &PaymentReceipt) -> Self {
+        Self {
+            height: payment.height(),
+            timestamp_ms: payment.receipt.timestamp_ms,
+            digest: None,
+        }
+    }
+}
+
+/// What one process knows about anchors.
+#[derive(Clone, Default)]
+pub(super) struct KnownAnchors {
+    /// Their ancestors contain every block that this process has read or proven.
+    pub tips: BTreeSet<Anchor>,
+    /// The ancestors of `tips` in the last proof.
+    pub proven: BTreeSet<Anchor>,
+    /// When that proof was requested.
+    pub proven_at: Option<Instant>,
+}
+
+impl KnownAnchors {
+    pub fn contains_all(&self, anchors: &BTreeSet<Anchor>) -> bool {
+        anchors
+            .difference(&self.tips)
+            .all(|anchor| self.proven.contains(anchor))
+    }
+}
+
+/// The result of comparing anchors with the validators' chain.
+#[derive(Default)]
+pub(super) struct Comparison {
+    /// The anchors that the chain lacks.
+    pub reversed: BTreeSet<Anchor>,
+    /// The certified blocks whose ancestors contain the other anchors.
+    pub tips: BTreeSet<Anchor>,
+}
+
+impl Comparison {
+    pub async fn add_anchors(
+        &mut self,
+        client: &Client,
+        mut anchors: Vec<Anchor>,
+    ) -> Result<(), ClientError> {
+        let height = wait_for_anchors(client, &anchors).await?;
+        client.raise_min_height(height);
+        self.reversed
+            .extend(anchors.extract_if(.., |anchor| anchor.height > height));
+        for chunk in anchors.chunks(MAX_ANCHORS_PER_PROOF) {
+            let heights = BTreeSet::from_iter(chunk.iter().map(|anchor| anchor.height));
+            let claims = heights
+                .into_iter()
+                .map(|height| ClaimRequest::Block { height });
+            let proof = client.get_proof(&Vec::from_iter(claims)).await?.contents;
+            self.tips.insert(proof.finalization().into());
+            self.reversed.extend(chunk.iter().filter(|anchor| {
+                !proof.blocks().iter().any(|block| {
+                    (block.height(), block.timestamp_ms()) == (anchor.height, anchor.timestamp_ms)
+                        && anchor.digest.is_none_or(|digest| digest == block.digest())
+                })
+            }));
+        }
+        Ok(())
+    }
+}
+
+/// Returns a final height above which none of `anchors` can be on the chain. Block time never
+/// decreases, which tells a shorter chain from validators that lag.
+async fn wait_for_anchors(client: &Client, anchors: &[Anchor]) -> Result<Height, ClientError> {
+    let (started_at, timeout) = (Instant::now(), client.shared.options.read_timeout);
+    let mut delay = Duration::ZERO;
+    client.get_certified_time_ms().await?;
+    loop {
+        let (height, timestamp_ms) = client.shared.finality.get_latest_block();
+        let is_decided =
+            |anchor: &Anchor| anchor.height <= height || anchor.timestamp_ms < timestamp_ms;
+        if anchors.iter().all(is_decided) {
+            return Ok(height);
+        }
+        if !delay.is_zero() && started_at.elapsed() > timeout {
+            let pool = &client.shared.dispatch.pool;
+            return Err(pool.build_timeout_error(timeout, None));
+        }
+        tokio::time::sleep(delay).await;
+        // One validator usually suffices, but a faulty one could stay behind forever.
+        read_latest_height(client, !delay.is_zero()).await?;
+        delay = LAG_POLL_INTERVAL;
+    }
+}
+
+/// With `should_confirm`, a read asks `confirmation_count` validators, or all if they are fewer.
+pub(super) fn build_policy(client: &Client, should_confirm: bool) -> ReadPolicy {
+    let response_count = match should_confirm {
+        true => client
+            .list_validators()
+            .len()
+            .clamp(1, client.get_confirmation_count()),
+        false => 1,
+    };
+    ReadPolicy {
+        response_count,
+        ..ReadPolicy::default()
+    }
+}
+
+/// Raises the client's `min_height` to the validators' finalized height, and returns it.
+pub(super) async fn read_latest_height(
+    client: &Client,
+    should_confirm: bool,
+) -> Result<Height, ClientError> {
+    let request = Request::new(paths::NETWORK, &[], ReadQuery::default());
+    let check_response = |response: Response| async move {
+        let height = response.parse_json::<NetworkResponse>()?.finalized_height;
+        if height > Height(0) {
+            client.verify_height(height, &response).await?;
+            client.raise_min_height(height);
+        }
+        Ok(())
+    };
+    client
+        .collect_responses(
+            &request,
+            build_policy(client, should_confirm),
+            check_response,
+        )
+        .await?;
+    Ok(client.min_height())
+}

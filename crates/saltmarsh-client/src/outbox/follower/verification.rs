@@ -1,0 +1,141 @@
+//! Lookups that are valid for the validators' current chain.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use saltmarsh_api::ErrorCode;
+use saltmarsh_types::{Height, Reference};
+use tokio::time::Instant;
+
+use super::Follower;
+use crate::outbox::OutboxError;
+use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_latest_height};
+use crate::outbox::history::Lookup;
+use crate::outbox::record::Rollback;
+
+/// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
+/// of a network is that fast.
+const MAX_PROOF_AGE_FOR_RESULTS: Duration = Duration::from_millis(100);
+/// The same for a lookup without results. Maintenance renews the proof before a payment has to.
+const MAX_PROOF_AGE: Duration = Duration::from_secs(15);
+
+impl Follower {
+    pub async fn find_payments(&self, references: Vec<Reference>) -> Result<Lookup, OutboxError> {
+        let lookup = self.find_proven_payments(references, MAX_PROOF_AGE).await?;
+        let heights = lookup.results.iter().flatten().map(|found| found.height());
+        self.client
+            .raise_min_height(heights.max().unwrap_or_default());
+        Ok(lookup)
+    }
+
+    /// Proves the anchors again if their last proof is older than `max_age`.
+    pub async fn find_proven_payments(
+        &self,
+        references: Vec<Reference>,
+        max_age: Duration,
+    ) -> Result<Lookup, OutboxError> {
+        let requested_at = Instant::now();
+        let is_proven = |lookup: &Lookup| {
+            let known = self.history.anchors.lock();
+            let (proven_at, max_age) = match lookup.results.iter().all(Vec::is_empty) {
+                true => (known.proven_at.or(Some(self.opened_at)), max_age),
+                false => (known.proven_at, MAX_PROOF_AGE_FOR_RESULTS),
+            };
+            lookup.metadata.is_anchored
+                && known.contains_all(&lookup.metadata.tips)
+                && proven_at.is_some_and(|proven_at| requested_at - proven_at <= max_age)
+        };
+        loop {
+            if let Some(&height) = self.reversed_height.get() {
+                return Err(OutboxError::ChainReplaced { height });
+            }
+            let references = references.clone();
+            let lookup = self
+                .access_history(move |history, log_start| {
+                    history.find_payments(&references, log_start)
+                })
+                .await?;
+            if is_proven(&lookup) {
+                return Ok(lookup);
+            }
+            let mut last_failure = self.verification.lock().await;
+            last_failure.check_since(requested_at)?;
+            if is_proven(&lookup)
+                || last_failure.record_result(Box::pin(self.prove_anchors(&lookup)).await)?
+            {
+                return Ok(lookup);
+            }
+        }
+    }
+
+    /// Returns whether `lookup` is valid. Otherwise the record has been corrected.
+    async fn prove_anchors(&self, lookup: &Lookup) -> Result<bool, OutboxError> {
+        let (requested_at, own_tips) = (Instant::now(), self.history.anchors.lock().tips.clone());
+        let (anchors, mut comparison) = (&own_tips | &lookup.metadata.tips, Comparison::default());
+        self.compare_anchors(&mut comparison, Vec::from_iter(anchors.clone()))
+            .await?;
+        // The client's heights and certificates are of the other chain too.
+        if let Some(anchor) = own_tips.intersection(&comparison.reversed).next() {
+            let height = *self.reversed_height.get_or_init(|| anchor.height);
+            return Err(OutboxError::ChainReplaced { height });
+        }
+        if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
+            return self.remove_reversed_blocks().await.map(|()| false);
+        }
+        let mut known = self.history.anchors.lock();
+        known.tips = &(&known.tips - &anchors) | &comparison.tips;
+        (known.proven, known.proven_at) = (anchors, Some(requested_at));
+        Ok(true)
+    }
+
+    async fn compare_anchors(
+        &self,
+        comparison: &mut Comparison,
+        anchors: Vec<Anchor>,
+    ) -> Result<(), OutboxError> {
+        match comparison.add_anchors(&self.client, anchors).await {
+            // Only validators that have lost their archive lack a header.
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                match self.accepts_pruned_history {
+                    true => Ok(()),
+                    false => Err(OutboxError::HistoryPruned),
+                }
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
+    async fn remove_reversed_blocks(&self) -> Result<(), OutboxError> {
+        let (tips, blocks) = self
+            .access_history(|history, log_start| history.list_blocks(log_start))
+            .await?;
+        let mut comparison = Comparison::default();
+        self.compare_anchors(&mut comparison, Vec::from_iter(tips.clone()))
+            .await?;
+        let (mut unchecked, mut chunk_size) = (Vec::from_iter(blocks), 1);
+        let (mut checked, mut common_height) = (BTreeSet::new(), None);
+        while common_height.is_none() && !unchecked.is_empty() {
+            let chunk = unchecked.split_off(unchecked.len().saturating_sub(chunk_size));
+            chunk_size = MAX_ANCHORS_PER_PROOF.min(2 * chunk_size);
+            checked.extend(chunk.iter().map(|anchor| anchor.height));
+            self.compare_anchors(&mut comparison, chunk).await?;
+            let Some(lowest) = comparison.reversed.first() else {
+                break;
+            };
+            common_height = checked.range(..lowest.height).next_back().copied();
+        }
+        if comparison.reversed.is_empty() {
+            // Without anchors, the position can be above the end of a shorter chain.
+            common_height = Some(read_latest_height(&self.client, false).await?);
+        }
+        self.history.anchors.lock().tips.extend(comparison.tips);
+        let rollback = Rollback {
+            tips,
+            reversed: comparison.reversed,
+            height: common_height.unwrap_or(Height(0)),
+        };
+        self.access_history(move |history, log_start| history.remove_blocks(&rollback, log_start))
+            .await
+    }
+}

@@ -1,0 +1,86 @@
+//! Decides whether a rejection is the result of a payment, or precedes it.
+//!
+//! A rejected reference may be used again, even with equal content. Taking an earlier rejection for
+//! the result drops the payment, and overlooking its own one pays what was reported as rejected.
+
+use std::time::Duration;
+
+use saltmarsh_types::{BatchId, Height, impl_struct_codec};
+use tokio::time::{Instant, sleep};
+
+use super::PaymentReceipt;
+use crate::chain_time::get_unix_time_ms;
+use crate::{Client, ClientError};
+
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The clock is compared with at least this many blocks, for at least this time, because restarted
+/// validators first finalize blocks from before their outage.
+const MIN_CLOCK_SAMPLES: usize = 4;
+const MIN_CLOCK_SAMPLING_TIME: Duration = Duration::from_secs(1);
+
+/// The last bytes of the random IDs of the batches with one outbox's payments, whoever resumes them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct BatchTag([u8; 4]);
+
+impl_struct_codec!(BatchTag { 0 });
+
+impl BatchTag {
+    pub fn generate() -> Self {
+        let seed = saltmarsh_crypto::generate_seed();
+        Self(std::array::from_fn(|index| seed[index]))
+    }
+
+    /// The result keeps 42 random bits of `id`.
+    pub fn tag_id(self, id: BatchId) -> BatchId {
+        let mut random_bytes = std::array::from_fn(|index| id.as_bytes()[6 + index]);
+        random_bytes[6..].copy_from_slice(&self.0);
+        BatchId::new(id.timestamp_ms(), random_bytes)
+    }
+
+    pub fn matches_id(self, id: BatchId) -> bool {
+        id.as_bytes().ends_with(&self.0)
+    }
+}
+
+/// When and by which outbox a payment was accepted.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Origin {
+    /// A height that was final by then. In an outage, it can be far below the latest one.
+    pub height: Height,
+    /// By the local clock. It is 0 in a row of release 0.3.0.
+    pub time_ms: u64,
+    pub batch_tag: BatchTag,
+}
+
+impl_struct_codec!(Origin {
+    height,
+    time_ms,
+    batch_tag
+});
+
+impl Origin {
+    /// Whether the block of `result` may have been proposed after the payment was accepted.
+    pub fn may_precede(&self, result: &PaymentReceipt, clock_lead_ms: i64) -> bool {
+        let timestamp_ms = result.receipt.timestamp_ms;
+        timestamp_ms.saturating_add_signed(clock_lead_ms) >= self.time_ms
+    }
+}
+
+/// Returns a close upper bound of the time by which the local clock is ahead of block time.
+pub(super) async fn measure_clock_lead_ms(client: &Client) -> Result<i64, ClientError> {
+    let (started_at, timeout) = (Instant::now(), client.shared.options.submit_timeout);
+    let (mut lead_ms, mut sample_count, mut last_height) = (i64::MAX, 0, Height(0));
+    while sample_count < MIN_CLOCK_SAMPLES || started_at.elapsed() < MIN_CLOCK_SAMPLING_TIME {
+        if sample_count < MIN_CLOCK_SAMPLES && started_at.elapsed() > timeout {
+            let pool = &client.shared.dispatch.pool;
+            return Err(pool.build_timeout_error(timeout, None));
+        }
+        client.unpin_validator().get_finalized_height().await?;
+        let (height, timestamp_ms) = client.shared.finality.get_latest_block();
+        lead_ms = lead_ms.min(get_unix_time_ms().wrapping_sub(timestamp_ms).cast_signed());
+        sample_count += usize::from(height > last_height);
+        last_height = height;
+        sleep(CLOCK_POLL_INTERVAL).await;
+    }
+    Ok(lead_ms)
+}

@@ -1,0 +1,117 @@
+//! Removes reversed blocks from the record. It keeps the other payments, which may be pruned.
+
+use std::collections::BTreeSet;
+
+use rusqlite::{Connection, TransactionBehavior};
+use saltmarsh_types::Height;
+
+use super::{Record, Result, Root, read_payment};
+use crate::outbox::anchor::{Anchor, KnownAnchors};
+use crate::outbox::index::Index;
+use crate::outbox::{OutboxError, PaymentReceipt};
+
+/// Bounds the memory of an operation on all payments.
+pub(in crate::outbox) const PAYMENTS_PER_CHUNK: usize = 1 << 18;
+
+pub(in crate::outbox) struct Rollback {
+    /// The record's tips when its blocks were listed.
+    pub tips: BTreeSet<Anchor>,
+    pub reversed: BTreeSet<Anchor>,
+    /// The chain has the record's blocks up to this height.
+    pub height: Height,
+}
+
+fn read_chunks(
+    connection: &Connection,
+    payment_count: u64,
+) -> impl Iterator<Item = Result<Vec<PaymentReceipt>>> {
+    (0..payment_count)
+        .step_by(PAYMENTS_PER_CHUNK)
+        .map(move |first_id| {
+            let ids = (first_id..payment_count).take(PAYMENTS_PER_CHUNK);
+            ids.map(|id| read_payment(connection, id)).collect()
+        })
+}
+
+impl Record {
+    /// Returns the tips, and every block that the record names. `visit_chunk` gets all payments.
+    pub fn list_blocks(
+        &mut self,
+        visit_chunk: impl Fn(Vec<PaymentReceipt>) -> Result<()>,
+    ) -> Result<(BTreeSet<Anchor>, BTreeSet<Anchor>), OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            let mut blocks = &root.metadata.tips | &root.metadata.ancestors;
+            for chunk in read_chunks(connection, root.payment_count) {
+                let chunk = chunk?;
+                blocks.extend(chunk.iter().map(Anchor::from));
+                visit_chunk(chunk)?;
+            }
+            Ok((root.metadata.tips.clone(), blocks))
+        })
+    }
+
+    /// Does nothing if another process has already replaced the tips of `rollback`.
+    pub fn remove_blocks(
+        &mut self,
+        rollback: &Rollback,
+        known: &KnownAnchors,
+        log_start: Height,
+    ) -> Result<(), OutboxError> {
+        self.run_transaction(
+            TransactionBehavior::Immediate,
+            |connection, root, filters| {
+                if root.metadata.is_anchored && root.metadata.tips.is_disjoint(&rollback.reversed) {
+                    return Ok(());
+                }
+                root.rewind_progress(connection, rollback.height, log_start)?;
+                if !rollback.reversed.is_empty() {
+                    connection.execute("DELETE FROM runs", [])?;
+                    root.index = Index::default();
+                    // A payment never gets a higher ID, so no unread one is overwritten.
+                    for chunk in read_chunks(connection, std::mem::take(&mut root.payment_count)) {
+                        let mut chunk = chunk?;
+                        chunk.retain(|payment| !rollback.reversed.contains(&payment.into()));
+                        root.insert_payments(connection, filters, &chunk)?;
+                    }
+                    let sql = "DELETE FROM payments WHERE id >= ?1";
+                    connection.execute(sql, [root.payment_count.cast_signed()])?;
+                }
+                let metadata = &mut root.metadata;
+                metadata.is_anchored = true;
+                metadata.tips = &metadata.tips - &rollback.tips;
+                metadata.ancestors = &metadata.ancestors - &rollback.reversed;
+                metadata.add_anchors(known);
+                root.write_rows(connection)
+            },
+        )
+    }
+}
+
+impl Root {
+    fn rewind_progress(
+        &mut self,
+        connection: &Connection,
+        height: Height,
+        log_start: Height,
+    ) -> Result<()> {
+        let progress = &mut self.progress;
+        // A count from the end of a gap includes payments at unknown heights.
+        if let Some(gap_start) = progress.gap_start.take_if(|_| height < progress.gap_end) {
+            (progress.position, progress.confirmed) = (gap_start, gap_start);
+            progress.gap_end = Height(0);
+        }
+        for guard in [&mut progress.position, &mut progress.confirmed] {
+            if guard.height <= height {
+                continue;
+            }
+            let heights = height.next().max(log_start)..=guard.height;
+            for chunk in read_chunks(connection, self.payment_count) {
+                let mut chunk = chunk?;
+                chunk.retain(|payment| heights.contains(&payment.height()));
+                guard.reference_count = guard.reference_count.saturating_sub(chunk.len() as u64);
+            }
+            guard.height = height;
+        }
+        Ok(())
+    }
+}

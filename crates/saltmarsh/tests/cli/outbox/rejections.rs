@@ -1,0 +1,155 @@
+//! Which rejection is the result of a payment, and which one precedes it.
+
+use saltmarsh_client::Outcome;
+
+use super::*;
+use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY};
+
+const VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V3, ProtocolVersion::V2];
+
+/// It is rejected until [`fund_payer`].
+fn build_excessive_payment() -> Payment {
+    Payment {
+        amount: INITIAL_BALANCE + 1,
+        ..build_payment(0)
+    }
+}
+
+fn fund_payer(network: &Network) {
+    network.get_json("issue --account 0 --amount 10 --config authority.toml");
+}
+
+async fn send_for_outcome(outbox: &Outbox, payment: Payment) -> Outcome {
+    outbox.send_payment(payment).await.unwrap().receipt.outcome
+}
+
+async fn reject_payment(network: &Network, host_name: &str, payment: Payment) {
+    let outbox = open_outbox(network, host_name).await;
+    assert_eq!(
+        send_for_outcome(&outbox, payment).await,
+        Outcome::InsufficientFunds
+    );
+    outbox.close().await.unwrap();
+}
+
+/// Each payment is stored by an outbox of its own, which never reaches a validator.
+async fn store_in_outage(network: &mut Network, payments: &[Payment]) {
+    network.cluster.stop_all();
+    let mut outboxes = Vec::new();
+    for &payment in payments {
+        let outbox = open_outbox(network, STATE_DIRECTORY).await;
+        outbox.enqueue_payments(&[payment]).await.unwrap();
+        outboxes.push(outbox);
+    }
+    for outbox in outboxes {
+        outbox.close().await.unwrap();
+    }
+    network.start_validators();
+}
+
+async fn resume_payments(network: &Network) -> Vec<Outcome> {
+    let (outbox, mut outcomes) = (open_outbox(network, STATE_DIRECTORY).await, Vec::new());
+    for (_, result) in outbox.take_resumed_payments() {
+        outcomes.push(result.await.unwrap().receipt.outcome);
+    }
+    outbox.close().await.unwrap();
+    outcomes
+}
+
+/// Returns a backup whose queue has the excessive payment, which has since been rejected.
+async fn back_up_rejected_payment(network: &mut Network) -> Backup {
+    store_in_outage(network, &[build_excessive_payment()]).await;
+    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
+    assert_eq!(resume_payments(network).await, [Outcome::InsufficientFunds]);
+    backup
+}
+
+#[tokio::test]
+async fn a_restored_payment_keeps_its_rejection_after_a_later_one_with_other_content() {
+    for version in VERSIONS {
+        let mut network = start_network(1, version);
+        let backup = back_up_rejected_payment(&mut network).await;
+        let corrected = Payment {
+            payee: AccountId(701),
+            ..build_excessive_payment()
+        };
+        reject_payment(&network, STATE_DIRECTORY, corrected).await;
+        fund_payer(&network);
+        Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+        assert_eq!(
+            resume_payments(&network).await,
+            [Outcome::InsufficientFunds]
+        );
+        assert_paid_once(&network, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn a_call_does_not_share_the_old_rejection_of_a_restored_payment() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    let backup = back_up_rejected_payment(&mut network).await;
+    fund_payer(&network);
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    assert_eq!(
+        send_for_outcome(&outbox, build_excessive_payment()).await,
+        Outcome::Settled
+    );
+}
+
+#[tokio::test]
+async fn a_resumed_payment_is_sent_after_a_rejection_from_before_it_was_stored() {
+    for (version, host_name) in [
+        (ProtocolVersion::V3, STATE_DIRECTORY),
+        (ProtocolVersion::V3, "other"),
+        (ProtocolVersion::V2, "other"),
+    ] {
+        let mut network = start_network(1, version);
+        reject_payment(&network, host_name, build_excessive_payment()).await;
+        fund_payer(&network);
+        store_in_outage(&mut network, &[build_excessive_payment()]).await;
+        assert_eq!(
+            resume_payments(&network).await,
+            [Outcome::Settled],
+            "{host_name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_resumed_payment_gets_the_rejection_of_its_repetition_on_another_host() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    store_in_outage(&mut network, &[build_excessive_payment()]).await;
+    reject_payment(&network, "other", build_excessive_payment()).await;
+    fund_payer(&network);
+    assert_eq!(
+        resume_payments(&network).await,
+        [Outcome::InsufficientFunds]
+    );
+}
+
+#[tokio::test]
+async fn resumed_payments_with_one_reference_run_in_turn() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    store_in_outage(&mut network, &[build_excessive_payment(), build_payment(0)]).await;
+    assert_eq!(
+        resume_payments(&network).await,
+        [Outcome::InsufficientFunds, Outcome::Settled]
+    );
+    assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test]
+async fn an_open_outbox_attempts_a_payment_again_that_another_host_had_rejected() {
+    for version in VERSIONS {
+        let network = start_network(1, version);
+        let outbox = open_outbox(&network, "host").await;
+        pay_numbers(&outbox, 1..2).await;
+        reject_payment(&network, "other", build_excessive_payment()).await;
+        fund_payer(&network);
+        assert_eq!(
+            send_for_outcome(&outbox, build_excessive_payment()).await,
+            Outcome::Settled
+        );
+    }
+}

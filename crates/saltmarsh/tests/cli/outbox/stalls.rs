@@ -1,0 +1,124 @@
+//! Payments that cannot be made at present are reported, and continue once they can.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_client::keys::{SignerError, load_signer};
+use saltmarsh_client::outbox::OutboxError;
+use saltmarsh_client::{Client, ClientOptions, ParticipantId, PublicKey, Scheme, Signer};
+use saltmarsh_types::testing::derive_key;
+use tokio::time::timeout;
+
+use super::*;
+use crate::support::TIMEOUT;
+
+/// Runs `hook` before each signature.
+struct HookedSigner<F> {
+    key: Arc<dyn Signer>,
+    hook: F,
+}
+
+impl<F: Fn() + Send + Sync + 'static> Signer for HookedSigner<F> {
+    fn public_key(&self) -> &PublicKey {
+        self.key.public_key()
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
+        (self.hook)();
+        self.key.sign_message(message)
+    }
+}
+
+async fn open_hooked_outbox(network: &Network, hook: impl Fn() + Send + Sync + 'static) -> Outbox {
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let options = ClientOptions {
+        submit_timeout: Duration::from_secs(2),
+        ..ClientOptions::from_file(&file).unwrap()
+    };
+    let genesis = load_participant(network, 0).client().genesis().clone();
+    let key = load_signer(file.get_key_location().unwrap(), || unreachable!()).unwrap();
+    let client = Client::new(genesis, options).unwrap();
+    let participant = Participant::new(client, ParticipantId(0), HookedSigner { key, hook });
+    Outbox::open(participant, build_options(network.get_path("host")))
+        .await
+        .unwrap()
+}
+
+/// Repeats the call while the payment is pending for another cause than `expected_cause`.
+async fn repeat_payment(outbox: &Outbox, number: u32, expected_cause: Option<&str>) {
+    let repeat_call = async {
+        loop {
+            match (
+                outbox.send_payment(build_payment(number)).await,
+                expected_cause,
+            ) {
+                (Ok(_), None) => return,
+                (Err(error), Some(cause)) if error.to_string().contains(cause) => return,
+                (result, _) => {
+                    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}")
+                }
+            }
+        }
+    };
+    timeout(TIMEOUT, repeat_call).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_signer_that_is_slower_than_the_guard_window() {
+    let mut network = Network::generate(1, |spec| spec.parameters.block_interval_ms = 1);
+    network.start_validators();
+    let (other_host, is_slow) = (
+        load_participant(&network, 0),
+        Arc::new(AtomicBool::new(true)),
+    );
+    let is_signer_slow = is_slow.clone();
+    let outbox = open_hooked_outbox(&network, move || {
+        for _ in 0..=saltmarsh_types::GUARD_WINDOW_BLOCKS {
+            if is_signer_slow.load(Ordering::SeqCst) {
+                let transfer = other_host.send_transfer(
+                    Payment {
+                        amount: 0,
+                        ..build_payment(1)
+                    }
+                    .into(),
+                );
+                drop(tokio::runtime::Handle::current().block_on(transfer));
+            }
+        }
+    })
+    .await;
+    repeat_payment(&outbox, 0, Some("outdated on arrival")).await;
+    is_slow.store(false, Ordering::SeqCst);
+    repeat_payment(&outbox, 0, None).await;
+    crate::payment_files::assert_paid_amount(&network, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_to_the_key_of_a_rotation_that_executes_after_its_timeout() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_hooked_outbox(&network, || {}).await;
+    repeat_payment(&outbox, 0, None).await;
+    let new_key = Arc::new(derive_key(Scheme::falcon512(), "new"));
+    network.cluster.stop_all();
+    outbox.rotate_key(new_key.clone()).await.unwrap_err();
+    network.start_validators();
+    let rotation = load_participant(&network, 0).rotate_own_key(&new_key).await;
+    assert!(rotation.unwrap().outcome.is_settled());
+    repeat_payment(&outbox, 1, None).await;
+    assert_paid_once(&network, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_refusal_to_the_payments_that_wait_for_a_batch() {
+    for (version, payment_count) in [(ProtocolVersion::V3, 41_000), (ProtocolVersion::V2, 5000)] {
+        let network = start_network(1, version);
+        let outbox = open_outbox(&network, "host").await;
+        outbox.set_signer(derive_key(Scheme::falcon512(), "unknown"));
+        let results = outbox.send_payments((0..payment_count).map(build_payment));
+        let are_pending =
+            results.all(async |result| matches!(result, Err(OutboxError::Pending(_))));
+        assert!(timeout(TIMEOUT, are_pending).await.unwrap());
+    }
+}
