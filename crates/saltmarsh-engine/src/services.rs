@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
 use saltmarsh_ledger::{LedgerReader, Mempool};
 use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
-use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId, ValidatorSet};
+use saltmarsh_types::{Epoch, Finalization, Genesis, Height, ValidatorId, ValidatorSet};
 
 use crate::RelayChannel;
 use crate::sync::ArchiveRead;
@@ -37,6 +37,8 @@ pub struct Services {
     pub(crate) is_serving: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,
     pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
+    /// The highest finalization that catch-up has verified, which consensus adopts (C11).
+    pub(crate) highest_target: Mutex<Option<Arc<Finalization>>>,
 }
 
 impl Services {

@@ -8,7 +8,7 @@ use saltmarsh_consensus::{Body, Message};
 use saltmarsh_engine::Lane;
 use saltmarsh_engine::RelayMessage;
 use saltmarsh_engine::sync::{Response, SyncMessage};
-use saltmarsh_types::{Decode, Encode, SignedVote, Vote};
+use saltmarsh_types::{Decode, Encode, SignedVote, Vote, VoteKind};
 
 /// One message. Its recipient gets only `bytes`.
 #[derive(Debug)]
@@ -47,6 +47,14 @@ impl Payload {
     /// Returns the sender's vote in a vote message or a proposal.
     pub fn get_vote(&self) -> Option<&SignedVote> {
         get_vote(self.get_body()?)
+    }
+
+    /// Returns the kind of the vote or of the certificate whose signatures this message carries.
+    pub fn get_signed_vote_kind(&self) -> Option<VoteKind> {
+        match self.get_body()? {
+            Body::Signatures(signatures) => Some(signatures.vote.kind),
+            body => Some(get_vote(body)?.vote.kind),
+        }
     }
 
     pub fn get_type_name(&self) -> &'static str {

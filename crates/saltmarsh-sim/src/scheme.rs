@@ -34,7 +34,7 @@ pub fn get_schemes() -> [Scheme; 2] {
 }
 
 /// Returns a scheme whose signatures need as much bandwidth as those of Falcon-512.
-pub(crate) fn get_falcon_sized_scheme() -> Scheme {
+pub fn get_falcon_sized_scheme() -> Scheme {
     SCHEMES[2]
 }
 

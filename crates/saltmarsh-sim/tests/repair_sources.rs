@@ -98,6 +98,10 @@ fn start_catch_up_to_unreachable_target(configure_engine: fn(&mut EngineConfig))
         }
         drop_if(envelope.sender == 2 && has_signatures)
     });
+    // Node 3 cannot pass the target on, like a validator that is not yet a member.
+    cluster.add_filter(|envelope| {
+        drop_if(envelope.sender == 3 && is_certificate_response(&envelope.payload))
+    });
     let filter_id =
         cluster.add_filter(|envelope| drop_if(envelope.sender < 2 && envelope.recipient == 3));
     cluster.start_node(3);

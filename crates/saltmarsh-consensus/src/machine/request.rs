@@ -24,6 +24,8 @@ impl Consensus {
             return;
         }
         self.requests.set_timeout(self.get_timeouts().view_timeout);
+        self.budget
+            .set_backoff_factor(self.requests.backoff_factor());
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {

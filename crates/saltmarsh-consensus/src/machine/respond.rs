@@ -78,25 +78,28 @@ impl Consensus {
             return false;
         }
         let is_admitted = self.budget.admit_request(self.clock.now(), peer);
+        self.count_refusal(is_admitted)
+    }
+
+    /// Returns `is_admitted`.
+    fn count_refusal(&mut self, is_admitted: bool) -> bool {
         self.counters.refused_requests += u64::from(!is_admitted);
         is_admitted
     }
 
-    fn admit_response(
-        &mut self,
-        peer: ValidatorIndex,
-        kind: ResponseKind,
-        byte_count: usize,
-    ) -> bool {
+    fn admit_block(&mut self, peer: ValidatorIndex, digest: Digest, byte_count: usize) -> bool {
         let is_admitted = self
             .budget
-            .admit_response(self.clock.now(), peer, kind, byte_count);
-        self.counters.refused_requests += u64::from(!is_admitted);
-        is_admitted
+            .admit_block(self.clock.now(), peer, digest, byte_count);
+        self.count_refusal(is_admitted)
     }
 
     pub(super) fn send_response(&mut self, peer: ValidatorIndex, body: Body) {
-        if self.admit_response(peer, ResponseKind::Signatures, body.to_bytes().len()) {
+        let (now, byte_count) = (self.clock.now(), body.to_bytes().len());
+        let is_admitted =
+            self.budget
+                .admit_response(now, peer, ResponseKind::Signatures, byte_count);
+        if self.count_refusal(is_admitted) {
             self.requests.record_sent_response(peer);
             self.send_to_peer(peer, body);
         }
@@ -170,13 +173,14 @@ impl Consensus {
             .coder()
             .get_required_count(&header)
             .saturating_sub(held_shards.len());
+        let is_urgent = self.budget.is_urgent_block(self.clock.now(), peer, *digest);
         let mut shards = Vec::new();
         // The whole payload is charged, because the whole payload is encoded again.
         if let Some(block) = self
             .payloads
             .get_block(digest)
             .filter(|_| missing_count > 0)
-            && self.admit_response(peer, ResponseKind::Shards, block.payload.len())
+            && self.admit_block(peer, *digest, block.payload.len())
         {
             let dispersal = self.payloads.coder().encode_payload(&block.payload);
             let indexes = self
@@ -190,7 +194,8 @@ impl Consensus {
                     .filter_map(|index| dispersal.get_shard(index)),
             );
         }
-        let path_bytes: usize = shards.iter().map(|shard| shard.path.len()).sum();
+        let charged_shards = shards.iter().filter(|_| !is_urgent);
+        let path_bytes: usize = charged_shards.map(|shard| shard.path.len()).sum();
         self.budget
             .charge_bytes(self.clock.now(), peer, header.to_bytes().len() + path_bytes);
         self.requests.record_sent_response(peer);

@@ -443,6 +443,12 @@ impl PayloadStore {
         digests
     }
 
+    /// Adds the final `block`, which precedes every recent one, to the recent blocks.
+    pub fn retain_final_block(&mut self, now: Duration, block: Block) {
+        self.recent_blocks
+            .push_back((block.header.compute_digest(), block, now));
+    }
+
     /// Makes a block that catch-up stored the finalized one.
     pub fn import_block(&mut self, header: Header) {
         self.finalized_digest = header.compute_digest();

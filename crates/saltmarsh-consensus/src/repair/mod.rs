@@ -3,6 +3,7 @@
 mod budget;
 mod quota;
 mod requests;
+mod shared_budget;
 #[cfg(test)]
 mod tests;
 

@@ -96,6 +96,10 @@ impl RepairRequests {
         self.backoff_factor = view_timeout.div_duration_f64(default_timeout).max(1.0);
     }
 
+    pub fn backoff_factor(&self) -> f64 {
+        self.backoff_factor
+    }
+
     /// Whether the missing items should be listed and passed to [`Self::select_due_items`].
     pub fn poll_scan(&mut self, clock: &mut Clock) -> bool {
         self.has_progressed || clock.poll_timer(self.next_scan_at)

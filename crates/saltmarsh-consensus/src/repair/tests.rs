@@ -1,11 +1,11 @@
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, View, VoteKind};
+use saltmarsh_types::{Digest, ValidatorIndex, View, VoteKind};
 
 use super::{Item, RepairRequests, ResponseBudget, ResponseKind};
 use crate::clock::Clock;
 use crate::testing::{MILLISECOND, build_validators};
-use crate::{Now, Offense};
+use crate::{MAX_UNFINALIZED_DEPTH, Now, Offense, Timeouts};
 
 /// Runs the requests for one item from `start_ms` on, in which holder i has a round trip of
 /// 1000 - 50i ms. Returns the delay and the peers of the first `attempt_count` attempts.
@@ -77,7 +77,7 @@ fn each_request_admits_one_response_of_its_recipient() {
 /// Returns the KiB/s that `peer_count` of 30 peers get in 100 s, if each requests `byte_count`
 /// once per `interval`.
 fn measure_response_rate(peer_count: u16, interval: Duration, byte_count: usize) -> usize {
-    let mut budget = ResponseBudget::new(&build_validators(31));
+    let mut budget = ResponseBudget::new(&build_validators(31), ValidatorIndex(30));
     let times = (0..)
         .map(|index| index * interval)
         .take_while(|time| time.as_secs() < 100);
@@ -100,6 +100,41 @@ fn peer_gets_an_equal_share_and_a_flood_gets_only_the_burst() {
 fn large_responses_to_all_peers_share_one_rate() {
     let rate = measure_response_rate(30, 100 * MILLISECOND, 512 << 10);
     assert!((760..780).contains(&rate), "rate {rate}");
+}
+
+/// During a stall, 50 of 151 validators request large blocks as often as they may, from second 0 or
+/// 10. For 5 s from second 10, an honest one asks each of the other 100 once per second, and again
+/// after each block that it gets.
+#[test]
+fn f_peers_that_ask_first_do_not_starve_another() {
+    let (validators, honest_peer) = (build_validators(151), ValidatorIndex(50));
+    for onset_ms in [0, 10_000] {
+        let mut response_count = 0;
+        for own_index in 51..151 {
+            let mut budget = ResponseBudget::new(&validators, ValidatorIndex(own_index));
+            budget.record_finalization(Duration::ZERO, Timeouts::new(validators.parameters()));
+            for time_ms in (onset_ms..=15_000).step_by(100) {
+                let mut request_block = |peer, block_index: usize| {
+                    let digest = Digest([(block_index as u64 % MAX_UNFINALIZED_DEPTH) as u8; 32]);
+                    let time = time_ms * MILLISECOND;
+                    budget.admit_request(time, peer)
+                        && budget.admit_block(time, peer, digest, 256 << 10)
+                };
+                for peer in (0..50).map(ValidatorIndex) {
+                    request_block(peer, time_ms as usize / 100);
+                }
+                let is_due = time_ms >= 10_000 && time_ms.is_multiple_of(1000);
+                while is_due && request_block(honest_peer, response_count) {
+                    response_count += 1;
+                }
+            }
+        }
+        // No more blocks with a payload can be unfinalized.
+        assert!(
+            response_count >= MAX_UNFINALIZED_DEPTH as usize,
+            "response_count {response_count} for onset_ms {onset_ms}"
+        );
+    }
 }
 
 #[test]

@@ -160,12 +160,9 @@ impl CatchUp {
             self.unreported_validators = Some(validators.clone());
             self.validators = validators;
         }
-        if self
-            .target
-            .as_ref()
-            .is_none_or(|target| target.header.height < finalization.header.height)
-        {
-            self.target = Some(finalization);
+        for target in [&mut self.target, &mut *services.highest_target.lock()] {
+            target.take_if(|target| target.header.height < finalization.header.height);
+            target.get_or_insert_with(|| finalization.clone());
         }
         Ok(())
     }
@@ -327,17 +324,26 @@ impl CatchUp {
             });
         // Peers at the credible height come first, so that a faulty peer cannot slow catch-up down
         // with valid but old finalizations.
-        for min_height in [useful_height.max(step.credible_height), useful_height] {
-            let task = Task {
-                purpose: Purpose::Target,
-                request: Request::Finalization {
-                    epoch: self.validators.epoch(),
-                    min_height,
-                },
-                anchor: Anchor::Validators(self.validators.clone()),
-                min_peer_height: min_height,
-            };
-            requester.request_task(step, &task);
+        for min_peer_height in [useful_height.max(step.credible_height), useful_height] {
+            let tasks = step.claims.keys().map(|&peer| {
+                // The latest finalization of a peer that refused may be below the height that it claims.
+                let min_height = match requester.get_record(peer, Purpose::Target) {
+                    Some(record) if record.failure_count > 0 => useful_height,
+                    _ => min_peer_height,
+                };
+                let task = Task {
+                    purpose: Purpose::Target,
+                    request: Request::Finalization {
+                        epoch: self.validators.epoch(),
+                        min_height,
+                    },
+                    anchor: Anchor::Validators(self.validators.clone()),
+                    min_peer_height,
+                };
+                (peer, task)
+            });
+            let tasks = tasks.collect();
+            requester.request_any_task(step, &tasks);
         }
     }
 

@@ -49,7 +49,7 @@ impl Validator {
             // R6: other operators can still complete the restart block's finalization.
             return Err(EngineError::UnfinishedRestart { digest });
         }
-        Ok(())
+        self.retain_uncertified_blocks()
     }
 
     /// Lets peers catch up from this validator, which may be the only holder of a finalization.

@@ -3,13 +3,66 @@
 use std::sync::Arc;
 
 use saltmarsh_ledger::{Ledger, SnapshotManifest};
-use saltmarsh_types::{ExecutedBlock, Finalization, ValidatorSet};
+use saltmarsh_storage::Lookup;
+use saltmarsh_types::{Block, ExecutedBlock, Finalization, Height, ValidatorSet};
 
 use super::Validator;
 use crate::fork::check_headers;
 use crate::{EngineError, Now};
 
+/// Repair serves the stored blocks that lack a finalization up to these bounds (C11).
+const MAX_UNCERTIFIED_BLOCKS: usize = 256;
+const MAX_UNCERTIFIED_BYTES: usize = 128 << 20;
+
 impl Validator {
+    /// Journals the highest finalization of the current epoch that catch-up has verified or stored,
+    /// and passes it to consensus (C11). Its source may be the only other validator that holds it.
+    pub(super) fn adopt_target(&mut self, now: Now) -> Result<(), EngineError> {
+        let Ok(consensus) = &mut self.consensus else {
+            return Ok(());
+        };
+        let epoch = self.validators.epoch();
+        let target = self.services.highest_target.lock().clone();
+        let position = (epoch, target.as_ref().map(|target| target.header.height));
+        if self.adopted_target.replace(position) == Some(position) {
+            return Ok(());
+        }
+        let finalization = match self.services.block_store.get_epoch_finalization(epoch)? {
+            Lookup::Available(finalization) => Some(finalization),
+            _ => target.filter(|target| target.header.epoch == epoch),
+        };
+        if let Some(finalization) = finalization
+            && let Some(record) = consensus.import_finalization(now, &finalization.certificate)
+        {
+            self.sync_records(&[record])?;
+        }
+        Ok(())
+    }
+
+    /// Passes the stored blocks above the latest stored finalization to a new state machine (C11).
+    /// Peers cannot authenticate them in catch-up, and so need repair.
+    pub(super) fn retain_uncertified_blocks(&mut self) -> Result<(), EngineError> {
+        let (Ok(consensus), block_store) = (&mut self.consensus, &self.services.block_store) else {
+            return Ok(());
+        };
+        let finalization = block_store.get_latest_finalization();
+        let certified_height = finalization.map_or(0, |latest| latest.header.height.0);
+        let heights = certified_height + 1..=block_store.get_tip().height.0;
+        let mut size_bytes = 0;
+        for height in heights.rev().take(MAX_UNCERTIFIED_BLOCKS) {
+            if size_bytes < MAX_UNCERTIFIED_BYTES
+                && let Lookup::Available(block) = block_store.get_block(Height(height))?
+            {
+                size_bytes += block.payload.len();
+                consensus.retain_final_block(Block {
+                    header: block.header.clone(),
+                    payload: block.payload.clone(),
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Durably adopts consecutive `blocks` of one epoch that catch-up has authenticated as final.
     ///
     /// `finalization` is that of the last block, or of the tip if `blocks` is empty; the last block
@@ -34,6 +87,7 @@ impl Validator {
             return Ok(());
         }
         if finalization.is_none() {
+            self.adopt_target(now)?;
             self.services.set_serving(false);
         }
         self.store_blocks(blocks, finalization.clone())?;
@@ -56,6 +110,7 @@ impl Validator {
         if manifest.header().height <= self.ledger.get_finalized_header().height {
             return Ok(());
         }
+        self.adopt_target(now)?;
         self.services.set_serving(false);
         super::open::raise_tip_to_snapshot(&self.services.block_store, manifest)?;
         self.ledger.replace_state(ledger);

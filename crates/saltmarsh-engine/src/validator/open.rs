@@ -78,6 +78,7 @@ pub fn open_engine(
         is_serving: false.into(),
         has_connected_quorum: Default::default(),
         peer_positions: Default::default(),
+        highest_target: Default::default(),
     });
     let archiver = Archiver::new(
         config.archiver,
@@ -93,6 +94,7 @@ pub fn open_engine(
         consensus: Err(Activity::AwaitingBlocks),
         next_start_attempt_at: now.monotonic,
         unreplayed_records: records,
+        adopted_target: None,
         vote_history: if wal.is_lost() {
             VoteHistory::Lost
         } else {

@@ -23,7 +23,7 @@ use saltmarsh_crypto::Hasher;
 use saltmarsh_engine::{EngineConfig, EngineError};
 use saltmarsh_storage::{MemoryFileSystem, Wal};
 use saltmarsh_types::testing::TestNetwork;
-use saltmarsh_types::{Genesis, Height, ValidatorId};
+use saltmarsh_types::{Epoch, Genesis, Height, ValidatorId};
 
 pub use self::config::ClusterConfig;
 pub use self::cpu::{CpuCosts, HostLoad};
@@ -44,6 +44,8 @@ struct Node {
     disk: MemoryFileSystem,
     process: Option<Box<Process>>,
     clock_offset_ms: i64,
+    /// The latest epoch whose validator set catch-up has reported to the transport.
+    authenticated_epoch: Epoch,
     has_disk_fault: bool,
     /// The disk's sync count once the injected sync failure has occurred.
     failed_sync_count: Option<u64>,
@@ -117,6 +119,7 @@ impl Cluster {
             disk,
             process: None,
             clock_offset_ms: 0,
+            authenticated_epoch: Epoch(0),
             has_disk_fault: false,
             failed_sync_count: None,
             exit_error: None,

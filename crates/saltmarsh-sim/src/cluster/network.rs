@@ -8,7 +8,7 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use saltmarsh_consensus::Message;
+use saltmarsh_consensus::{Body, Message, Status};
 use saltmarsh_engine::Destination;
 use saltmarsh_types::ValidatorId;
 
@@ -326,7 +326,7 @@ impl Cluster {
                     self.filter_envelope(Envelope {
                         sender,
                         recipient,
-                        payload: payload.clone(),
+                        payload: self.replace_for_retired_peer(sender, recipient, &payload),
                     });
                 }
             }
@@ -346,6 +346,39 @@ impl Cluster {
             recipient_count,
             payload,
         });
+    }
+
+    /// Once catch-up has verified the removal of `recipient`, the transport tells it only how its
+    /// epoch ended, although the consensus of `sender` may still be in that epoch.
+    fn replace_for_retired_peer(
+        &self,
+        sender: NodeIndex,
+        recipient: NodeIndex,
+        payload: &Rc<Payload>,
+    ) -> Rc<Payload> {
+        let (epoch, id) = (
+            self.nodes[sender].authenticated_epoch,
+            self.get_id(recipient),
+        );
+        let message = payload.message.as_ref();
+        if message.is_none_or(|message| message.status.epoch >= epoch)
+            || self
+                .chain()
+                .get_validator_set(epoch)
+                .find_index(id)
+                .is_some()
+        {
+            return payload.clone();
+        }
+        let status = Status {
+            epoch,
+            finalized_height: self.chain().get_epoch_base(epoch).header.height,
+            ..Status::default()
+        };
+        Payload::from_message(Message {
+            status,
+            body: Body::Status,
+        })
     }
 
     fn filter_envelope(&mut self, mut envelope: Envelope) {

@@ -391,6 +391,9 @@ impl Cluster {
 
     fn dispatch_sync_output(&mut self, process: &Process, output: SyncOutput) {
         let (node, synchronizer) = (process.node, &process.components().synchronizer);
+        if let Some(validators) = &output.validator_set {
+            self.nodes[node].authenticated_epoch = validators.epoch();
+        }
         if !output.messages.is_empty() && synchronizer.get_progress().phase == SyncPhase::Backfill {
             self.checker.record_path(node, CodePath::Backfill);
         }

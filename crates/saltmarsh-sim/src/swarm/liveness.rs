@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use saltmarsh_consensus::Body;
 use saltmarsh_engine::{Activity, Services};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Epoch, Height, ParticipantId, View};
+use saltmarsh_types::{Epoch, Height, ParticipantId, View, VoteKind};
 use strum::{EnumIter, IntoStaticStr};
 
 use super::Run;
@@ -51,6 +51,7 @@ impl Run {
         self.check_recovery()?;
         self.check_execution()?;
         self.check_backfill()?;
+        self.check_withholding()?;
         Ok(Conclusion::Recovered)
     }
 
@@ -145,7 +146,7 @@ impl Run {
             .collect()
     }
 
-    fn list_latest_honest_members(&self) -> Vec<NodeIndex> {
+    pub(super) fn list_latest_honest_members(&self) -> Vec<NodeIndex> {
         self.list_honest_members(self.cluster.chain().get_latest_validator_set().epoch())
     }
 
@@ -161,7 +162,7 @@ impl Run {
 
     /// Isolates all honest validators but a quorum of intact ones, each of which must then serve a
     /// block of a later view than any has entered. Returns `false` if there is no such quorum.
-    fn check_resumption(&mut self) -> Result<bool, Conclusion> {
+    pub(super) fn check_resumption(&mut self) -> Result<bool, Conclusion> {
         loop {
             let mut intact_nodes: Vec<_> = self
                 .cluster
@@ -215,6 +216,7 @@ impl Run {
                     }
                 });
             }
+            self.withhold_messages(&VoteKind::ALL);
             let started_at = self.cluster.get_time();
             let start_position = quorum
                 .iter()
@@ -240,7 +242,8 @@ impl Run {
                 },
             )?;
             if !has_epoch_ended(self) {
-                self.resumption_time = Some(self.cluster.get_time() - started_at);
+                let duration = self.cluster.get_time() - started_at;
+                self.resumption_time = self.resumption_time.max(Some(duration));
                 return Ok(true);
             }
         }

@@ -6,6 +6,7 @@ mod faults;
 mod liveness;
 mod network_faults;
 mod plan;
+mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use self::disk_faults::Backups;
 use self::faults::{Fault, Trigger};
 pub(crate) use self::liveness::Conclusion;
 use self::plan::Plan;
+use self::withholding::WithheldData;
 use crate::adversary::{Adversary, Behavior};
 use crate::checker::compute_fault_budget;
 use crate::coverage::CodePath;
@@ -76,6 +78,7 @@ pub(crate) fn list_coverage_names() -> impl Iterator<Item = &'static str> {
         .chain(Fault::iter().map(Into::into))
         .chain(Trigger::iter().map(Into::into))
         .chain(clients::Submission::iter().map(Into::into))
+        .chain(WithheldData::iter().map(Into::into))
         .chain(CodePath::iter().map(Into::into))
         .chain(Conclusion::iter().map(Into::into))
 }
@@ -100,6 +103,8 @@ struct Run {
     key_generation: u32,
     /// The smallest f of any validator set that exists or was proposed.
     fault_budget: usize,
+    /// Set from the start of the last phase, if the run has one.
+    withheld_data: Option<WithheldData>,
     resumption_time: Option<Duration>,
 }
 
@@ -131,6 +136,7 @@ impl Run {
             backups: Backups::new(),
             submitted_batches: Vec::new(),
             key_generation: 0,
+            withheld_data: None,
             resumption_time: None,
             plan,
             cluster,
