@@ -67,7 +67,7 @@ The 158,720 pruned blocks left 32,949 bytes, without any outlier. Eight proofs f
 
 A lost slot first converged slowly: each repaired header revealed only its two neighbors as missing. The first failed read now checks the whole window.
 
-Open: a validator with a new disk still reads the whole archive once to rebuild its catalogs. Pruning follows the segments, so it stops at the last payment.
+Open: a validator with a new disk still reads the whole archive once to rebuild its catalogs.
 An incremental backup restores the pruned headers from the previous one each time.
 
 ## What went wrong

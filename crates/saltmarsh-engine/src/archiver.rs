@@ -93,6 +93,7 @@ impl Archiver {
             || block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes
         {
             self.next_flush_at = now.monotonic + self.config.flush_interval;
+            block_store.recheck_unavailable_data()?;
             self.flush()?;
             self.prune_payloads(now)?;
             self.services.snapshots.remove_obsolete_snapshots()?;
@@ -122,23 +123,26 @@ impl Archiver {
 
     /// Keeps the payloads that a restart or a peer replays from the older snapshot.
     fn prune_payloads(&self, now: Now) -> Result<(), StorageError> {
+        let block_store = &self.services.block_store;
+        let tip = block_store.get_tip();
+        // One clock that is ahead, local or the chain's, must not shorten the retention.
+        let unix_ms = now.unix_ms.min(tip.timestamp_ms);
         let policy = PrunePolicy {
             min_timestamp_ms: self
                 .config
                 .max_payload_age
-                .map(|age| now.unix_ms.saturating_sub(age.as_millis() as u64)),
+                .map(|age| unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))),
             max_size_bytes: self.config.max_payload_bytes,
         };
         // A peer cannot authenticate a snapshot before a final header contains its state root.
-        if let Some(&oldest_snapshot) = self.services.snapshots.list_heights().first()
-            && oldest_snapshot <= self.services.block_store.get_tip().checkpoint_height
-        {
-            let block_store = &self.services.block_store;
-            let previous_height = block_store.get_prune_height().0;
-            let prune_height = block_store.prune_payloads(policy, oldest_snapshot)?.0;
-            if prune_height > previous_height {
-                tracing::info!(previous_height, prune_height, "pruned payloads");
-            }
+        let oldest_snapshot = self.services.snapshots.get_oldest_retained_height();
+        let min_retained_height = oldest_snapshot
+            .filter(|&height| height <= tip.checkpoint_height)
+            .unwrap_or_default();
+        let previous_height = block_store.get_prune_height().0;
+        let prune_height = block_store.prune_payloads(policy, min_retained_height)?.0;
+        if prune_height > previous_height {
+            tracing::info!(previous_height, prune_height, "pruned payloads");
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ struct Credentials {
 /// The objects of one network. Its methods panic on a thread of an asynchronous runtime.
 pub struct ArchiveStore {
     backend: Box<dyn object_store::ObjectStore>,
+    /// The absolute directory, or the endpoint and the URL.
+    location: String,
     prefix: Path,
     /// The directory of `prefix`, if the backend is a file system.
     directory: Option<PathBuf>,
@@ -84,7 +86,15 @@ impl ArchiveStore {
                 credentials_file,
             } => {
                 let credentials = read_credentials(credentials_file)?;
-                let options = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+                let mut options = ClientOptions::new();
+                if endpoint.starts_with("http:") {
+                    // Only an explicit proxy disables those of the environment, which would receive
+                    // the payments in cleartext. This one excludes every permitted endpoint.
+                    options = options
+                        .with_allow_http(true)
+                        .with_proxy_url(endpoint)
+                        .with_proxy_excludes("localhost,127.0.0.0/8,::1");
+                }
                 // With explicit keys, the library contacts no credential or metadata service.
                 let backend = AmazonS3Builder::new()
                     .with_bucket_name(name)
@@ -107,6 +117,10 @@ impl ArchiveStore {
             }
         };
         let prefix = prefix.map_err(|error| build_error(error.to_string()))?;
+        let location = match &config.endpoint {
+            Some(endpoint) => format!("{endpoint} {}", config.location.display()),
+            None => prefix.to_string(),
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("archive-io")
@@ -115,6 +129,7 @@ impl ArchiveStore {
             .build();
         Ok(Self {
             backend,
+            location,
             prefix,
             directory,
             runtime: Some(runtime.add_context("start the archive's runtime")?),
@@ -136,18 +151,24 @@ impl ArchiveStore {
             .collect()
     }
 
-    /// Fails if the configured directory does not exist, as when its file system is not mounted.
-    fn check_root_directory(&self, name: &str) -> Result<(), StorageError> {
-        match self
-            .directory
-            .as_ref()
-            .and_then(|directory| directory.parent())
-        {
-            Some(root) if !root.is_dir() => {
-                Err(self.record_failure(name, format!("{} is not a directory", root.display())))
+    /// Fails if the configured directory does not exist. With `should_create`, creates the network's
+    /// directory in it. Both can hang on a network file system, so they are part of a request.
+    async fn prepare_directory(&self, should_create: bool) -> object_store::Result<()> {
+        let Some(directory) = self.directory.clone() else {
+            return Ok(());
+        };
+        let prepare = move || match directory.parent() {
+            Some(root) if !root.is_dir() => Err(format!("{} is not a directory", root.display())),
+            _ if should_create => {
+                create_private_directory(&directory).map_err(|error| error.to_string())
             }
             _ => Ok(()),
-        }
+        };
+        let result = tokio::task::spawn_blocking(prepare).await?;
+        result.map_err(|reason| object_store::Error::Generic {
+            store: "directory",
+            source: reason.into(),
+        })
     }
 
     fn record_failure(&self, name: &str, reason: impl ToString) -> StorageError {
@@ -216,28 +237,23 @@ impl ObjectStore for ArchiveStore {
     }
 
     fn write_object(&self, name: &str, contents: Bytes) -> Result<(), StorageError> {
-        self.check_root_directory(name)?;
-        if let Some(directory) = &self.directory {
-            create_private_directory(directory)
-                .map_err(|error| self.record_failure(name, error))?;
-        }
         let (path, timeout) = (self.get_path(name), compute_timeout(contents.len()));
-        self.run_request(name, timeout, self.backend.put(&path, contents.into()))
-            .map(drop)
+        self.run_request(name, timeout, async {
+            self.prepare_directory(true).await?;
+            self.backend.put(&path, contents.into()).await.map(drop)
+        })
     }
 
     fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>, StorageError> {
-        self.check_root_directory(directory)?;
         let timeout = match directory {
             "" => ROOT_LISTING_TIMEOUT,
             _ => BASE_TIMEOUT,
         };
         let path = self.get_path(directory);
-        let listing = self.run_request(
-            directory,
-            timeout,
-            self.backend.list_with_delimiter(Some(&path)),
-        )?;
+        let listing = self.run_request(directory, timeout, async {
+            self.prepare_directory(false).await?;
+            self.backend.list_with_delimiter(Some(&path)).await
+        })?;
         let objects = listing.objects.into_iter();
         let directories = listing.common_prefixes.into_iter().map(|path| (path, 0));
         Ok(objects
@@ -245,6 +261,10 @@ impl ObjectStore for ArchiveStore {
             .chain(directories)
             .filter_map(|(path, size_bytes)| Some((path.filename()?.to_owned(), size_bytes)))
             .collect())
+    }
+
+    fn get_location(&self) -> &str {
+        &self.location
     }
 }
 

@@ -122,7 +122,7 @@ fn complete_history(
     };
     let open_store = |file_system| BlockStore::open(Arc::new(file_system), genesis, config);
     let store = open_store(DiskFileSystem::open(directory)?)?;
-    store.prune_absent_segments()?;
+    store.prune_removed_segments()?;
     if let Some(previous_directory) = previous_directory {
         let previous = open_store(DiskFileSystem::open_read_only(previous_directory)?)?;
         store.merge_history(&previous, |path| {

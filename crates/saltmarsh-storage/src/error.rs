@@ -48,8 +48,11 @@ pub enum StorageError {
     },
     #[error("cannot commit a snapshot: chunk {index} at height {height} is missing")]
     MissingChunk { height: Height, index: u32 },
-    #[error("cannot write {path}: an earlier write or sync failed; restart the validator")]
-    Poisoned { path: &'static str },
+    #[error("cannot write {path}: an earlier write or sync failed{}; restart the validator", cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})")))]
+    Poisoned {
+        path: &'static str,
+        cause: Option<String>,
+    },
     /// The object store failed or returned false data. The validator continues.
     #[error("cannot use /{name} in the archive: {reason}")]
     Archive { name: String, reason: String },
@@ -69,6 +72,29 @@ impl StorageError {
                 operation,
                 path,
                 cause,
+            },
+        }
+    }
+
+    /// Returns the error for a later write to `path`. Another thread may report it before this one.
+    pub(crate) fn build_repetition(&self, path: &'static str) -> Self {
+        match self {
+            Self::DiskFull {
+                operation,
+                path,
+                cause,
+            } => Self::from_io(
+                operation,
+                path,
+                io::Error::new(cause.kind(), cause.to_string()),
+            ),
+            Self::Poisoned { cause, .. } => Self::Poisoned {
+                path,
+                cause: cause.clone(),
+            },
+            _ => Self::Poisoned {
+                path,
+                cause: Some(self.to_string()),
             },
         }
     }

@@ -18,7 +18,7 @@ mod wal;
 pub use backup::{BackupSize, back_up_history};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::archive::{
-    ArchiveWindow, ArchiveWriter, ArchivedSnapshot, MAX_OBJECT_BYTES, ObjectStore,
+    ArchiveWindow, ArchiveWriter, ArchivedSnapshot, MAX_OBJECT_BYTES, ObjectFault, ObjectStore,
     SnapshotUploader, list_archived_windows,
 };
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};

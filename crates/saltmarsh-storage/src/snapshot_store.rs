@@ -138,6 +138,17 @@ impl SnapshotStore {
         self.0.committed.lock().keys().copied().collect()
     }
 
+    /// Returns the height of the oldest snapshot that is not obsolete. Pins do not lower it.
+    pub fn get_oldest_retained_height(&self) -> Option<Height> {
+        let committed = self.0.committed.lock();
+        committed
+            .keys()
+            .rev()
+            .take(RETAINED_SNAPSHOT_COUNT)
+            .min()
+            .copied()
+    }
+
     /// Returns the committed snapshot at `height`, without I/O.
     pub fn pin_snapshot(&self, height: Height) -> Option<PinnedSnapshot> {
         self.0.committed.lock().get(&height).cloned()

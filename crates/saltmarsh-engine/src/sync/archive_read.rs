@@ -38,8 +38,26 @@ impl ArchiveRead {
 
     /// Reads from `block_store`, a handle with an archive, up to the first unavailable block.
     pub fn read_blocks(&self, block_store: &BlockStore) {
-        let response = read_range(block_store, self.range)
-            .inspect_err(|error| tracing::debug!(%error, "cannot serve archived blocks"));
-        self.response.get_or_init(|| response.ok().flatten());
+        let response = read_range(block_store, self.range).unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot serve archived blocks");
+            self.read_around_damage(block_store)
+        });
+        self.response.get_or_init(|| response);
+    }
+
+    /// Returns the blocks before known damage in the archive, or else the height after it.
+    fn read_around_damage(&self, block_store: &BlockStore) -> Option<Response> {
+        let lost_heights = block_store.find_lost_heights(self.range.first_height)?;
+        if lost_heights.start == self.range.first_height {
+            return Some(Response::Missing {
+                end_height: lost_heights.end,
+            });
+        }
+        let last_height = lost_heights.start.previous();
+        let range = RangeRequest {
+            last_height,
+            ..self.range
+        };
+        (last_height < self.range.last_height).then(|| read_range(block_store, range).ok())??
     }
 }

@@ -6,5 +6,6 @@ mod faulty_peers;
 mod forks;
 mod messages;
 mod newer_formats;
+mod pruning;
 mod rejoin;
 mod server;

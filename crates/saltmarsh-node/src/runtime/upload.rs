@@ -1,12 +1,12 @@
 //! The threads that wait for the archive's object store. No other thread waits for them, and a
-//! failure only postpones pruning.
+//! failure of that store only postpones pruning.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use saltmarsh_engine::sync::ArchiveRead;
-use saltmarsh_storage::{ArchiveWriter, ObjectStore, SnapshotUploader};
+use saltmarsh_storage::{ArchiveWriter, ObjectStore, SnapshotUploader, StorageError};
 
 use super::indexer::{get_random_delay, sleep_unless_stopping};
 use super::lower_thread_priority;
@@ -25,7 +25,7 @@ const MAX_SKIPPED_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -> Result<()> {
     lower_thread_priority();
     let snapshots = &node.services.snapshots;
-    let mut writer = ArchiveWriter::new(&node.services.block_store, objects.clone());
+    let mut writer = ArchiveWriter::new(&node.services.block_store, objects);
     let mut snapshot_uploader = SnapshotUploader::default();
     let (mut delay, mut retried_at) = (Duration::ZERO, Instant::now());
     let (mut error_interval, mut skipped_interval) = (MIN_RETRY_INTERVAL, MIN_RETRY_INTERVAL);
@@ -35,13 +35,15 @@ pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -
             retried_at = Instant::now();
             skipped_interval = MAX_SKIPPED_RETRY_INTERVAL.min(2 * skipped_interval);
         }
-        let oldest_snapshot = snapshots.list_heights().into_iter().next();
+        let oldest_snapshot = snapshots.get_oldest_retained_height();
         let min_retained_height =
             oldest_snapshot.filter(|_| node.config.storage.has_prune_policy());
         let result = writer
             .step(min_retained_height.unwrap_or_default())
             .and_then(|has_worked| {
-                snapshot_uploader.upload_snapshot(&*objects, snapshots)?;
+                if !has_worked {
+                    snapshot_uploader.upload_snapshot(&mut writer, snapshots)?;
+                }
                 Ok(has_worked)
             });
         (delay, error_interval) = match result {
@@ -49,6 +51,11 @@ pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -
             // Validators that share an archive then find most objects already uploaded.
             Ok(false) => (MIN_IDLE_DELAY + get_random_delay(node), MIN_RETRY_INTERVAL),
             Err(_) if node.is_stopping() => break,
+            Err(
+                error @ (StorageError::Io { .. }
+                | StorageError::DiskFull { .. }
+                | StorageError::Poisoned { .. }),
+            ) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!(%error, "cannot update the archive; unverified blocks are not pruned");
                 (

@@ -55,6 +55,27 @@ pub(super) fn get_unit_range(value: u64) -> Range<u64> {
     value..value + 1
 }
 
+pub(super) fn contains_all(values: &RangeSet<u64>, range: &Range<u64>) -> bool {
+    values.gaps(range).next().is_none()
+}
+
+/// Returns the elements of `values` that are not in `excluded`.
+pub(super) fn subtract_ranges(values: &RangeSet<u64>, excluded: &RangeSet<u64>) -> RangeSet<u64> {
+    values
+        .iter()
+        .flat_map(|range| excluded.gaps(range))
+        .collect()
+}
+
+/// Returns the elements of `values` that are in `range`.
+pub(super) fn clip_ranges(values: &RangeSet<u64>, range: &Range<u64>) -> RangeSet<u64> {
+    let ranges = values.overlapping(range);
+    ranges
+        .map(|other| other.start.max(range.start)..other.end.min(range.end))
+        .filter(|range| !range.is_empty())
+        .collect()
+}
+
 impl ChainState {
     pub fn from_genesis(genesis_header: &Header) -> Self {
         let mut frontier = Frontier::default();
@@ -75,18 +96,30 @@ impl ChainState {
     pub fn record_pruning(&mut self, end_height: u64) {
         if end_height > self.prune_height {
             self.prune_height = end_height;
-            self.pruned_payloads.insert(0..end_height);
-            self.missing_payloads.remove(0..end_height);
-            for range in self.missing_headers.gaps(&(0..end_height)) {
-                self.corrupt_heights.remove(range);
-            }
+            self.record_pruned_payloads(0..end_height);
         }
+    }
+
+    pub fn record_pruned_payloads(&mut self, heights: Range<u64>) {
+        self.missing_payloads.remove(heights.clone());
+        for range in self.missing_headers.gaps(&heights) {
+            self.corrupt_heights.remove(range);
+        }
+        self.pruned_payloads.insert(heights);
+    }
+
+    /// Returns the heights up to the tip whose payload is neither missing nor pruned.
+    pub fn list_stored_payloads(&self) -> RangeSet<u64> {
+        let absent_heights = &self.missing_payloads | &self.pruned_payloads;
+        absent_heights
+            .gaps(&(0..self.tip.height.next().0))
+            .collect()
     }
 
     pub fn are_payloads_pruned(&self, heights: Range<u64>) -> bool {
         // The genesis block has no payload.
         let heights = heights.start.max(1)..heights.end;
-        self.pruned_payloads.gaps(&heights).next().is_none()
+        contains_all(&self.pruned_payloads, &heights)
     }
 
     /// Records that only the archive has the headers and the payloads at `heights`.

@@ -1,6 +1,6 @@
 //! Validator sets and permanent finalizations, each in its own immutable file.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use rangemap::RangeSet;
@@ -283,6 +283,39 @@ impl BlockStore {
         })
     }
 
+    /// Restores the missing epoch finalizations and validator sets whose files are readable again.
+    pub(super) fn recheck_epoch_files(&self) -> Result<()> {
+        let missing = self.list_missing_ranges();
+        let list_epochs = |ranges: Vec<RangeInclusive<Epoch>>| {
+            let ranges = ranges.into_iter();
+            ranges.flat_map(|epochs| epochs.start().0..=epochs.end().0)
+        };
+        // A file that no commit has covered can belong to a reversed chain.
+        for epoch in list_epochs(missing.epoch_finalizations) {
+            if let Some(finalization) = self.read_finalization(FinalizationKey::Epoch(epoch))? {
+                let header = &finalization.header;
+                let stored = convert_to_lookup(self.read_local_header(header.height.0))?;
+                // A window is pruned only after its transitions were read from these files.
+                if stored == Lookup::Pruned || stored == Lookup::Available(header.clone()) {
+                    let chain = &mut self.0.state.lock().chain;
+                    chain.finalization_epochs.insert(get_unit_range(epoch));
+                }
+            }
+        }
+        for epoch in list_epochs(missing.validator_sets) {
+            let (directory, path) = (&self.0.directory, get_validator_set_path(epoch));
+            if let Some(set) = directory.read_value::<ValidatorSet>(&path, VALIDATOR_SET_TAG)? {
+                let boundary = self.get_epoch_finalization(Epoch(epoch - 1))?.into_option();
+                let header = boundary.map_or_else(|| self.get_tip(), |last| last.header.clone());
+                if header.next_validator_set == set.digest() {
+                    let chain = &mut self.0.state.lock().chain;
+                    chain.validator_set_epochs.insert(get_unit_range(epoch));
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn write_epoch_files(&self, layer: &Layer) -> Result<()> {
         for (&epoch, validator_set) in &layer.validator_sets {
             self.0.directory.write_value(
@@ -320,10 +353,12 @@ impl BlockStore {
         Ok(paths)
     }
 
-    pub(super) fn remove_checkpoint_finalizations(&self, heights: Range<u64>) -> Result<()> {
+    /// Removes the checkpoint finalizations whose blocks are at `heights`.
+    pub(super) fn remove_checkpoint_finalizations(&self, heights: &[Height]) -> Result<()> {
         let file_system = &self.0.directory.file_system;
-        for path in self.list_checkpoint_paths(heights)? {
-            file_system.remove_file(&path)?;
+        for &height in heights {
+            let key = FinalizationKey::Checkpoint(self.get_interval_index(height));
+            file_system.remove_file(&key.get_path())?;
         }
         file_system.sync_directory(FINALIZATION_DIRECTORY)
     }

@@ -1,14 +1,14 @@
 //! Makes in-memory changes durable: segments, then headers, then the commit.
 //!
 //! The indexes are rebuildable, so a typical flush does not sync them. The location index is
-//! durable for all segments but the last.
+//! durable for all segments but the last, so a flush of backfilled blocks does sync it.
 
 use std::sync::Arc;
 
 use saltmarsh_types::Header;
 
 use super::commit::{Commit, CommitFiles};
-use super::segment::SegmentWriter;
+use super::segment::{SegmentKind, SegmentWriter};
 use super::{BlockStore, Layer, MUTABLE_DIRECTORY};
 use crate::{Result, StorageError};
 
@@ -17,7 +17,8 @@ pub(super) struct Writer {
     pub commit_files: CommitFiles,
     pub last_commit: Commit,
     pub segments: SegmentWriter,
-    pub is_poisoned: bool,
+    /// The first failed write, which every later one reports again.
+    pub failure: Option<StorageError>,
 }
 
 impl BlockStore {
@@ -28,12 +29,11 @@ impl BlockStore {
 
     pub(super) fn run_write<T>(&self, write: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
         let writer = &mut *self.0.writer.lock();
-        if writer.is_poisoned {
-            return Err(StorageError::Poisoned {
-                path: MUTABLE_DIRECTORY,
-            });
+        if let Some(failure) = &writer.failure {
+            return Err(failure.build_repetition(MUTABLE_DIRECTORY));
         }
-        write(writer).inspect_err(|_| writer.is_poisoned = true)
+        write(writer)
+            .inspect_err(|error| writer.failure = Some(error.build_repetition(MUTABLE_DIRECTORY)))
     }
 
     pub(super) fn flush_layers(&self, writer: &mut Writer) -> Result<Header> {
@@ -44,14 +44,18 @@ impl BlockStore {
                 .push(Arc::new(std::mem::take(&mut state.tail)));
             (state.chain.clone(), state.frozen_layers.clone())
         };
-        for layer in &layers {
-            self.write_layer(&mut writer.segments, layer)?;
+        let (tail, backfilled) = layers.split_last().expect("the tail is a layer");
+        for layer in backfilled {
+            self.write_layer(&mut writer.segments, layer, SegmentKind::Backfilled)?;
         }
+        self.write_layer(&mut writer.segments, tail, SegmentKind::Appended)?;
         if layers.iter().any(|layer| !layer.headers.is_empty()) {
             self.0.headers.sync()?;
         }
         let mut synced_location_count = writer.last_commit.synced_location_count;
-        if writer.segments.end.segment_id != writer.last_commit.segments_end.segment_id {
+        if writer.segments.end.segment_id != writer.last_commit.segments_end.segment_id
+            || backfilled.iter().any(|layer| !layer.blocks.is_empty())
+        {
             synced_location_count = self.0.locations.get_slot_count()?;
             self.0.locations.sync()?;
         }
@@ -68,8 +72,8 @@ impl BlockStore {
             writer.last_commit = commit;
         }
 
-        // The last layer holds the appended blocks; backfilled ones are not worth caching.
-        for block in layers[layers.len() - 1].blocks.values() {
+        // Backfilled blocks are not worth caching.
+        for block in tail.blocks.values() {
             self.cache_block(block);
         }
         let tip = writer.last_commit.chain.tip.clone();
@@ -77,18 +81,23 @@ impl BlockStore {
         state.frozen_layers.drain(..layers.len());
         state.durable_tip = tip.clone();
         state.segment_ids = writer.segments.start.segment_id..writer.segments.end.segment_id;
-        state.segment_bytes = writer
-            .segments
-            .end
-            .total_bytes
-            .saturating_sub(writer.segments.start.total_bytes);
+        state.segment_bytes = writer.segments.get_retained_bytes();
         Ok(tip)
     }
 
-    fn write_layer(&self, segments: &mut SegmentWriter, layer: &Layer) -> Result<()> {
+    fn write_layer(
+        &self,
+        segments: &mut SegmentWriter,
+        layer: &Layer,
+        kind: SegmentKind,
+    ) -> Result<()> {
         let shared = &*self.0;
-        let locations =
-            segments.append_blocks(&shared.directory, &shared.config, layer.blocks.values())?;
+        let locations = segments.append_blocks(
+            &shared.directory,
+            &shared.config,
+            kind,
+            layer.blocks.values(),
+        )?;
         shared.locations.write_slots(&locations)?;
         shared.headers.write_headers(&layer.headers)?;
         shared.history.write_slots(&layer.history_nodes)?;

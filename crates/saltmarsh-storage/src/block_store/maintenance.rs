@@ -1,26 +1,13 @@
-//! Background work: pruning payloads, and scrubbing for damage.
+//! Background work: scrubbing for damage.
 
 mod merge;
-
-use std::ops::Range;
 
 use saltmarsh_types::{HEADER_BYTES, Height};
 
 use super::archive::get_window_heights;
-use super::flush::Writer;
 use super::lookup::{ReadResult, convert_to_lookup};
-use super::segment::{self, SegmentBoundary};
 use super::{BlockStore, Lookup};
 use crate::Result;
-
-/// Which payloads to prune. The default prunes nothing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct PrunePolicy {
-    /// Prune segments whose blocks all have earlier timestamps.
-    pub min_timestamp_ms: Option<u64>,
-    /// Prune the oldest segments while all segments together are larger.
-    pub max_size_bytes: Option<u64>,
-}
 
 /// The result of one [`BlockStore::scrub`] step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,108 +20,6 @@ pub struct ScrubProgress {
 }
 
 impl BlockStore {
-    /// Removes the oldest whole segments that `policy` selects and whose blocks are all below
-    /// `min_retained_height` and, with an archive, verified there. Returns
-    /// the height below which payloads are pruned.
-    pub fn prune_payloads(
-        &self,
-        policy: PrunePolicy,
-        min_retained_height: Height,
-    ) -> Result<Height> {
-        self.run_write(|writer| {
-            let mut start = self.select_retained_segments(writer, policy, min_retained_height)?;
-            if self.has_archive() {
-                let unverified_height = {
-                    let mut state = self.0.state.lock();
-                    state.archive.requested_prune_height = start.end_height;
-                    Height(state.get_first_unverified_height())
-                };
-                let min_retained_height = min_retained_height.min(unverified_height);
-                start = self.select_retained_segments(writer, policy, min_retained_height)?;
-            }
-            if start != writer.segments.start {
-                writer.segments.start = start;
-                if start == writer.segments.end {
-                    writer.segments.seal_segment();
-                }
-                self.0.state.lock().chain.record_pruning(start.end_height);
-                self.flush_layers(writer)?;
-                self.remove_segments_below(start.segment_id)?;
-            }
-            Ok(Height(writer.last_commit.chain.prune_height))
-        })
-    }
-
-    /// Returns the height below which [`Self::prune_payloads`] removed every payload.
-    pub fn get_prune_height(&self) -> Height {
-        Height(self.0.state.lock().chain.prune_height)
-    }
-
-    pub(super) fn are_payloads_pruned(&self, heights: Range<u64>) -> bool {
-        self.0.state.lock().chain.are_payloads_pruned(heights)
-    }
-
-    /// Returns the boundary before the first segment to retain.
-    fn select_retained_segments(
-        &self,
-        writer: &Writer,
-        policy: PrunePolicy,
-        min_retained_height: Height,
-    ) -> Result<SegmentBoundary> {
-        let (mut start, end) = (writer.segments.start, writer.segments.end);
-        for segment_id in start.segment_id + 1..=end.segment_id {
-            let boundary = if segment_id == end.segment_id {
-                Some(end)
-            } else {
-                segment::read_boundary(&self.0.directory, segment_id)?
-            };
-            // A segment with a damaged header is pruned together with its predecessor.
-            let Some(boundary) = boundary else { continue };
-            let last_height = Height(boundary.end_height).previous();
-            let is_too_old = convert_to_lookup(self.read_max_timestamp_ms(last_height.0))?
-                .into_option()
-                .zip(policy.min_timestamp_ms)
-                .is_some_and(|(timestamp_ms, min_ms)| timestamp_ms < min_ms);
-            let is_too_large = policy.max_size_bytes.is_some_and(|max_bytes| {
-                end.total_bytes.saturating_sub(start.total_bytes) > max_bytes
-            });
-            if boundary.end_height > min_retained_height.0 || !(is_too_old || is_too_large) {
-                break;
-            }
-            start = boundary;
-        }
-        Ok(start)
-    }
-
-    /// Removes every segment below `end_id`, the last only after the others are durably removed.
-    fn remove_segments_below(&self, end_id: u64) -> Result<()> {
-        let file_system = &self.0.directory.file_system;
-        for segment_id in segment::list_segment_ids(&self.0.directory)? {
-            if segment_id + 1 == end_id {
-                file_system.sync_directory(segment::DIRECTORY)?;
-            }
-            if segment_id < end_id {
-                file_system.remove_file(&segment::get_path(segment_id))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Completes an interrupted removal, which always leaves the segment before `end_id`.
-    pub(super) fn resume_pruning(&self, end_id: u64) -> Result<()> {
-        if end_id > 0
-            && self
-                .0
-                .directory
-                .file_system
-                .open_file(&segment::get_path(end_id - 1))?
-                .is_some()
-        {
-            self.remove_segments_below(end_id)?;
-        }
-        Ok(())
-    }
-
     /// Checks the next durable blocks, about `max_bytes` of them, with their index entries,
     /// validator sets and epoch finalizations. Damaged index entries are rebuilt; other damage
     /// appears in [`Self::list_missing_ranges`]. The position is saved by the next flush.

@@ -20,7 +20,9 @@ mod history;
 mod lookup;
 mod maintenance;
 mod open;
+mod pruning;
 mod read;
+mod recheck;
 pub(crate) mod reference_index;
 mod segment;
 mod slot_file;
@@ -47,8 +49,10 @@ pub use self::epochs::find_state_root_header;
 use self::flush::Writer;
 use self::header_files::HeaderFiles;
 pub use self::lookup::Lookup;
-pub use self::maintenance::{PrunePolicy, ScrubProgress};
+pub use self::maintenance::ScrubProgress;
+pub use self::pruning::PrunePolicy;
 pub use self::read::FoundBatch;
+use self::recheck::RecheckState;
 use self::slot_file::SlotFile;
 use crate::Result;
 use crate::envelope::DataDirectory;
@@ -141,6 +145,7 @@ struct State {
     /// Earlier layers, oldest first.
     frozen_layers: Vec<Arc<Layer>>,
     archive: ArchiveState,
+    recheck: RecheckState,
 }
 
 impl State {

@@ -60,7 +60,7 @@ impl BlockStore {
                 commit_files,
                 last_commit: Commit::default(),
                 segments: SegmentWriter::default(),
-                is_poisoned: false,
+                failure: None,
             }),
             directory,
         });
@@ -92,6 +92,8 @@ impl BlockStore {
             let mut state = shared.state.lock();
             state.tip_digest = commit.chain.tip.compute_digest();
             state.chain = commit.chain.clone();
+            state.segment_ids = commit.segments_start.segment_id..commit.segments_end.segment_id;
+            state.schedule_segment_scan(0);
         }
         self.run_write(|writer| {
             if !shared.directory.file_system.is_read_only() {

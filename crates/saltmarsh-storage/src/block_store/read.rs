@@ -10,7 +10,7 @@ use saltmarsh_types::{
 };
 
 use super::archive::get_window_heights;
-use super::commit::ChainState;
+use super::commit::{ChainState, get_unit_range};
 use super::lookup::{ReadError, ReadResult, convert_to_lookup};
 use super::segment::{self, Location};
 use super::{BlockStore, Lookup, State};
@@ -363,7 +363,8 @@ impl BlockStore {
             .map(BlockSource::Segment)
     }
 
-    /// Restores a damaged index entry from the first segment that can contain `height`.
+    /// Restores a damaged index entry from the first segment that can contain `height`. A
+    /// backfilled block is in a later one, which [`Self::recheck_unavailable_data`] searches.
     fn rebuild_location(&self, height: u64) -> Result<Option<Location>> {
         let directory = &self.0.directory;
         let segment_ids = self.0.state.lock().segment_ids.clone();
@@ -376,6 +377,8 @@ impl BlockStore {
             self.0
                 .locations
                 .write_slots(&BTreeMap::from([(height, location)]))?;
+        } else {
+            self.0.state.lock().schedule_segment_scan(next_id - 1);
         }
         Ok(location)
     }
@@ -385,9 +388,10 @@ impl BlockStore {
         if let Some(value) = value {
             return Ok(value);
         }
-        let chain = &mut self.0.state.lock().chain;
+        let State { chain, recheck, .. } = &mut *self.0.state.lock();
         // Another thread may have pruned the segment during the read.
         check_payload_stored(chain, height)?;
+        recheck.heights.values.insert(get_unit_range(height));
         chain.record_corruption(height, |chain| &mut chain.missing_payloads);
         Err(ReadError::Corrupt)
     }

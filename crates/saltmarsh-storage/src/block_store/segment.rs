@@ -1,13 +1,14 @@
 //! Segments: append-only files of nonempty blocks.
 //!
-//! New, backfilled and repaired blocks all go to the one open segment; the last record of a height
-//! supersedes earlier ones. A segment is sealed when it is full or the store is closed, and is
-//! never written again.
+//! New blocks go to one open segment, and backfilled or repaired ones to another, so that each is
+//! pruned by its own age. The last record of a height supersedes earlier ones. A segment is sealed
+//! when it is full or the store is closed, and is never written again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, impl_struct_codec, write_outcomes};
 
 use super::BlockStoreConfig;
@@ -120,6 +121,10 @@ impl_struct_codec!(Location {
 });
 
 impl Location {
+    pub fn segment_id(&self) -> u64 {
+        self.segment_id
+    }
+
     /// The position of the record in its segment.
     pub fn offset(&self) -> u64 {
         self.offset
@@ -185,35 +190,53 @@ impl Location {
     }
 }
 
-/// Returns the locations, by height, of the records before the first damaged record prefix.
+pub(super) struct SegmentScan {
+    /// The records before the first damaged record prefix, by height.
+    pub locations: BTreeMap<u64, Location>,
+    /// Whether the file has no space for another record.
+    pub is_complete: bool,
+}
+
+/// Returns `None` if the record prefix at `offset` is damaged.
+fn read_summary(
+    directory: &DataDirectory,
+    file: &dyn File,
+    offset: u64,
+) -> Result<Option<RecordSummary>> {
+    let prefix = file.read_at(offset, RECORD_PREFIX_BYTES)?;
+    let summary = prefix
+        .get(..SUMMARY_BYTES)
+        .and_then(|bytes| RecordSummary::from_slice(bytes).ok());
+    Ok(summary.filter(|summary| summary.encode_prefix(directory) == prefix))
+}
+
+pub(super) fn scan_records(directory: &DataDirectory, segment_id: u64) -> Result<SegmentScan> {
+    let (mut locations, mut is_complete) = (BTreeMap::new(), true);
+    if let Some(file) = directory.file_system.open_file(&get_path(segment_id))? {
+        let mut offset = SEGMENT_HEADER_BYTES as u64;
+        while let Some(summary) = read_summary(directory, &*file, offset)? {
+            let location = Location {
+                segment_id,
+                offset,
+                summary,
+            };
+            locations.insert(summary.height, location);
+            offset += summary.get_record_size();
+        }
+        is_complete = offset + RECORD_PREFIX_BYTES as u64 > file.get_size()?;
+    }
+    Ok(SegmentScan {
+        locations,
+        is_complete,
+    })
+}
+
+/// Returns [`SegmentScan::locations`].
 pub(super) fn scan_segment(
     directory: &DataDirectory,
     segment_id: u64,
 ) -> Result<BTreeMap<u64, Location>> {
-    let mut locations = BTreeMap::new();
-    let Some(file) = directory.file_system.open_file(&get_path(segment_id))? else {
-        return Ok(locations);
-    };
-    let mut offset = SEGMENT_HEADER_BYTES as u64;
-    loop {
-        let prefix = file.read_at(offset, RECORD_PREFIX_BYTES)?;
-        let summary = prefix
-            .get(..SUMMARY_BYTES)
-            .and_then(|bytes| RecordSummary::from_slice(bytes).ok());
-        let Some(summary) = summary.filter(|summary| summary.encode_prefix(directory) == prefix)
-        else {
-            return Ok(locations);
-        };
-        locations.insert(
-            summary.height,
-            Location {
-                segment_id,
-                offset,
-                summary,
-            },
-        );
-        offset += summary.get_record_size();
-    }
+    Ok(scan_records(directory, segment_id)?.locations)
 }
 
 /// Returns the summary and the parts of the record of `block`, without copying its payload.
@@ -246,27 +269,100 @@ fn encode_record(directory: &DataDirectory, block: &ExecutedBlock) -> (RecordSum
     )
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum SegmentKind {
+    Appended,
+    Backfilled,
+}
+
 struct OpenSegment {
+    segment_id: u64,
     file: Box<dyn File>,
     size_bytes: u64,
     block_count: u64,
     /// The `segment_block_period_ms` of the last block, counted from the Unix epoch.
     last_period: Option<u64>,
+    /// The `end_height` in the header of the next segment, which later records must respect.
+    max_end_height: Option<u64>,
 }
 
-/// The range of retained segments, and the open one.
+/// What pruning knows about an existing segment.
+pub(super) struct RetainedSegment {
+    pub size_bytes: u64,
+    /// The end of `heights`, or a lower bound until they are known.
+    pub min_end_height: u64,
+    /// The heights that become pruned with this segment.
+    pub heights: Option<RangeSet<u64>>,
+}
+
+/// The range of retained segments, and the open ones.
 #[derive(Default)]
 pub(super) struct SegmentWriter {
-    /// Describes the pruned segments.
+    /// Precedes the retained segments. Its `end_height` exceeds the heights of the pruned ones, and
+    /// its `total_bytes` is that of `end` minus the retained bytes, modulo 2^64.
     pub start: SegmentBoundary,
-    /// Describes all segments.
+    /// Describes all segments. `total_bytes` omits what was appended to others than the last.
     pub end: SegmentBoundary,
-    open_segment: Option<OpenSegment>,
+    /// By ID, as of [`Self::update_retained_segments`].
+    pub retained: BTreeMap<u64, RetainedSegment>,
+    /// By [`SegmentKind`]. That of appended blocks is always the last segment.
+    open_segments: [Option<OpenSegment>; 2],
 }
 
 impl SegmentWriter {
-    pub fn seal_segment(&mut self) {
-        self.open_segment = None;
+    pub fn get_retained_bytes(&self) -> u64 {
+        let difference = self.end.total_bytes.wrapping_sub(self.start.total_bytes);
+        difference.cast_signed().max(0).cast_unsigned()
+    }
+
+    pub fn has_segment(&self, location: &Location) -> bool {
+        self.retained.contains_key(&location.segment_id)
+    }
+
+    /// Makes `retained` and the retained bytes describe the files that exist.
+    pub fn update_retained_segments(&mut self, directory: &DataDirectory) -> Result<()> {
+        let mut previous = std::mem::take(&mut self.retained);
+        for segment_id in list_segment_ids(directory)? {
+            if !(self.start.segment_id..self.end.segment_id).contains(&segment_id) {
+                continue;
+            }
+            if let Some(segment) = previous.remove(&segment_id) {
+                self.retained.insert(segment_id, segment);
+            } else if let Some(file) = directory.file_system.open_file(&get_path(segment_id))? {
+                let first = read_summary(directory, &*file, SEGMENT_HEADER_BYTES as u64)?;
+                let segment = RetainedSegment {
+                    size_bytes: file.get_size()?,
+                    min_end_height: first.map_or(0, |summary| summary.height + 1),
+                    heights: None,
+                };
+                self.retained.insert(segment_id, segment);
+            }
+        }
+        let sizes = self.retained.values().map(|segment| segment.size_bytes);
+        self.start.total_bytes = self.end.total_bytes.wrapping_sub(sizes.sum());
+        Ok(())
+    }
+
+    /// Returns a height that exceeds those in `segment_id`, without reading that segment.
+    pub fn read_max_end_height(&self, directory: &DataDirectory, segment_id: u64) -> Result<u64> {
+        for (&later_id, _) in self.retained.range(segment_id + 1..) {
+            if let Some(boundary) = read_boundary(directory, later_id)? {
+                return Ok(boundary.end_height);
+            }
+        }
+        Ok(self.end.end_height)
+    }
+
+    /// Excludes `segment_id` from the next commit, after which the caller removes its file.
+    pub fn remove_segment(&mut self, segment_id: u64) {
+        for open_segment in &mut self.open_segments {
+            open_segment.take_if(|segment| segment.segment_id == segment_id);
+        }
+        if let Some(segment) = self.retained.remove(&segment_id) {
+            self.start.total_bytes = self.start.total_bytes.wrapping_add(segment.size_bytes);
+        }
+        let first_id = self.retained.keys().next().copied();
+        self.start.segment_id = first_id.unwrap_or(self.end.segment_id);
     }
 
     /// Durably appends the nonempty blocks of `blocks` and returns their locations by height.
@@ -274,25 +370,32 @@ impl SegmentWriter {
         &mut self,
         directory: &DataDirectory,
         config: &BlockStoreConfig,
+        kind: SegmentKind,
         blocks: impl Iterator<Item = &'a Arc<ExecutedBlock>>,
     ) -> Result<BTreeMap<u64, Location>> {
         let mut locations = BTreeMap::new();
         let mut blocks = blocks.filter(|block| !block.payload.is_empty()).peekable();
-        while blocks.peek().is_some() {
-            let mut segment = match self.open_segment.take() {
-                Some(segment) => segment,
-                None => self.create_segment(directory)?,
+        let can_append = |segment: &OpenSegment, block: &ExecutedBlock| {
+            let max_end_height = segment.max_end_height;
+            max_end_height.is_none_or(|end_height| block.header.height.0 < end_height)
+        };
+        while let Some(block) = blocks.peek() {
+            let mut segment = match self.open_segments[kind as usize].take() {
+                Some(segment) if can_append(&segment, block) => segment,
+                _ => self.create_segment(directory)?,
             };
+            let mut end_height = 0;
             let start_offset = segment.size_bytes;
             let mut parts = Vec::new();
             let mut is_full = false;
-            while !is_full && let Some(block) = blocks.next() {
+            while !is_full && let Some(block) = blocks.next_if(|block| can_append(&segment, block))
+            {
                 let (summary, record_parts) = encode_record(directory, block);
                 parts.extend(record_parts);
                 locations.insert(
                     summary.height,
                     Location {
-                        segment_id: self.end.segment_id - 1,
+                        segment_id: segment.segment_id,
                         offset: segment.size_bytes,
                         summary,
                     },
@@ -304,15 +407,29 @@ impl SegmentWriter {
                     .checked_div(config.segment_block_period_ms);
                 segment.block_count += u64::from(period.is_none() || period != segment.last_period);
                 segment.last_period = period;
-                self.end.end_height = self.end.end_height.max(summary.height + 1);
+                end_height = end_height.max(summary.height + 1);
                 is_full = segment.size_bytes >= config.segment_size_bytes
                     || segment.block_count >= config.segment_block_count;
             }
             let parts: Vec<&[u8]> = parts.iter().map(Bytes::as_ref).collect();
             segment.file.write_uncached(start_offset, &parts)?;
             segment.file.sync()?;
-            self.end.total_bytes += segment.size_bytes - start_offset;
-            self.open_segment = (!is_full).then_some(segment);
+            self.end.end_height = self.end.end_height.max(end_height);
+            let added_bytes = segment.size_bytes - start_offset;
+            match segment.max_end_height {
+                None => self.end.total_bytes += added_bytes,
+                Some(_) => {
+                    self.start.total_bytes = self.start.total_bytes.wrapping_sub(added_bytes)
+                }
+            }
+            if let Some(retained) = self.retained.get_mut(&segment.segment_id) {
+                *retained = RetainedSegment {
+                    size_bytes: segment.size_bytes,
+                    min_end_height: retained.min_end_height.max(end_height),
+                    heights: None,
+                };
+            }
+            self.open_segments[kind as usize] = (!is_full).then_some(segment);
         }
         Ok(locations)
     }
@@ -325,9 +442,16 @@ impl SegmentWriter {
         file.write_at(0, &directory.encode_envelope(TAG, &self.end.to_bytes()))?;
         directory.file_system.sync_directory(DIRECTORY)?;
         let size_bytes = SEGMENT_HEADER_BYTES as u64;
+        let [appended, backfilled] = &mut self.open_segments;
+        *appended = None;
+        if let Some(segment) = backfilled {
+            segment.max_end_height.get_or_insert(self.end.end_height);
+        }
         self.end.segment_id += 1;
         self.end.total_bytes += size_bytes;
         Ok(OpenSegment {
+            segment_id: self.end.segment_id - 1,
+            max_end_height: None,
             file,
             size_bytes,
             block_count: 0,

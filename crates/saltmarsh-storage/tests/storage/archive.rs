@@ -1,6 +1,8 @@
 //! The archive over an object store that fails, loses writes and returns false data.
 
+mod identity;
 mod pruned_windows;
+mod repair;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -111,6 +113,9 @@ struct TestObjects {
     /// Requests fail from this value of `request_count` on.
     first_failure: Mutex<Option<u64>>,
     corrupts_writes: AtomicBool,
+    /// Reads of the objects with this prefix fail.
+    unreadable_prefix: Mutex<Option<&'static str>>,
+    location: &'static str,
 }
 
 fn flip_bit(contents: &[u8], offset: usize) -> Bytes {
@@ -132,6 +137,26 @@ impl TestObjects {
         }
     }
 
+    /// Flips a bit in every archived copy of the payload at `height`.
+    fn damage_block(&self, height: usize) {
+        let payload = &BLOCKS[height].payload;
+        self.edit_objects(".blocks", |contents| {
+            match contents
+                .windows(payload.len())
+                .position(|bytes| bytes == payload)
+            {
+                Some(offset) => flip_bit(contents, offset + payload.len() / 2),
+                None => Bytes::copy_from_slice(contents),
+            }
+        });
+    }
+
+    fn remove_objects(&self, prefix: &str) {
+        self.objects
+            .lock()
+            .retain(|name, _| !name.starts_with(prefix));
+    }
+
     fn edit_objects(&self, suffix: &str, edit: impl Fn(&[u8]) -> Bytes) {
         for (_, contents) in self
             .objects
@@ -148,6 +173,13 @@ impl ObjectStore for TestObjects {
     fn read_object(&self, name: &str, offsets: Range<u64>) -> Result<Bytes> {
         self.count_request(name)?;
         assert!(!offsets.is_empty());
+        if self
+            .unreadable_prefix
+            .lock()
+            .is_some_and(|prefix| name.starts_with(prefix))
+        {
+            return Err(StorageError::archive(name, "access denied"));
+        }
         let contents = self.objects.lock().get(name).cloned();
         contents
             .filter(|contents| offsets.end <= contents.len() as u64)
@@ -174,6 +206,10 @@ impl ObjectStore for TestObjects {
         });
         Ok(entries.collect())
     }
+
+    fn get_location(&self) -> &str {
+        self.location
+    }
 }
 
 struct Fixture {
@@ -197,6 +233,31 @@ impl Fixture {
         let fixture = Self::open(MemoryFileSystem::new(), objects);
         fixture.store.append_blocks(&BLOCKS[1..], None).unwrap();
         fixture.store.flush().unwrap();
+        fixture
+    }
+
+    /// Returns a store that has only the header of the tip.
+    fn create_from_snapshot(objects: Arc<TestObjects>) -> Self {
+        let fixture = Self::open(MemoryFileSystem::new(), objects);
+        let mut frontier = Frontier::default();
+        BLOCKS[..TIP]
+            .iter()
+            .for_each(|block| frontier.push(hash_history_leaf(&block.digest)));
+        let validators = CHAIN.genesis.validator_set().clone();
+        fixture
+            .store
+            .install_base(&BLOCKS[TIP].header, frontier, validators)
+            .unwrap();
+        fixture
+    }
+
+    /// Returns a store with all windows archived, and the payloads below height 1500 pruned.
+    fn create_partly_pruned() -> Self {
+        let fixture = Self::create(Arc::default());
+        let prune_some = || fixture.store.prune_payloads(POLICY, Height(1500)).unwrap();
+        prune_some();
+        fixture.run_writer().unwrap();
+        assert_eq!(prune_some(), Height(1500));
         fixture
     }
 
@@ -466,16 +527,7 @@ fn validators_share_objects_and_backfill_only_authentic_ones() {
         PRUNE_HEIGHT
     );
 
-    let fixture = Fixture::open(MemoryFileSystem::new(), objects.clone());
-    let mut frontier = Frontier::default();
-    BLOCKS[..TIP]
-        .iter()
-        .for_each(|block| frontier.push(hash_history_leaf(&block.digest)));
-    let validators = CHAIN.genesis.validator_set().clone();
-    fixture
-        .store
-        .install_base(&BLOCKS[TIP].header, frontier, validators)
-        .unwrap();
+    let fixture = Fixture::create_from_snapshot(objects.clone());
     let headers: Vec<_> = BLOCKS.iter().map(|block| block.header.clone()).collect();
     fixture
         .store
@@ -496,13 +548,12 @@ fn validators_share_objects_and_backfill_only_authentic_ones() {
 
 #[test]
 fn archives_the_remaining_blocks_in_a_replaced_empty_store() {
-    let fixture = Fixture::create(Arc::default());
-    let prune_some = || fixture.store.prune_payloads(POLICY, Height(1500)).unwrap();
-    prune_some();
-    fixture.run_writer().unwrap();
-    assert_eq!(prune_some(), Height(1500));
-
-    let fixture = Fixture::open(fixture.file_system, Arc::default());
+    let fixture = Fixture::open(Fixture::create_partly_pruned().file_system, Arc::default());
+    assert!(fixture.archive_and_prune().is_err());
+    fixture
+        .objects
+        .write_object("identity/accepted", Bytes::new())
+        .unwrap();
     assert_eq!(fixture.archive_and_prune().unwrap(), PRUNE_HEIGHT);
     fixture.assert_blocks(1500..=TIP);
     assert_eq!(

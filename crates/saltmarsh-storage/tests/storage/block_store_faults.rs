@@ -49,6 +49,20 @@ fn refuses_flush_after_failed_sync() {
     assert_eq!(store.get_durable_height(), Height(3));
 }
 
+#[test]
+fn later_writes_report_the_full_disk_that_failed_the_first() {
+    let (file_system, store) = create_store(3);
+    CHAIN.extend_store(&store, 6);
+    file_system.set_capacity(Some(file_system.get_total_size()));
+    let expected = store.flush().unwrap_err().to_string();
+    file_system.clear_faults();
+    let error = store.flush().unwrap_err();
+    assert!(
+        error.is_disk_full() && error.to_string() == expected,
+        "{error}"
+    );
+}
+
 /// Asserts that a damaged store serves nothing wrong and recovers from what it reports.
 fn assert_recovers(file_system: &MemoryFileSystem) {
     let store = open_store(file_system).unwrap();

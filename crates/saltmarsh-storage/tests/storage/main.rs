@@ -11,6 +11,7 @@ mod evidence;
 mod faults;
 mod file_system;
 mod pruning;
+mod recheck;
 mod reference_index;
 mod snapshots;
 mod wal;

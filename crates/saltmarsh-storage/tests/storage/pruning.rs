@@ -1,4 +1,4 @@
-use saltmarsh_storage::{Lookup, PrunePolicy};
+use saltmarsh_storage::{FileSystem, Lookup, PrunePolicy};
 use saltmarsh_types::Height;
 
 use crate::chain::{CHAIN, TIP, create_store, open_store};
@@ -91,4 +91,46 @@ fn interrupted_pruning_is_atomic_and_frees_space() {
             CHAIN.assert_blocks(&store, prune_height..=TIP);
         },
     );
+}
+
+#[test]
+fn prunes_backfilled_blocks_before_the_later_ones_that_were_stored_first() {
+    let (file_system, mut store) = create_store(0);
+    CHAIN.install_base(&store, 20).unwrap();
+    for (index, blocks) in CHAIN.blocks[1..=20].chunks(2).enumerate() {
+        CHAIN.extend_store(&store, 21 + index);
+        store.flush().unwrap();
+        store.backfill_blocks(blocks).unwrap();
+    }
+    for expected in [5, 10, 15, 20] {
+        store = open_store(&file_system).unwrap();
+        let files = list_files_in(&file_system, "segments/");
+        let size_bytes: u64 = files.iter().map(|file| file.1).sum();
+        assert_eq!(size_bytes, store.get_segment_bytes());
+        let policy = PrunePolicy {
+            min_timestamp_ms: None,
+            max_size_bytes: Some(size_bytes - 1),
+        };
+        let prune_height = store.prune_payloads(policy, Height(30)).unwrap();
+        assert_eq!(prune_height, Height(expected));
+        CHAIN.assert_blocks(&store, expected as usize..=TIP);
+        assert_eq!(store.list_available_ranges(), [prune_height..=Height(30)]);
+    }
+}
+
+#[test]
+fn continues_after_a_lost_or_damaged_segment() {
+    let (file_system, store) = create_store(TIP);
+    file_system
+        .remove_file("segments/0000000000.segment")
+        .unwrap();
+    for offset in [20, 80] {
+        file_system.corrupt_byte("segments/0000000001.segment", offset, 1);
+    }
+    assert_eq!(
+        store.prune_payloads(PRUNE_ALL, Height(24)).unwrap(),
+        Height(20)
+    );
+    assert_eq!(store.list_available_ranges(), [Height(20)..=Height(30)]);
+    assert_eq!(list_files_in(&file_system, "segments/").len(), 2);
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
 use saltmarsh_storage::{ArchiveWriter, PrunePolicy};
 use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
-use saltmarsh_types::{Height, ValidatorId};
+use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId};
 use serde_json::{Value, json};
 
 use crate::history::HistoryWriter;
@@ -174,4 +174,57 @@ fn audits_an_archive_and_finds_every_damaged_object() {
     fs::remove_dir_all(directory.join("000000000000")).unwrap();
     assert_same_conclusions(&workspace.run_json(COMMAND), &expected);
     workspace.assert_failure("audit archive", "missing at heights 1 to 1023");
+}
+
+#[test]
+fn finds_damage_in_every_part_of_an_archive_that_validators_read() {
+    let workspace = Workspace::new();
+    let mut writer = write_history(&workspace, 30);
+    extend_history(&mut writer, 1030, 1);
+    let directory = update_archive(&workspace, &writer).join("000000000000");
+    let get_header = |height| {
+        writer
+            .store
+            .get_header(Height(height))
+            .unwrap()
+            .into_option()
+            .unwrap()
+    };
+    let header_bytes: usize = (0..1024)
+        .map(|height| get_header(height).size_bytes())
+        .sum();
+    let assert_finding = |name: &str, edit: &dyn Fn(&mut Vec<u8>)| {
+        let path = directory.join(name);
+        let contents = fs::read(&path).unwrap();
+        let mut altered = contents.clone();
+        edit(&mut altered);
+        fs::write(&path, altered).unwrap();
+        workspace.assert_failure("audit archive", "corrupt");
+        fs::write(&path, contents).unwrap();
+    };
+    let [metadata, blocks] =
+        ["metadata", "blocks"].map(|suffix| format!("000000000000-000000001023.{suffix}"));
+    // The genesis header, the last header, a record size, a batch count and a fingerprint.
+    for offset in [
+        40,
+        header_bytes - 100,
+        header_bytes + 85,
+        header_bytes + 89,
+        header_bytes + 9000,
+    ] {
+        assert_finding(&metadata, &|contents| contents[offset] ^= 1);
+    }
+    // The last block is above the last certificate.
+    for name in [&metadata, &blocks] {
+        assert_finding(name, &|contents| {
+            *contents.iter_mut().nth_back(9).unwrap() ^= 1
+        });
+        assert_finding(name, &|contents| contents.truncate(contents.len() - 1));
+    }
+    assert_finding("000000000512-000000000512.finalization", &|contents| {
+        let mut finalization = Finalization::from_slice(contents).unwrap();
+        finalization.header.epoch.0 ^= 64;
+        *contents = finalization.to_bytes();
+    });
+    workspace.run_json("audit archive");
 }

@@ -162,8 +162,16 @@ impl<'a> Prover<'a> {
         let snapshot = self.pin_certified_snapshot()?;
         let manifest = self.get_cache().get_manifest(&snapshot)?;
         let chunk_index = manifest.find_account_chunk(account);
+        let checkpoint_height = self.certified.checkpoint_height;
         let chunk_index =
-            chunk_index.map_err(|error| ApiError::new(ErrorCode::CheckpointNotFound, error))?;
+            chunk_index.map_err(|error| match snapshot.height() == checkpoint_height {
+                true => ApiError::new(ErrorCode::CheckpointNotFound, error),
+                // The account may have been opened since that snapshot.
+                false => ApiError::new(
+                    ErrorCode::HistoryUnavailable,
+                    format!("this validator has no snapshot of checkpoint {checkpoint_height}"),
+                ),
+            })?;
         let chunk = self.read_chunk(&snapshot, chunk_index)?;
         let inclusion = manifest
             .build_account_path(account, chunk)

@@ -138,16 +138,21 @@ impl BlockStore {
         }
     }
 
-    pub(super) fn write_catalog(&self, catalog: &Catalog, is_verified: bool) -> Result<()> {
-        let heights = catalog.heights.clone();
-        let directory = &self.0.directory;
-        directory.write_value(&get_catalog_path(&heights), TAG, catalog)?;
-        let archive = &mut self.0.state.lock().archive;
-        archive.insert_catalog(heights.clone());
-        if is_verified {
-            archive.verified_heights.insert(heights);
-        }
-        Ok(())
+    /// Replaces the catalogs that overlap `catalog`.
+    pub(super) fn write_catalog(&self, catalog: &Catalog) -> Result<()> {
+        let (heights, directory) = (&catalog.heights, &self.0.directory);
+        directory.write_value(&get_catalog_path(heights), TAG, catalog)?;
+        let replaced = {
+            let archive = &mut self.0.state.lock().archive;
+            let replaced = archive.list_catalogs(heights);
+            replaced
+                .iter()
+                .for_each(|other| archive.remove_catalog(other));
+            archive.insert_catalog(heights.clone());
+            replaced
+        };
+        let mut others = replaced.iter().filter(|&other| other != heights);
+        others.try_for_each(|other| directory.file_system.remove_file(&get_catalog_path(other)))
     }
 
     pub(super) fn remove_catalog(&self, heights: Range<u64>) -> Result<()> {
@@ -155,9 +160,7 @@ impl BlockStore {
         file_system.remove_file(&get_catalog_path(&heights))?;
         let archive = &mut self.0.state.lock().archive;
         if archive.find_catalog(heights.start).as_ref() == Some(&heights) {
-            archive.catalogs.remove(&heights.start);
-            archive.heights.remove(heights.clone());
-            archive.verified_heights.remove(heights);
+            archive.remove_catalog(&heights);
         }
         Ok(())
     }

@@ -10,8 +10,8 @@ use rangemap::RangeSet;
 use saltmarsh_crypto::merkle::{MerkleTree, hash_leaf, verify_path};
 use saltmarsh_types::{Digest, Encode, impl_struct_codec};
 
-use super::ArchiveReader;
 use super::window::get_directory;
+use super::{ArchiveReader, get_window_heights};
 use crate::block_store::commit::get_unit_range;
 use crate::{BlockStore, File, Result, StorageError};
 
@@ -24,6 +24,7 @@ pub(in crate::block_store) enum IndexKind {
     Reference,
 }
 
+#[derive(Clone)]
 pub(in crate::block_store) struct IndexFileId {
     pub kind: IndexKind,
     pub path: String,
@@ -73,8 +74,9 @@ impl FileCatalog {
 }
 
 struct ArchivedFile {
+    store: BlockStore,
     archive: Arc<ArchiveReader>,
-    first_height: u64,
+    id: IndexFileId,
     catalog: FileCatalog,
 }
 
@@ -95,7 +97,9 @@ impl File for ArchivedFile {
             let path_bytes = self.catalog.path_bytes();
             let object_offset = (page_index % PAGES_PER_OBJECT * (path_bytes + PAGE_BYTES)) as u64;
             let offsets = object_offset..object_offset + (path_bytes + page_bytes) as u64;
-            let name = self.catalog.get_object_name(self.first_height, page_index);
+            let name = self
+                .catalog
+                .get_object_name(self.id.first_height, page_index);
             let mut is_authentic = true;
             let page = self
                 .archive
@@ -108,6 +112,15 @@ impl File for ArchivedFile {
                 tracing::warn!(name, "an index file in the archive is damaged");
                 return Ok(Vec::new());
             }
+            if page.is_err() {
+                let archive = &mut self.store.0.state.lock().archive;
+                archive
+                    .unreadable_heights
+                    .insert(get_window_heights(self.id.first_height));
+                archive
+                    .unreadable_index_objects
+                    .insert(name, (self.id.clone(), offsets.end));
+            }
             let range = start.saturating_sub(page_start)..page_bytes.min(end - page_start);
             output.extend_from_slice(&page?[range]);
         }
@@ -115,7 +128,7 @@ impl File for ArchivedFile {
     }
 
     fn write_at(&self, _offset: u64, _bytes: &[u8]) -> Result<()> {
-        let name = self.catalog.get_object_name(self.first_height, 0);
+        let name = self.catalog.get_object_name(self.id.first_height, 0);
         Err(StorageError::archive(&name, "it is read-only"))
     }
 
@@ -141,7 +154,8 @@ impl BlockStore {
         match self.get_archive_files().index_files[id.kind as usize].read_slot(slot_index)? {
             Some(catalog) => Ok(Some(Box::new(ArchivedFile {
                 archive: archive.clone(),
-                first_height: id.first_height,
+                store: self.clone(),
+                id: id.clone(),
                 catalog,
             }))),
             None => self.remove_index_file(id).map(|()| None),

@@ -1,5 +1,8 @@
 //! The metadata object: the headers of consecutive blocks, their locations in the archive, and the
 //! fingerprints of their batches. A local catalog has its hash.
+//!
+//! [`Metadata::decode`] and [`Metadata::decode_block`] define valid objects for reads, for the
+//! verification before pruning and for audits.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -8,10 +11,13 @@ use bytes::Bytes;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
-    DecodeError, Digest, Encode, Header, Reader, hash_history_leaf, impl_struct_codec,
+    Decode, DecodeError, Digest, Encode, ExecutedBlock, Header, Reader, hash_history_leaf,
+    impl_struct_codec,
 };
 
+use super::window::read_block_record;
 use crate::block_store::history::get_slot_index;
+use crate::block_store::segment::compute_fingerprint;
 use crate::envelope::CHECKSUM_BYTES;
 
 pub(super) struct BlockEntry {
@@ -24,6 +30,15 @@ impl_struct_codec!(BlockEntry {
     record_bytes,
     batch_count
 });
+
+/// The position of a block's record in its object.
+pub(super) struct RecordLocation {
+    pub object_heights: Range<u64>,
+    pub object_bytes: u64,
+    pub offsets: Range<u64>,
+    /// The end offset of the previous nonempty block.
+    pub previous_end_offset: u64,
+}
 
 #[derive(Default)]
 pub(in crate::block_store) struct Metadata {
@@ -49,17 +64,26 @@ impl Encode for Metadata {
 }
 
 impl Metadata {
-    pub(super) fn decode(contents: Bytes, block_count: usize) -> Result<Self, DecodeError> {
+    pub(super) fn decode(contents: Bytes, heights: &Range<u64>) -> Result<Self, DecodeError> {
         let (mut reader, mut metadata) = (Reader::new(contents), Self::default());
-        for _ in 0..block_count {
+        for height in heights.clone() {
             let mut header: Header = reader.read()?;
+            if header.height.0 != height {
+                return Err(DecodeError::invalid(
+                    "height",
+                    "it does not match the object's name",
+                ));
+            }
             // The copy prevents a header from retaining `contents`.
             header.leader_state = Bytes::copy_from_slice(&header.leader_state);
             metadata.headers.push(header);
         }
-        let mut remaining_count = block_count;
+        let mut remaining_count = metadata.headers.len();
         while remaining_count > 0 {
             let blocks = reader.read_list("block count", remaining_count)?;
+            if blocks.is_empty() {
+                return Err(DecodeError::invalid("block count", "it is 0"));
+            }
             remaining_count -= blocks.len();
             metadata.objects.push(blocks);
         }
@@ -67,6 +91,7 @@ impl Metadata {
         let batch_count: usize = blocks.map(|block| block.batch_count as usize).sum();
         let fingerprints = reader.read_raw(batch_count * CHECKSUM_BYTES)?;
         metadata.fingerprints = fingerprints.as_chunks().0.to_vec();
+        reader.finish()?;
         Ok(metadata)
     }
 
@@ -91,14 +116,51 @@ impl Metadata {
         nodes[get_slot_index(level, index - (self.first_height() >> level)) as usize]
     }
 
-    /// Returns the heights and the entries of the object that has the block at `height`.
-    pub(super) fn find_object(&self, height: u64) -> Option<(Range<u64>, &[BlockEntry])> {
+    /// `height` is that of one of the headers.
+    pub(super) fn locate_block(&self, height: u64) -> RecordLocation {
         let mut heights = 0..self.first_height();
-        self.objects.iter().find_map(|blocks| {
+        let blocks = self.objects.iter().find(|blocks| {
             heights = heights.end..heights.end + blocks.len() as u64;
-            let is_match = heights.contains(&height);
-            is_match.then(|| (heights.clone(), blocks.as_slice()))
-        })
+            heights.contains(&height)
+        });
+        let blocks = blocks.expect("each header has an entry");
+        let get_offset = |index: usize| -> u64 {
+            let entries = blocks[..index].iter();
+            entries.map(|block| u64::from(block.record_bytes)).sum()
+        };
+        let index = (height - heights.start) as usize;
+        let mut preceding = blocks[..index].iter();
+        let previous_index = preceding.rposition(|block| block.batch_count > 0);
+        RecordLocation {
+            object_heights: heights,
+            object_bytes: get_offset(blocks.len()),
+            offsets: get_offset(index)..get_offset(index + 1),
+            previous_end_offset: previous_index.map_or(0, |index| get_offset(index + 1)),
+        }
+    }
+
+    /// Returns the block in `record` if it has the header, the size and the fingerprints that this
+    /// object states for `height`. The caller checks [`ExecutedBlock::verify_contents`].
+    pub(super) fn decode_block(&self, height: u64, record: &[u8]) -> Option<ExecutedBlock> {
+        // The copy prevents the block from retaining the whole object.
+        let mut reader = Reader::new(Bytes::copy_from_slice(record));
+        let block = ExecutedBlock::from_bytes(read_block_record(&mut reader).ok()?).ok()?;
+        let mut entries = self.objects.iter().flatten();
+        let preceding = entries
+            .by_ref()
+            .take((height - self.first_height()) as usize);
+        let first_index: usize = preceding.map(|entry| entry.batch_count as usize).sum();
+        let entry = entries.next()?;
+        let expected = &self.fingerprints[first_index..][..entry.batch_count as usize];
+        let fingerprints = block
+            .batches
+            .iter()
+            .map(|batch| compute_fingerprint(batch.key()));
+        let is_described = reader.remaining() == 0
+            && record.len() == entry.record_bytes as usize
+            && block.header == *self.get_header(height)
+            && fingerprints.eq(expected.iter().copied());
+        is_described.then_some(block)
     }
 
     /// Returns those of `heights` whose blocks have a batch with `fingerprint`.

@@ -1,12 +1,13 @@
 //! The archive: sealed history in an untrusted object store. `docs/archive.md` specifies the format.
 //!
 //! Invariants:
-//! - A payload or header is pruned only after this process has read its archived copy back.
+//! - A payload or header is pruned only right after its copy was read from the identified archive.
 //! - A local catalog authenticates a metadata object, whose headers authenticate the blocks.
 //! - Only a handle from [`BlockStore::with_archive`] sends requests, and it holds no lock meanwhile.
 
 mod catalog;
 mod files;
+mod identity;
 mod index_file;
 mod metadata;
 mod pruned_windows;
@@ -28,9 +29,10 @@ pub(super) use self::files::ArchiveFiles;
 pub(super) use self::index_file::{IndexFileId, IndexKind};
 pub(super) use self::read::ArchiveReader;
 pub use self::snapshot::{ArchivedSnapshot, SnapshotUploader};
-pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, list_archived_windows};
+pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, ObjectFault, list_archived_windows};
 pub use self::write::ArchiveWriter;
-use super::{BlockStore, State};
+use super::BlockStore;
+use super::commit::subtract_ranges;
 use crate::{IndexWindow, Result};
 
 /// A directory or bucket with one network's objects. Names are relative and separated by `/`.
@@ -46,6 +48,11 @@ pub trait ObjectStore: Send + Sync {
     /// Returns the last name component and the size of each object in `directory`, and its
     /// subdirectories with size 0. The root is `""`.
     fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>>;
+
+    /// Returns a text that changes exactly when the operator configures another location.
+    fn get_location(&self) -> &str {
+        ""
+    }
 }
 
 #[derive(Default)]
@@ -60,10 +67,16 @@ pub(super) struct ArchiveState {
     index_files: [RangeSet<u64>; 2],
     /// The union of `catalogs` and `pruned_headers`, if the store has an archive.
     pub heights: RangeSet<u64>,
-    /// The heights whose objects this process has read back.
+    /// The windows in which a read has failed since the writer last checked them.
+    unreadable_heights: RangeSet<u64>,
+    /// The file and the end offset of each such read of an index, by object name.
+    unreadable_index_objects: BTreeMap<String, (IndexFileId, u64)>,
+    /// The part of `heights` whose objects the writer has found to be missing or damaged.
+    pub lost_heights: RangeSet<u64>,
+    /// The heights of each segment that the prune policy has selected.
+    selected_segments: Vec<RangeSet<u64>>,
+    /// The heights whose objects were read back since `selected_segments` was set.
     verified_heights: RangeSet<u64>,
-    /// The height below which the prune policy would have removed the payloads.
-    pub requested_prune_height: u64,
 }
 
 impl ArchiveState {
@@ -76,12 +89,31 @@ impl ArchiveState {
         self.catalogs.insert(heights.start, heights.end);
         self.heights.insert(heights);
     }
-}
 
-impl State {
-    /// Returns the lowest height whose payload is neither pruned nor verified in the archive.
-    pub(super) fn get_first_unverified_height(&self) -> u64 {
-        get_first_absent(&(&self.archive.verified_heights | &self.chain.pruned_payloads))
+    /// Returns the heights of the catalog files that overlap `heights`, which are in one window.
+    fn list_catalogs(&self, heights: &Range<u64>) -> Vec<Range<u64>> {
+        let catalogs = self
+            .catalogs
+            .range(get_window_heights(heights.start).start..heights.end);
+        let ranges = catalogs.map(|(&start, &end)| start..end);
+        ranges.filter(|range| range.end > heights.start).collect()
+    }
+
+    fn remove_catalog(&mut self, heights: &Range<u64>) {
+        self.catalogs.remove(&heights.start);
+        self.heights.remove(heights.clone());
+        self.lost_heights.remove(heights.clone());
+        self.verified_heights.remove(heights.clone());
+    }
+
+    /// Removes from `segments`, the heights by segment ID, those that were not verified since the
+    /// previous call, and requests their verification.
+    pub fn retain_verified_segments(&mut self, segments: &mut BTreeMap<u64, RangeSet<u64>>) {
+        let verified_heights = std::mem::take(&mut self.verified_heights);
+        let unverified = segments.extract_if(.., |_, heights| {
+            !subtract_ranges(heights, &verified_heights).is_empty()
+        });
+        self.selected_segments = unverified.map(|(_, heights)| heights).collect();
     }
 }
 
@@ -109,6 +141,17 @@ impl BlockStore {
     pub fn is_only_archived(&self, height: Height) -> bool {
         let state = self.0.state.lock();
         state.archive.heights.contains(&height.0) && state.chain.pruned_payloads.contains(&height.0)
+    }
+
+    /// Returns the first range, from `min_height` on, whose archived copy is known to be missing or damaged.
+    pub fn find_lost_heights(&self, min_height: Height) -> Option<Range<Height>> {
+        let state = self.0.state.lock();
+        let range = state
+            .archive
+            .lost_heights
+            .overlapping(min_height.0..u64::MAX)
+            .next();
+        range.map(|range| Height(range.start).max(min_height)..Height(range.end))
     }
 
     /// Returns the lowest height whose block is neither in the archive nor pruned.

@@ -5,6 +5,7 @@
 //! removed, and if it is damaged, the headers are missing and backfill supplies them again.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use saltmarsh_types::{Digest, Height, impl_struct_codec};
@@ -12,9 +13,10 @@ use saltmarsh_types::{Digest, Height, impl_struct_codec};
 use super::catalog::{Catalog, CatalogSummary, Outlier, get_catalog_path};
 use super::metadata::Metadata;
 use super::{ArchiveFiles, get_window_heights};
+use crate::block_store::State;
 use crate::block_store::history::{WINDOW_LEVEL, get_slot_index};
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
-use crate::{BlockStore, IndexWindow, Lookup, Result};
+use crate::{BlockStore, IndexWindow, Lookup, Result, StorageError};
 
 /// The value in [`ArchiveFiles::windows`].
 #[derive(Default)]
@@ -37,6 +39,15 @@ impl_struct_codec!(PrunedWindow {
 impl PrunedWindow {
     pub(super) fn outlier_indexes(&self) -> Range<u64> {
         self.first_outlier_index..self.first_outlier_index + u64::from(self.outlier_count)
+    }
+}
+
+impl State {
+    fn record_pruned_window(&mut self, heights: Range<u64>) {
+        self.chain.record_pruned_headers(heights.clone());
+        self.archive.catalogs.remove(&heights.start);
+        self.archive.heights.insert(heights.clone());
+        self.archive.pruned_headers.insert(heights);
     }
 }
 
@@ -79,6 +90,31 @@ impl BlockStore {
         })
     }
 
+    /// Makes the window that contains `height` pruned again if its slots are readable and none of
+    /// its payloads is local. Returns whether it did.
+    pub(in crate::block_store) fn recheck_pruned_window(&self, height: u64) -> Result<bool> {
+        let heights = get_window_heights(height);
+        let has_catalog = self.0.state.lock().archive.heights.overlaps(&heights);
+        if !self.has_archive() || has_catalog || !self.are_payloads_pruned(heights.clone()) {
+            return Ok(false);
+        }
+        let catalog = self.read_pruned_catalog(height);
+        let window = convert_to_lookup(catalog.and_then(|_| self.read_pruned_window(height)))?;
+        let Lookup::Available(window) = window else {
+            return Ok(false);
+        };
+        // The slot may have been written for a chain that a restart has since reversed.
+        let child = convert_to_lookup(self.read_local_header(heights.end))?.into_option();
+        if child.is_some_and(|child| child.parent != window.summary.last_block_digest) {
+            return Ok(false);
+        }
+        let state = &mut *self.0.state.lock();
+        let outlier_count = &mut state.archive.outlier_count;
+        *outlier_count = window.outlier_indexes().end.max(*outlier_count);
+        state.record_pruned_window(heights);
+        Ok(true)
+    }
+
     /// Makes the headers of the pruned window that contains `height` missing.
     fn record_corrupt_window(&self, height: u64) -> ReadError {
         let state = &mut *self.0.state.lock();
@@ -86,14 +122,21 @@ impl BlockStore {
             let Range { start, end } = get_window_heights(height);
             state.archive.pruned_headers.remove(start..end);
             state.archive.heights.remove(start..end);
+            state.archive.lost_heights.remove(start..end);
             state.chain.missing_headers.insert(start.max(1)..end);
             state.chain.corrupt_heights.insert(start.max(1)..end);
         }
         ReadError::Corrupt
     }
 
-    /// Prunes the window of `catalog`, whose `metadata` and certificates were just read back.
-    pub(super) fn prune_window(&self, catalog: Catalog, metadata: &Metadata) -> Result<()> {
+    /// Prunes the window of `catalog`, whose `metadata` and whose finalizations at
+    /// `checkpoint_heights` were just read back.
+    pub(super) fn prune_window(
+        &self,
+        catalog: Catalog,
+        metadata: &Metadata,
+        checkpoint_heights: &[Height],
+    ) -> Result<()> {
         let heights = catalog.heights.clone();
         self.run_write(|writer| {
             // Backfill may have stored some payloads meanwhile.
@@ -101,16 +144,18 @@ impl BlockStore {
                 return Ok(());
             }
             self.flush_layers(writer)?;
-            self.remove_checkpoint_finalizations(heights.clone())?;
+            self.remove_checkpoint_finalizations(checkpoint_heights)?;
             self.write_pruned_window(catalog, metadata)?;
-            let state = &mut *self.0.state.lock();
-            state.chain.record_pruned_headers(heights.clone());
-            state.archive.catalogs.remove(&heights.start);
-            state.archive.heights.insert(heights.clone());
-            state.archive.pruned_headers.insert(heights.clone());
+            self.0.state.lock().record_pruned_window(heights.clone());
             Ok(())
         })?;
-        self.free_pruned_window(heights)
+        match self.free_pruned_window(heights) {
+            Err(StorageError::Io { path, cause, .. }) if cause.kind() == ErrorKind::Unsupported => {
+                tracing::warn!(path, %cause, "pruned headers keep their disk space, because the file system cannot punch holes");
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn write_pruned_window(&self, catalog: Catalog, metadata: &Metadata) -> Result<()> {
@@ -170,7 +215,7 @@ impl BlockStore {
                 let windows = &self.get_archive_files().windows;
                 windows.erase_slot(start / IndexWindow::BLOCK_COUNT)?;
                 self.record_corrupt_window(start);
-                self.write_catalog(&catalog, false)?;
+                self.write_catalog(&catalog)?;
                 for path in previous.list_checkpoint_paths(heights)? {
                     add_file(&path)?;
                 }

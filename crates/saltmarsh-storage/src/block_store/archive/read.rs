@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, Height, Reader};
+use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, Height};
 
 use super::catalog::Catalog;
-use super::metadata::{BlockEntry, Metadata};
-use super::window::{BLOCKS_SUFFIX, METADATA_SUFFIX, get_object_name, read_block_record};
+use super::metadata::Metadata;
+use super::window::{BLOCKS_SUFFIX, METADATA_SUFFIX, get_object_name};
 use super::{ObjectStore, get_window_heights};
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::block_store::segment::compute_fingerprint;
@@ -135,17 +135,11 @@ impl ArchiveReader {
     }
 }
 
-fn sum_record_bytes(blocks: &[BlockEntry]) -> u64 {
-    let sizes = blocks.iter().map(|block| u64::from(block.record_bytes));
-    sizes.sum()
-}
-
 impl Catalog {
     /// Returns `None` unless `contents` are this catalog's metadata object.
     pub(super) fn authenticate_metadata(&self, contents: Bytes) -> Option<Metadata> {
-        let block_count = (self.heights.end - self.heights.start) as usize;
         let is_authentic = hash_bytes(&contents) == self.summary.metadata_digest;
-        is_authentic.then(|| Metadata::decode(contents, block_count).ok())?
+        is_authentic.then(|| Metadata::decode(contents, &self.heights).ok())?
     }
 
     /// Returns those of `heights` that have an outlier with the fingerprint of `key`.
@@ -168,10 +162,22 @@ impl BlockStore {
     /// Returns the metadata that covers `height` after at most one request.
     pub(in crate::block_store) fn read_metadata(&self, height: u64) -> ReadResult<Arc<Metadata>> {
         let archive = self.get_archive_reader()?;
-        match archive.get_cached_metadata(&get_window_heights(height)) {
+        let heights = self.0.state.lock().archive.find_catalog(height);
+        match archive.get_cached_metadata(&heights.unwrap_or(get_window_heights(height))) {
             Some(metadata) => Ok(metadata),
-            None => Ok(archive.read_metadata(&self.read_catalog(height)?)?),
+            None => self.report_failure(height, archive.read_metadata(&self.read_catalog(height)?)),
         }
+    }
+
+    /// Makes the [`super::ArchiveWriter`] look for another copy if `result`, a read of `height`, is an error.
+    fn report_failure<T>(&self, height: u64, result: Result<T>) -> ReadResult<T> {
+        if result.is_err() {
+            let archive = &mut self.0.state.lock().archive;
+            archive
+                .unreadable_heights
+                .insert(get_window_heights(height));
+        }
+        Ok(result?)
     }
 
     /// Returns the block at `height` after at most one request besides that for its metadata.
@@ -188,26 +194,20 @@ impl BlockStore {
             let block = ExecutedBlock::from_bytes(header.to_bytes());
             return block.map(Arc::new).or(Err(ReadError::Corrupt));
         }
-        let (heights, blocks) = metadata.find_object(height).ok_or(ReadError::Corrupt)?;
-        let index = (height - heights.start) as usize;
+        let location = metadata.locate_block(height);
         // Including the preceding empty blocks makes the reads of a scan adjacent.
-        let first_index = blocks[..index]
-            .iter()
-            .rposition(|block| block.batch_count > 0)
-            .map_or(0, |index| index + 1);
-        Ok(archive.read_range(
-            &get_object_name(&heights, BLOCKS_SUFFIX),
-            sum_record_bytes(&blocks[..first_index])..sum_record_bytes(&blocks[..=index]),
-            sum_record_bytes(blocks),
+        let start_offset = location.previous_end_offset;
+        let block = archive.read_range(
+            &get_object_name(&location.object_heights, BLOCKS_SUFFIX),
+            start_offset..location.offsets.end,
+            location.object_bytes,
             |records| {
-                let record = &records[sum_record_bytes(&blocks[first_index..index]) as usize..];
-                // The copy prevents a cached block from retaining the whole range.
-                let mut reader = Reader::new(Bytes::copy_from_slice(record));
-                let block = ExecutedBlock::from_bytes(read_block_record(&mut reader).ok()?).ok()?;
-                (block.header == *header && block.verify_contents().is_ok())
-                    .then(|| Arc::new(block))
+                let record = &records[(location.offsets.start - start_offset) as usize..];
+                let block = metadata.decode_block(height, record)?;
+                block.verify_contents().is_ok().then(|| Arc::new(block))
             },
-        )?)
+        );
+        self.report_failure(height, block)
     }
 
     /// Searches `heights`, up to the end of the catalog that covers its start. Returns the batch
@@ -224,7 +224,7 @@ impl BlockStore {
             .id_times_ms()
             .contains(&key.id.timestamp_ms())
         {
-            let metadata = archive.read_metadata(&catalog)?;
+            let metadata = self.report_failure(heights.start, archive.read_metadata(&catalog))?;
             metadata.find_fingerprint(compute_fingerprint(key), &heights)
         } else {
             catalog.find_outliers(key, &heights)

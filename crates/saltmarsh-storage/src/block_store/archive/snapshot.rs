@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use saltmarsh_types::Height;
 
-use super::ObjectStore;
 use super::window::read_whole_object;
+use super::{ArchiveWriter, ObjectStore};
 use crate::{IndexWindow, Result, SnapshotStore, StorageError};
 
 const PERIOD_BLOCKS: u64 = 16 * IndexWindow::BLOCK_COUNT;
@@ -80,7 +80,7 @@ impl SnapshotUploader {
     /// Uploads the latest of `snapshots`, manifest last, unless its period has one.
     pub fn upload_snapshot(
         &mut self,
-        objects: &dyn ObjectStore,
+        writer: &mut ArchiveWriter,
         snapshots: &SnapshotStore,
     ) -> Result<()> {
         let height = snapshots.list_heights().pop();
@@ -89,9 +89,11 @@ impl SnapshotUploader {
         };
         let height = snapshot.height();
         let directory = get_directory(height);
-        if directory != self.complete_directory
-            && ArchivedSnapshot::find(objects, height)?.is_none()
-        {
+        if directory == self.complete_directory {
+            return Ok(());
+        }
+        let objects = writer.get_identified_objects()?;
+        if ArchivedSnapshot::find(objects, height)?.is_none() {
             let write_object =
                 |name, contents| objects.write_object(&format!("{directory}/{name}"), contents);
             for index in 0..snapshot.chunk_count() {

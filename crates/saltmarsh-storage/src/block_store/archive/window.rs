@@ -6,15 +6,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use saltmarsh_types::{Decode, DecodeError, Finalization, Header, Height, Reader, Transition};
+use saltmarsh_types::{
+    Decode, DecodeError, Digest, ExecutedBlock, Finalization, Header, Height, Reader, Transition,
+};
 
 use super::ObjectStore;
-use crate::{IndexWindow, Lookup, Result};
+use super::metadata::Metadata;
+use crate::{IndexWindow, Lookup, Result, StorageError};
 
 pub(super) const BLOCKS_SUFFIX: &str = ".blocks";
 pub(super) const METADATA_SUFFIX: &str = ".metadata";
 pub(super) const FINALIZATION_SUFFIX: &str = ".finalization";
 pub(super) const TRANSITION_SUFFIX: &str = ".transition";
+/// Replaces the certificate of a reversed block, because validators cannot delete objects.
+pub(super) const TOMBSTONE: &[u8] = b"SM3:REVERSED";
 /// Exceeds every valid object. A larger one is cut off, which makes it corrupt.
 pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
 
@@ -66,16 +71,31 @@ pub fn list_archived_windows(objects: &dyn ObjectStore) -> Result<Vec<IndexWindo
     Ok(heights.map(IndexWindow::from_height).collect())
 }
 
+/// Why validators cannot read an archived block.
+#[derive(Debug)]
+pub struct ObjectFault {
+    /// Names the objects.
+    pub description: String,
+    pub is_missing: bool,
+}
+
+/// What was derived from one object.
+#[derive(Default)]
+struct CachedObject {
+    /// The contents, or the reason why the read failed.
+    contents: Option<Result<Bytes, String>>,
+    metadata: Option<Option<Arc<Metadata>>>,
+    /// The headers or the encoded blocks before the first malformed one.
+    items: Option<Vec<Bytes>>,
+}
+
 /// The objects of one window, as of one listing. Nothing that it returns is authenticated.
 pub struct ArchiveWindow {
     objects: Arc<dyn ObjectStore>,
     /// By full name.
     object_sizes: BTreeMap<String, u64>,
-    /// The name and the contents of the object that was read last.
-    last_object: Option<(String, Bytes)>,
-    headers: BTreeMap<u64, Lookup<Header>>,
-    /// The encoded blocks of one object.
-    blocks: BTreeMap<u64, Lookup<Bytes>>,
+    /// The objects that have the height that was read last, by full name.
+    cached_objects: BTreeMap<String, (Range<u64>, CachedObject)>,
 }
 
 impl ArchiveWindow {
@@ -87,15 +107,25 @@ impl ArchiveWindow {
             object_sizes: entries
                 .map(|(name, size_bytes)| (format!("{directory}/{name}"), size_bytes))
                 .collect(),
-            last_object: None,
-            headers: BTreeMap::new(),
-            blocks: BTreeMap::new(),
+            cached_objects: BTreeMap::new(),
         })
     }
 
     fn list_ranges(&self, suffix: &str) -> impl Iterator<Item = Range<u64>> {
         let names = self.object_sizes.keys();
         names.filter_map(move |name| parse_heights(name.split_once('/')?.1, suffix))
+    }
+
+    /// Returns the heights of the objects with `suffix` that have `height`. There are several if a
+    /// validator has archived a part of the window.
+    fn list_covering_ranges(&self, height: u64, suffix: &str) -> Vec<Range<u64>> {
+        let ranges = self.list_ranges(suffix);
+        ranges.filter(|heights| heights.contains(&height)).collect()
+    }
+
+    /// Returns the heights that some metadata object describes.
+    pub fn list_described_heights(&self) -> RangeSet<u64> {
+        self.list_ranges(METADATA_SUFFIX).collect()
     }
 
     pub(super) fn list_block_heights(&self) -> RangeSet<u64> {
@@ -113,19 +143,21 @@ impl ArchiveWindow {
     }
 
     fn list_first_heights(&self, suffix: &str) -> Vec<Height> {
-        let ranges = self.list_ranges(suffix);
+        let ranges = self.list_ranges(suffix).filter(|heights| {
+            self.get_object_size(&get_object_name(heights, suffix)) != Some(TOMBSTONE.len() as u64)
+        });
         ranges.map(|heights| Height(heights.start)).collect()
     }
 
-    pub fn get_finalization(&mut self, height: Height) -> Result<Lookup<Finalization>> {
+    pub fn get_finalization(&self, height: Height) -> Result<Lookup<Finalization>> {
         self.read_value(height, FINALIZATION_SUFFIX)
     }
 
-    pub fn get_transition(&mut self, height: Height) -> Result<Lookup<Transition>> {
+    pub fn get_transition(&self, height: Height) -> Result<Lookup<Transition>> {
         self.read_value(height, TRANSITION_SUFFIX)
     }
 
-    fn read_value<T: Decode>(&mut self, height: Height, suffix: &str) -> Result<Lookup<T>> {
+    fn read_value<T: Decode>(&self, height: Height, suffix: &str) -> Result<Lookup<T>> {
         let contents = self.read_object(&get_object_name(&(height.0..height.next().0), suffix))?;
         Ok(contents.map_or(Lookup::Missing, |contents| {
             T::from_bytes(contents).map_or(Lookup::Corrupt, Lookup::Available)
@@ -133,48 +165,167 @@ impl ArchiveWindow {
     }
 
     pub fn get_header(&mut self, height: Height) -> Result<Lookup<Header>> {
-        if !self.headers.contains_key(&height.0) {
-            let headers = self.read_items(height, METADATA_SUFFIX, Reader::read)?;
-            self.headers.extend(headers);
-        }
-        Ok(self
-            .headers
-            .get(&height.0)
-            .cloned()
-            .unwrap_or(Lookup::Missing))
-    }
-
-    /// Reads the whole object that has the block at `height`, so ascending calls are efficient.
-    pub fn get_encoded_block(&mut self, height: Height) -> Result<Lookup<Bytes>> {
-        if !self.blocks.contains_key(&height.0) {
-            self.blocks = self.read_items(height, BLOCKS_SUFFIX, read_block_record)?;
-        }
-        Ok(self
-            .blocks
-            .get(&height.0)
-            .cloned()
-            .unwrap_or(Lookup::Missing))
-    }
-
-    /// Returns the items, by height, of an object that has `height` and `suffix`.
-    fn read_items<T>(
-        &mut self,
-        height: Height,
-        suffix: &str,
-        read_item: fn(&mut Reader) -> Result<T, DecodeError>,
-    ) -> Result<BTreeMap<u64, Lookup<T>>> {
-        let heights = self
-            .list_ranges(suffix)
-            .filter(|heights| heights.contains(&height.0))
-            .last();
-        let Some(heights) = heights else {
-            return Ok(BTreeMap::new());
+        let Some(heights) = self.list_covering_ranges(height.0, METADATA_SUFFIX).pop() else {
+            return Ok(Lookup::Missing);
         };
-        let contents = self.read_object(&get_object_name(&heights, suffix))?;
+        let header = self.read_item(&heights, METADATA_SUFFIX, height.0)?;
+        Ok(header.map_or(Lookup::Corrupt, Lookup::Available))
+    }
+
+    /// Returns the block at `height` if it can be read through every metadata object that describes
+    /// it. This reads the whole object that has the block, so ascending calls are efficient.
+    pub fn get_block(&mut self, height: Height) -> Result<Result<ExecutedBlock, ObjectFault>> {
+        let mut result = Err(ObjectFault {
+            description: format!("the metadata in {}", get_directory(height.0)),
+            is_missing: true,
+        });
+        for heights in self.list_covering_ranges(height.0, METADATA_SUFFIX) {
+            let build_fault = |suffix| ObjectFault {
+                description: get_object_name(&heights, suffix),
+                is_missing: false,
+            };
+            let Some(metadata) = self.read_metadata(&heights)? else {
+                return Ok(Err(build_fault(METADATA_SUFFIX)));
+            };
+            result = match (result, self.read_block(&metadata, height.0)?) {
+                (_, Err(fault)) => return Ok(Err(fault)),
+                (Ok(previous), Ok(block)) if previous != block => {
+                    return Ok(Err(build_fault(".*, or an overlapping object")));
+                }
+                (_, block) => block,
+            };
+        }
+        Ok(result)
+    }
+
+    /// Returns the result of [`Metadata::decode_block`] for `height`.
+    pub(super) fn read_block(
+        &mut self,
+        metadata: &Metadata,
+        height: u64,
+    ) -> Result<Result<ExecutedBlock, ObjectFault>> {
+        let location = metadata.locate_block(height);
+        let contents = self.read_cached_object(&location.object_heights, BLOCKS_SUFFIX)?;
+        let is_missing = contents.is_none();
+        let Range { start, end } = location.offsets;
+        let block = contents.and_then(|contents| {
+            // Surplus bytes make the last record invalid.
+            let is_last = end == location.object_bytes;
+            let end = if is_last {
+                contents.len()
+            } else {
+                end as usize
+            };
+            metadata.decode_block(height, contents.get(start as usize..end)?)
+        });
+        Ok(block.ok_or_else(|| {
+            let name = get_object_name(&location.object_heights, BLOCKS_SUFFIX);
+            ObjectFault {
+                description: name + if is_missing { "" } else { ", or its metadata" },
+                is_missing,
+            }
+        }))
+    }
+
+    /// Searches all objects for the block at `height` with `digest`. Fails only if it is not found
+    /// and one of them is unreadable.
+    pub(super) fn find_block(
+        &mut self,
+        height: u64,
+        digest: Digest,
+    ) -> Result<Option<ExecutedBlock>> {
+        let is_authentic =
+            |block: &ExecutedBlock| block.digest == digest && block.verify_contents().is_ok();
+        let mut result = Ok(None);
+        // Only metadata locates the records after a damaged length.
+        for suffix in [BLOCKS_SUFFIX, METADATA_SUFFIX] {
+            for heights in self.list_covering_ranges(height, suffix) {
+                let block = match suffix {
+                    BLOCKS_SUFFIX => self.read_item(&heights, suffix, height),
+                    _ => self
+                        .read_metadata(&heights)
+                        .and_then(|metadata| match metadata {
+                            Some(metadata) => Ok(self.read_block(&metadata, height)?.ok()),
+                            None => Ok(None),
+                        }),
+                };
+                match block {
+                    Ok(Some(block)) if is_authentic(&block) => return Ok(Some(block)),
+                    Ok(_) => {}
+                    Err(error) => result = Err(error),
+                }
+            }
+        }
+        result
+    }
+
+    /// Like [`Self::find_block`], for the header alone.
+    pub(super) fn find_header(&mut self, height: u64, digest: Digest) -> Result<Option<Header>> {
+        for heights in self.list_covering_ranges(height, METADATA_SUFFIX) {
+            if let Ok(Some(header)) = self.read_item::<Header>(&heights, METADATA_SUFFIX, height)
+                && header.compute_digest() == digest
+            {
+                return Ok(Some(header));
+            }
+        }
+        Ok(self.find_block(height, digest)?.map(|block| block.header))
+    }
+
+    /// Evicts the objects that do not overlap `heights`.
+    fn get_cached_object(&mut self, heights: &Range<u64>, suffix: &str) -> &mut CachedObject {
+        let objects = &mut self.cached_objects;
+        objects.retain(|_, (other, _)| other.start < heights.end && heights.start < other.end);
+        let entry = objects.entry(get_object_name(heights, suffix));
+        &mut entry
+            .or_insert_with(|| (heights.clone(), CachedObject::default()))
+            .1
+    }
+
+    fn read_cached_object(&mut self, heights: &Range<u64>, suffix: &str) -> Result<Option<Bytes>> {
+        let name = get_object_name(heights, suffix);
+        let mut contents = self.get_cached_object(heights, suffix).contents.clone();
+        if contents.is_none() {
+            contents = match self.read_object(&name) {
+                Err(StorageError::Archive { reason, .. }) => Some(Err(reason)),
+                result => result?.map(Ok),
+            };
+            self.get_cached_object(heights, suffix).contents = contents.clone();
+        }
+        let contents = contents.transpose();
+        contents.map_err(|reason| StorageError::archive(&name, reason))
+    }
+
+    /// Returns `None` if the metadata object of `heights` is malformed.
+    fn read_metadata(&mut self, heights: &Range<u64>) -> Result<Option<Arc<Metadata>>> {
+        let contents = self.read_cached_object(heights, METADATA_SUFFIX)?;
+        let decode = || Metadata::decode(contents?, heights).ok().map(Arc::new);
+        let object = self.get_cached_object(heights, METADATA_SUFFIX);
+        Ok(object.metadata.get_or_insert_with(decode).clone())
+    }
+
+    /// Returns the header or the block at `height` from the object of `heights` with `suffix`, even
+    /// if the rest of that object is malformed.
+    fn read_item<T: Decode>(
+        &mut self,
+        heights: &Range<u64>,
+        suffix: &str,
+        height: u64,
+    ) -> Result<Option<T>> {
+        let contents = self.read_cached_object(heights, suffix)?;
         let mut reader = Reader::new(contents.unwrap_or_default());
-        let items = std::iter::from_fn(|| read_item(&mut reader).ok().map(Lookup::Available));
-        let items = items.chain(std::iter::repeat_with(|| Lookup::Corrupt));
-        Ok(heights.zip(items).collect())
+        let read_next = || match suffix {
+            BLOCKS_SUFFIX => read_block_record(&mut reader).ok(),
+            _ => {
+                let offset = reader.offset();
+                reader.read::<Header>().ok()?;
+                Some(reader.slice_from(offset))
+            }
+        };
+        let items = std::iter::from_fn(read_next).take((heights.end - heights.start) as usize);
+        let object = self.get_cached_object(heights, suffix);
+        let items = object.items.get_or_insert_with(|| items.collect());
+        let item = items.get((height - heights.start) as usize);
+        Ok(item.and_then(|item| T::from_slice(item).ok()))
     }
 
     pub(super) fn get_object_size(&self, name: &str) -> Option<u64> {
@@ -182,20 +333,15 @@ impl ArchiveWindow {
     }
 
     /// Returns `None` if `name` was neither listed nor written.
-    pub(super) fn read_object(&mut self, name: &str) -> Result<Option<Bytes>> {
-        let Some(size_bytes) = self.get_object_size(name) else {
-            return Ok(None);
-        };
-        let contents = match self.last_object.take() {
-            Some((last_name, contents)) if last_name == name => contents,
-            _ => read_whole_object(&*self.objects, name, size_bytes)?,
-        };
-        self.last_object = Some((name.to_owned(), contents.clone()));
-        Ok(Some(contents))
+    pub(super) fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+        let size_bytes = self.get_object_size(name);
+        size_bytes
+            .map(|size_bytes| read_whole_object(&*self.objects, name, size_bytes))
+            .transpose()
     }
 
     pub(super) fn write_object(&mut self, name: &str, contents: Bytes) -> Result<()> {
-        self.last_object = None;
+        self.cached_objects.remove(name);
         let size_bytes = contents.len() as u64;
         self.objects.write_object(name, contents)?;
         self.object_sizes.insert(name.to_owned(), size_bytes);

@@ -1,7 +1,10 @@
 //! Decides what to upload, to verify, to prune and to recover from the archive next.
 
+mod certificates;
+mod repair;
 mod upload;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,25 +12,99 @@ use rangemap::RangeSet;
 use saltmarsh_types::Height;
 
 use self::upload::Upload;
-use super::{ArchiveWindow, IndexFileId, ObjectStore, get_window_heights, list_archived_windows};
-use crate::block_store::BlockStore;
-use crate::block_store::lookup::{ReadResult, convert_to_lookup};
+use super::identity::Identity;
+use super::{IndexFileId, ObjectStore, get_window_heights, list_archived_windows};
+use crate::block_store::commit::{clip_ranges, contains_all, subtract_ranges};
+use crate::block_store::{BlockStore, State};
 use crate::{IndexWindow, Result};
+
+/// Damage that a read has found must persist for this many flushes before objects are replaced,
+/// because an operator may be copying them.
+const REPAIR_DELAY_STEPS: u64 = 12;
 
 /// Keeps the archive of one store complete. One thread owns it.
 pub struct ArchiveWriter {
     store: BlockStore,
     objects: Arc<dyn ObjectStore>,
-    /// Local heights whose upload has found some data to be missing or damaged.
+    /// As of the latest successful step.
+    identity: Option<Identity>,
+    /// The windows whose work has failed. They wait until there is no other work.
+    failed_heights: RangeSet<u64>,
+    /// The windows whose upload has found some data to be missing or damaged.
     incomplete_heights: RangeSet<u64>,
-    /// Pruned or missing heights that the archive could not supply.
+    /// The windows with pruned or missing data that the archive could not supply.
     unrecoverable_heights: RangeSet<u64>,
+    /// The windows that [`Task::Inspect`] has read.
+    inspected_heights: RangeSet<u64>,
+    /// The step count at which each damaged window is repaired, by its first height.
+    repair_steps: BTreeMap<u64, u64>,
+    /// The windows whose catalogs are yet to be compared with a listing of this archive.
+    unlisted_heights: RangeSet<u64>,
+    is_backfill_stalled: bool,
 }
 
-/// Removes from `heights` every window that overlaps `gaps`.
-fn remove_windows(heights: &mut RangeSet<u64>, gaps: &RangeSet<u64>) {
-    for gap in gaps.iter() {
-        heights.remove(get_window_heights(gap.start).start..get_window_heights(gap.end - 1).end);
+/// Each range is one window.
+enum Task {
+    /// Reads back the blocks of a segment that the prune policy has selected.
+    Verify(RangeSet<u64>),
+    Upload(Range<u64>),
+    MoveIndexFile(IndexFileId),
+    PruneWindow(Range<u64>),
+    /// Builds catalogs for pruned or missing blocks.
+    Recover(Range<u64>),
+    /// Copies missing headers and payloads, which no peer supplies, to the store.
+    Restore(Range<u64>),
+    /// Reads every block of a window in which a read has failed.
+    Inspect(Range<u64>),
+    Repair(Range<u64>),
+    CompareListing(Range<u64>),
+}
+
+impl Task {
+    fn list_windows(&self) -> RangeSet<u64> {
+        match self {
+            Self::Verify(heights) => extend_to_windows(heights),
+            Self::MoveIndexFile(file) => [get_window_heights(file.first_height)].into(),
+            Self::Upload(heights)
+            | Self::PruneWindow(heights)
+            | Self::Recover(heights)
+            | Self::Restore(heights)
+            | Self::Inspect(heights)
+            | Self::Repair(heights)
+            | Self::CompareListing(heights) => [heights.clone()].into(),
+        }
+    }
+}
+
+/// Returns the heights of every window that overlaps `heights`.
+fn extend_to_windows(heights: &RangeSet<u64>) -> RangeSet<u64> {
+    let ranges = heights.iter();
+    ranges
+        .map(|range| get_window_heights(range.start).start..get_window_heights(range.end - 1).end)
+        .collect()
+}
+
+/// Returns the windows that overlap `heights`, in ascending order.
+fn list_windows(heights: &RangeSet<u64>) -> impl DoubleEndedIterator<Item = Range<u64>> + use<> {
+    const BLOCK_COUNT: u64 = IndexWindow::BLOCK_COUNT;
+    let ranges = extend_to_windows(heights).into_iter();
+    ranges
+        .flat_map(|range| range.start / BLOCK_COUNT..range.end / BLOCK_COUNT)
+        .map(|index| get_window_heights(index * BLOCK_COUNT))
+}
+
+impl State {
+    /// Returns the heights of durable windows that have no catalog.
+    fn list_unarchived_heights(&self) -> RangeSet<u64> {
+        let sealed_heights = 0..get_window_heights(self.durable_tip.height.next().0).start;
+        self.archive.heights.gaps(&sealed_heights).collect()
+    }
+
+    /// Returns the heights without a catalog whose payloads only the archive is to have.
+    fn list_recoverable_heights(&self, min_retained_height: Height) -> RangeSet<u64> {
+        let prunable_heights = 0..get_window_heights(min_retained_height.0).start;
+        let missing_heights = clip_ranges(&self.chain.missing_payloads, &prunable_heights);
+        &self.list_unarchived_heights() & &(&missing_heights | &self.chain.pruned_payloads)
     }
 }
 
@@ -36,66 +113,158 @@ impl ArchiveWriter {
         Self {
             store: BlockStore(store.0.clone(), None),
             objects,
+            identity: None,
+            failed_heights: RangeSet::new(),
             incomplete_heights: RangeSet::new(),
             unrecoverable_heights: RangeSet::new(),
+            inspected_heights: RangeSet::new(),
+            repair_steps: BTreeMap::new(),
+            unlisted_heights: RangeSet::new(),
+            is_backfill_stalled: false,
         }
     }
 
     /// Makes later steps look again for the blocks that neither the store nor the archive had.
     pub fn retry_skipped_heights(&mut self) {
+        self.failed_heights.clear();
         self.incomplete_heights.clear();
         self.unrecoverable_heights.clear();
+        self.inspected_heights.clear();
     }
 
-    /// Does the most urgent work on one window, and returns whether there was any. An error loses
-    /// nothing, and a later step repeats the work.
+    /// Does the most urgent work on one window or segment, and returns whether there was any. An
+    /// error loses nothing, and a later step repeats that work after all other.
     ///
     /// Missing payloads below `min_retained_height` that the archive has become pruned, so that
     /// backfill does not download them. A window below it is pruned once all its payloads are.
     pub fn step(&mut self, min_retained_height: Height) -> Result<bool> {
-        if let Some(heights) = self.select_heights_to_verify() {
-            if !self.archive_heights(heights.clone(), true)? {
-                self.store.remove_catalog(heights)?;
-            }
-            return Ok(true);
+        if self.identity.is_none() {
+            self.identify_archive()?;
         }
-        let (local_heights, absent_heights) = self.list_unarchived_heights(min_retained_height);
-        if let Some(range) = local_heights.first() {
-            let heights = range.start..range.end.min(get_window_heights(range.start).end);
-            if !self.archive_heights(heights.clone(), false)? {
-                self.incomplete_heights.insert(heights);
-            }
-        } else if let Some(file) = self.store.find_pruned_index_file()? {
-            let mut upload = self.start_upload(file.first_height, true)?;
-            self.store
-                .move_index_file(&file, |name, contents| upload.store_object(name, contents))?;
-        } else if let Some(heights) = self.select_window_to_prune(min_retained_height) {
-            let mut upload = self.start_upload(heights.start, true)?;
-            let is_pruned = upload.prune_window(&heights)?
-                || (upload.archive_heights(heights.clone())? && upload.prune_window(&heights)?);
-            if !is_pruned {
-                self.incomplete_heights.insert(heights);
-            }
-        } else if let Some(range) = absent_heights.last() {
-            let start = range.start.max(get_window_heights(range.end - 1).start);
-            self.recover_heights(start..range.end, &absent_heights)?;
-        } else {
+        let is_stalled = self.store.0.state.lock().recheck.is_backfill_stalled();
+        if !std::mem::replace(&mut self.is_backfill_stalled, is_stalled) && is_stalled {
+            self.incomplete_heights.clear();
+            self.unrecoverable_heights.clear();
+        }
+        let Some(task) = self.select_task(min_retained_height)? else {
+            self.failed_heights.clear();
             return Ok(false);
+        };
+        let identity = self.identify_archive()?;
+        let result = self.run_task(&task, identity, min_retained_height);
+        if result.is_err() {
+            self.failed_heights.extend(task.list_windows());
         }
-        Ok(true)
+        result.map(|()| true)
     }
 
-    /// Returns the heights of the catalog for whose verification pruning waits.
-    fn select_heights_to_verify(&self) -> Option<Range<u64>> {
-        let state = self.store.0.state.lock();
-        let height = state.get_first_unverified_height();
-        let heights = state.archive.find_catalog(height);
-        heights.filter(|_| height < state.archive.requested_prune_height)
+    /// Returns the object store after checking that it is this store's archive.
+    pub(super) fn get_identified_objects(&mut self) -> Result<&dyn ObjectStore> {
+        self.identify_archive()?;
+        Ok(&*self.objects)
+    }
+
+    /// The catalogs may describe another archive, or an earlier state of this one, so a new
+    /// identity starts their comparison.
+    fn identify_archive(&mut self) -> Result<Identity> {
+        let objects = &*self.objects;
+        if let Some(identity) = self.identity
+            && identity.check_archive(objects).is_ok()
+        {
+            return Ok(identity);
+        }
+        let identity = self.store.identify_archive(objects)?;
+        if self.identity == Some(identity) {
+            return Ok(identity);
+        }
+        let listed_heights = self.list_archived_heights()?;
+        let later_heights = self.store.get_tip().height.0..u64::MAX;
+        for heights in list_windows(&clip_ranges(&listed_heights, &later_heights)) {
+            let mut upload = self.start_upload(identity, &heights)?;
+            upload.withdraw_reversed_certificates()?;
+            if upload.has_certificate_above_tip() {
+                break;
+            }
+        }
+        let archive = &mut self.store.0.state.lock().archive;
+        let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
+        archive.unreadable_heights.extend(absent_heights);
+        self.unlisted_heights = subtract_ranges(&archive.heights, &archive.pruned_headers);
+        Ok(*self.identity.insert(identity))
+    }
+
+    /// Returns the heights of the windows that have a directory in the archive.
+    fn list_archived_heights(&self) -> Result<RangeSet<u64>> {
+        let windows = list_archived_windows(&*self.objects)?.into_iter();
+        Ok(windows
+            .map(|window| get_window_heights(window.heights().start.0))
+            .collect())
+    }
+
+    fn select_task(&self, min_retained_height: Height) -> Result<Option<Task>> {
+        let index_files = self.store.list_pruned_index_files()?;
+        let state = &*self.store.0.state.lock();
+        let (chain, archive) = (&state.chain, &state.archive);
+        let list_pending = |heights: &RangeSet<u64>, skipped_heights: &RangeSet<u64>| {
+            let excluded_heights = skipped_heights | &self.failed_heights;
+            list_windows(&subtract_ranges(heights, &excluded_heights))
+        };
+        // Waiting for backfill gives every validator the same objects.
+        let omit_awaited = |heights, missing_heights| match self.is_backfill_stalled {
+            true => heights,
+            false => subtract_ranges(&heights, &extend_to_windows(missing_heights)),
+        };
+        let missing_heights = &chain.missing_headers | &chain.missing_payloads;
+        let local_heights = &state.list_unarchived_heights() & &chain.list_stored_payloads();
+        let local_heights = omit_awaited(local_heights, &missing_heights);
+        let absent_heights = state.list_recoverable_heights(min_retained_height);
+        let absent_heights = omit_awaited(absent_heights, &chain.missing_headers);
+        let damaged_heights = &archive.unreadable_heights | &archive.lost_heights;
+        let mut index_files = index_files.into_iter();
+        let mut tasks = [
+            self.select_heights_to_verify(state).map(Task::Verify),
+            (list_pending(&local_heights, &self.incomplete_heights).next()).map(Task::Upload),
+            (index_files.find(|file| !self.failed_heights.contains(&file.first_height)))
+                .map(Task::MoveIndexFile),
+            (self.select_window_to_prune(state, min_retained_height)).map(Task::PruneWindow),
+            (list_pending(&absent_heights, &self.unrecoverable_heights).next_back())
+                .map(Task::Recover),
+            (list_pending(&missing_heights, &self.unrecoverable_heights).next_back())
+                .filter(|_| self.is_backfill_stalled)
+                .map(Task::Restore),
+            (list_pending(&damaged_heights, &self.inspected_heights).next_back())
+                .map(Task::Inspect),
+            (self.repair_steps.iter())
+                .find(|(_, step)| **step <= state.recheck.step_count)
+                .map(|(&height, _)| Task::Repair(get_window_heights(height))),
+            (list_pending(&self.unlisted_heights, &RangeSet::new()).next_back())
+                .map(Task::CompareListing),
+        ];
+        if !self.failed_heights.is_empty() {
+            // All old objects may be unreadable, as after a change of their storage class.
+            tasks.swap(0, 1);
+        }
+        Ok(tasks.into_iter().flatten().next())
+    }
+
+    /// Returns the heights of a segment for whose verification pruning waits.
+    fn select_heights_to_verify(&self, state: &State) -> Option<RangeSet<u64>> {
+        let archive = &state.archive;
+        let skipped_heights = &self.incomplete_heights | &self.failed_heights;
+        let eligible_heights = subtract_ranges(&archive.heights, &skipped_heights);
+        let is_pending = |heights: &&RangeSet<u64>| {
+            subtract_ranges(heights, &eligible_heights).is_empty()
+                && !subtract_ranges(heights, &archive.verified_heights).is_empty()
+        };
+        archive.selected_segments.iter().find(is_pending).cloned()
     }
 
     /// Returns the heights of a window that has one catalog file and no local payload.
-    fn select_window_to_prune(&self, min_retained_height: Height) -> Option<Range<u64>> {
-        let state = self.store.0.state.lock();
+    fn select_window_to_prune(
+        &self,
+        state: &State,
+        min_retained_height: Height,
+    ) -> Option<Range<u64>> {
         let end_height = min_retained_height.min(state.durable_tip.height).0;
         let catalogs = state.archive.catalogs.iter();
         catalogs
@@ -105,98 +274,146 @@ impl ArchiveWriter {
                 *heights == get_window_heights(heights.start)
                     && state.chain.are_payloads_pruned(heights.clone())
                     && !self.incomplete_heights.overlaps(heights)
+                    && !self.failed_heights.overlaps(heights)
+                    && !state.archive.lost_heights.overlaps(heights)
             })
     }
 
-    /// Returns the heights of durable windows that have no catalog: those whose payloads are
-    /// local, and those whose payloads only the archive can have.
-    fn list_unarchived_heights(
-        &self,
-        min_retained_height: Height,
-    ) -> (RangeSet<u64>, RangeSet<u64>) {
-        let state = self.store.0.state.lock();
-        let chain = &state.chain;
-        let sealed_heights = 0..get_window_heights(state.durable_tip.height.next().0).start;
-        let excluded_heights = &state.archive.heights | &self.incomplete_heights;
-        let mut heights: RangeSet<_> = excluded_heights.gaps(&sealed_heights).collect();
-        remove_windows(&mut heights, &chain.missing_headers);
-        let mut missing_heights = chain.missing_payloads.clone();
-        missing_heights.remove(get_window_heights(min_retained_height.0).start..u64::MAX);
-        let untried_heights = self.unrecoverable_heights.gaps(&sealed_heights).collect();
-        let absent_heights =
-            &(&heights & &untried_heights) & &(&missing_heights | &chain.pruned_payloads);
-        // Waiting for backfill gives every validator the same objects.
-        remove_windows(&mut heights, &chain.missing_payloads);
-        for range in chain.pruned_payloads.iter() {
-            heights.remove(range.clone());
-        }
-        (heights, absent_heights)
+    fn start_upload(&self, identity: Identity, heights: &Range<u64>) -> Result<Upload> {
+        Upload::start(&self.store, self.objects.clone(), identity, heights.start)
     }
 
-    fn start_upload(&self, height: u64, should_verify: bool) -> Result<Upload> {
-        let window = IndexWindow::from_height(Height(height));
-        Ok(Upload {
-            store: self.store.clone(),
-            window: ArchiveWindow::open(self.objects.clone(), window)?,
-            should_verify,
-        })
-    }
-
-    /// Returns `false` if neither the store nor the archive has some data of `heights`.
-    fn archive_heights(&self, heights: Range<u64>, should_verify: bool) -> Result<bool> {
-        self.start_upload(heights.start, should_verify)?
-            .archive_heights(heights)
-    }
-
-    /// Builds catalogs for those of `heights`, which are in one window, that the archive has.
-    fn recover_heights(
+    fn run_task(
         &mut self,
-        heights: Range<u64>,
-        absent_heights: &RangeSet<u64>,
+        task: &Task,
+        identity: Identity,
+        min_retained_height: Height,
     ) -> Result<()> {
-        let mut upload = self.start_upload(heights.start, true)?;
-        let mut remaining_heights = RangeSet::from_iter([heights.clone()]);
-        let archived_heights = &remaining_heights & &upload.window.list_block_heights();
-        if archived_heights.is_empty() {
-            // One more listing excludes every window that the archive lacks.
-            let mut unlisted_heights = absent_heights.clone();
-            for window in list_archived_windows(&*self.objects)? {
-                unlisted_heights.remove(get_window_heights(window.heights().start.0));
+        match task {
+            Task::Verify(heights) => self.verify_heights(identity, heights)?,
+            Task::Upload(heights) => {
+                self.start_upload(identity, heights)?.archive_window(true)?;
+                let state = self.store.0.state.lock();
+                let local_heights = clip_ranges(&state.chain.list_stored_payloads(), heights);
+                if !subtract_ranges(&local_heights, &state.archive.heights).is_empty() {
+                    self.incomplete_heights.insert(heights.clone());
+                }
             }
-            remaining_heights.extend(unlisted_heights);
+            Task::MoveIndexFile(file) => {
+                let heights = get_window_heights(file.first_height);
+                let mut upload = self.start_upload(identity, &heights)?;
+                self.store.move_index_file(file, |name, contents| {
+                    upload.store_object(name, contents)?;
+                    upload.check_identity()
+                })?;
+            }
+            Task::PruneWindow(heights) => {
+                let mut upload = self.start_upload(identity, heights)?;
+                let is_pruned = upload.prune_window()?
+                    || (upload.archive_window(false)? && upload.prune_window()?);
+                if !is_pruned {
+                    self.incomplete_heights.insert(heights.clone());
+                }
+            }
+            Task::Recover(heights) => {
+                self.recover_window(identity, heights, min_retained_height)?;
+            }
+            Task::Restore(heights) => {
+                let mut upload = self.start_upload(identity, heights)?;
+                // With the headers, the next step may find that the payloads need not be local.
+                if !upload.restore_headers()? {
+                    upload.restore_payloads()?;
+                    self.unrecoverable_heights.insert(heights.clone());
+                }
+            }
+            Task::Inspect(heights) => {
+                if !self.start_upload(identity, heights)?.inspect_window()? {
+                    let step = self.store.0.state.lock().recheck.step_count + REPAIR_DELAY_STEPS;
+                    self.repair_steps.entry(heights.start).or_insert(step);
+                }
+                self.inspected_heights.insert(heights.clone());
+            }
+            Task::Repair(heights) => {
+                self.repair_steps.remove(&heights.start);
+                self.start_upload(identity, heights)?.repair_window()?;
+            }
+            Task::CompareListing(heights) => {
+                self.start_upload(identity, heights)?.compare_listing()?;
+                self.unlisted_heights.remove(heights.clone());
+            }
         }
-        for range in archived_heights {
-            // A catalog of the whole window needs no objects besides the existing ones.
-            let window = get_window_heights(range.start);
-            let has_catalog = self.store.0.state.lock().archive.heights.overlaps(&window);
-            let is_listed = upload.window.list_block_heights().get(&window.start) == Some(&window);
-            if !has_catalog && is_listed && upload.archive_heights(window.clone())? {
-                return self.prune_missing_payloads(heights);
-            }
-            if range != window && upload.archive_heights(range.clone())? {
-                remaining_heights.remove(range.clone());
-                self.prune_missing_payloads(range)?;
-            }
-        }
-        self.unrecoverable_heights.extend(remaining_heights);
         Ok(())
     }
 
-    fn prune_missing_payloads(&self, heights: Range<u64>) -> Result<()> {
-        let headers: ReadResult<Vec<_>> = heights
-            .map(|height| self.store.read_header(height))
-            .collect();
-        let headers = convert_to_lookup(headers)?.into_option();
-        self.store.backfill_headers(&headers.unwrap_or_default())
+    /// Lets the next pruning remove the blocks at `heights` if the archive now has them all.
+    fn verify_heights(&mut self, identity: Identity, heights: &RangeSet<u64>) -> Result<()> {
+        for window in list_windows(heights) {
+            let mut upload = self.start_upload(identity, &window)?;
+            if !upload.repair_heights(&clip_ranges(heights, &window))? {
+                tracing::warn!(
+                    first_height = window.start,
+                    "keeping a segment, because the archive lacks one of its blocks in this window, which is unreadable"
+                );
+                self.incomplete_heights.insert(window);
+                return Ok(());
+            }
+        }
+        let archive = &mut self.store.0.state.lock().archive;
+        archive.verified_heights.extend(heights.iter().cloned());
+        Ok(())
+    }
+
+    /// Builds catalogs for the blocks that the archive has in the window at `heights`.
+    fn recover_window(
+        &mut self,
+        identity: Identity,
+        heights: &Range<u64>,
+        min_retained_height: Height,
+    ) -> Result<()> {
+        let mut upload = self.start_upload(identity, heights)?;
+        let list_absent_heights = || {
+            let state = self.store.0.state.lock();
+            state.list_recoverable_heights(min_retained_height)
+        };
+        let absent_heights = list_absent_heights();
+        if upload.has_any_block(&clip_ranges(&absent_heights, heights))? {
+            let has_gap = self
+                .store
+                .0
+                .state
+                .lock()
+                .chain
+                .missing_payloads
+                .overlaps(heights);
+            upload.archive_window(self.is_backfill_stalled || !has_gap)?;
+            upload.prune_missing_payloads(&absent_heights)?;
+        } else if upload.window.list_block_heights().is_empty() {
+            // One more listing excludes every window that the archive lacks.
+            let listed_heights = self.list_archived_heights()?;
+            upload.check_identity()?;
+            let unlisted_heights = subtract_ranges(&absent_heights, &listed_heights);
+            self.unrecoverable_heights.extend(unlisted_heights);
+        }
+        if list_absent_heights().overlaps(heights)
+            && !(self.is_backfill_stalled && upload.restore_headers()?)
+        {
+            self.unrecoverable_heights.insert(heights.clone());
+        }
+        Ok(())
     }
 }
 
 impl BlockStore {
-    /// Returns a local index file whose blocks are all pruned.
-    fn find_pruned_index_file(&self) -> Result<Option<IndexFileId>> {
-        match self.list_pruned_index_windows()?.first() {
-            Some(window) => Ok(Some(window.get_file_id())),
-            None => self.find_pruned_reference_file(),
-        }
+    /// Returns local index files whose blocks are all pruned.
+    fn list_pruned_index_files(&self) -> Result<Vec<IndexFileId>> {
+        let windows = self.list_pruned_index_windows()?.into_iter();
+        let account_files = windows.map(IndexWindow::get_file_id);
+        Ok(account_files
+            .chain(self.find_pruned_reference_file()?)
+            .collect())
+    }
+
+    fn are_payloads_stored(&self, heights: &Range<u64>) -> bool {
+        contains_all(&self.0.state.lock().chain.list_stored_payloads(), heights)
     }
 }

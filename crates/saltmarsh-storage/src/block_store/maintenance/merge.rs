@@ -15,28 +15,6 @@ const MAX_STEP_BYTES: usize = 64 << 20;
 const MAX_STEP_BLOCKS: usize = 4096;
 
 impl BlockStore {
-    /// Records as pruned the segments that the validator removed while they were being copied.
-    pub(crate) fn prune_absent_segments(&self) -> Result<()> {
-        self.run_write(|writer| {
-            let (start, end) = (writer.segments.start, writer.segments.end);
-            let present_ids = segment::list_segment_ids(&self.0.directory)?;
-            let first_id = present_ids.iter().find(|&&id| id >= start.segment_id);
-            let boundary = match first_id.filter(|&&id| id < end.segment_id) {
-                Some(&id) => segment::read_boundary(&self.0.directory, id)?,
-                None => Some(end),
-            };
-            if let Some(boundary) = boundary.filter(|&boundary| boundary != start) {
-                writer.segments.start = boundary;
-                self.0
-                    .state
-                    .lock()
-                    .chain
-                    .record_pruning(boundary.end_height);
-            }
-            self.flush_layers(writer).map(drop)
-        })
-    }
-
     /// Makes each block of `previous` available in this store. `add_file` places a file of
     /// `previous` at the same relative path here; blocks whose segment ID is taken are copied.
     pub(crate) fn merge_history(

@@ -5,14 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
+use rangemap::RangeSet;
 use saltmarsh_storage::{
     ArchiveWindow, IndexWindow, Lookup, ObjectStore, StorageError, list_archived_windows,
 };
 use saltmarsh_types::{Epoch, Finalization, Genesis, Header, Height};
 
 use super::report::{FindingKind, classify_lookup};
-use super::source::{Source, StoredTransition};
+use super::source::{Source, StoredBlock, StoredTransition};
 
 /// The replay reads one window and looks for a state root in the next.
 const MAX_OPEN_WINDOWS: usize = 3;
@@ -24,6 +24,8 @@ pub struct ArchiveSource {
     open_windows: RefCell<VecDeque<(IndexWindow, ArchiveWindow)>>,
     finalization_heights: Vec<Height>,
     transition_heights: BTreeSet<Height>,
+    /// The heights that have metadata.
+    described_heights: RangeSet<u64>,
     /// The header of the highest finalization.
     tip: Header,
 }
@@ -37,6 +39,7 @@ impl ArchiveSource {
             open_windows: RefCell::default(),
             finalization_heights: Vec::new(),
             transition_heights: BTreeSet::new(),
+            described_heights: RangeSet::new(),
             tip: Header::default(),
         };
         for &window in source.windows.range(IndexWindow::from_height(min_height)..) {
@@ -47,6 +50,9 @@ impl ArchiveSource {
             source
                 .transition_heights
                 .extend(window.list_transition_heights());
+            source
+                .described_heights
+                .extend(window.list_described_heights());
         }
         for &height in source.finalization_heights.iter().rev() {
             if let Lookup::Available(finalization) = source.get_finalization(height)? {
@@ -60,7 +66,7 @@ impl ArchiveSource {
     fn read_window<T>(
         &self,
         height: Height,
-        read: fn(&mut ArchiveWindow, Height) -> Result<Lookup<T>, StorageError>,
+        read: impl FnOnce(&mut ArchiveWindow) -> Result<Lookup<T>, StorageError>,
     ) -> Result<Lookup<T>> {
         let key = IndexWindow::from_height(height);
         if !self.windows.contains(&key) {
@@ -72,7 +78,7 @@ impl ArchiveSource {
             Some((_, window)) => window,
             None => ArchiveWindow::open(self.objects.clone(), key)?,
         };
-        let lookup = read(&mut window, height)?;
+        let lookup = read(&mut window)?;
         open_windows.push_back((key, window));
         if open_windows.len() > MAX_OPEN_WINDOWS {
             open_windows.pop_front();
@@ -81,7 +87,7 @@ impl ArchiveSource {
     }
 
     fn get_finalization(&self, height: Height) -> Result<Lookup<Arc<Finalization>>> {
-        let lookup = self.read_window(height, ArchiveWindow::get_finalization)?;
+        let lookup = self.read_window(height, |window| window.get_finalization(height))?;
         Ok(match lookup.into_option() {
             Some(finalization) if finalization.header.height == height => {
                 Lookup::Available(Arc::new(finalization))
@@ -97,7 +103,7 @@ impl Source for ArchiveSource {
     }
 
     fn get_header(&self, height: Height) -> Result<Lookup<Header>> {
-        self.read_window(height, ArchiveWindow::get_header)
+        self.read_window(height, |window| window.get_header(height))
     }
 
     fn skip_missing_headers(&self, height: Height) -> Height {
@@ -110,13 +116,37 @@ impl Source for ArchiveSource {
             .max(height.next())
     }
 
-    fn get_encoded_block(&self, height: Height) -> Result<Lookup<Bytes>> {
-        self.read_window(height, ArchiveWindow::get_encoded_block)
+    fn get_block(&self, height: Height) -> Result<StoredBlock> {
+        let lookup = self.read_window(height, |window| {
+            window.get_block(height).map(Lookup::Available)
+        })?;
+        Ok(match lookup.into_option() {
+            None => Err((FindingKind::Missing, "the block in the archive".to_owned())),
+            Some(block) => block.map_err(|fault| {
+                let kind = match fault.is_missing {
+                    true => FindingKind::Missing,
+                    false => FindingKind::Corrupt,
+                };
+                (
+                    kind,
+                    format!("the block in the archive ({})", fault.description),
+                )
+            }),
+        })
+    }
+
+    /// Those are the genesis block and the blocks above the last certificate.
+    fn list_unreplayed_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.described_heights.clone();
+        if self.tip.height > Height(0) {
+            heights.remove(1..self.tip.height.next().0);
+        }
+        heights
     }
 
     fn get_transition(&self, epoch: Epoch, first_height: Height) -> Result<StoredTransition> {
         let lookup = match self.transition_heights.range(first_height..).next() {
-            Some(&height) => self.read_window(height, ArchiveWindow::get_transition)?,
+            Some(&height) => self.read_window(height, |window| window.get_transition(height))?,
             None => Lookup::Missing,
         };
         let transition = match classify_lookup(lookup) {

@@ -13,6 +13,12 @@ use super::report::{Finding, FindingKind, Report};
 use super::source::Source;
 use super::{History, start_progress_bar};
 
+/// Returns the epoch of the tip's child.
+fn get_last_epoch(source: &dyn Source) -> u64 {
+    let tip = source.get_tip();
+    tip.epoch.0.saturating_add(tip.is_epoch_boundary().into())
+}
+
 /// Extends `chain` by the valid stored transitions, and reports why it ends early.
 pub(super) fn verify_transitions(
     source: &dyn Source,
@@ -21,7 +27,7 @@ pub(super) fn verify_transitions(
 ) -> Result<()> {
     let tip = source.get_tip();
     report.epoch = chain.latest_validator_set().epoch();
-    while report.epoch.0 < tip.epoch.0.saturating_add(tip.is_epoch_boundary().into()) {
+    while report.epoch.0 < get_last_epoch(source) {
         let previous = chain.transitions().last();
         let first_height = previous.map_or(Height(1), |previous| {
             previous.finalization.header.height.next()
@@ -62,6 +68,7 @@ pub(super) fn collect_certified_digests(
     let mut digests: BTreeMap<_, _> = boundaries
         .map(|header| (header.height, header.compute_digest()))
         .collect();
+    let is_chain_complete = report.epoch.0 >= get_last_epoch(history.blocks);
     let mut add_finalization = |finalization: &Finalization, report: &mut Report| {
         let (height, digest) = (
             finalization.header.height,
@@ -69,7 +76,7 @@ pub(super) fn collect_certified_digests(
         );
         match verify_finalization(chain, finalization) {
             // `verify_transitions` has reported the cause.
-            Err(ProofError::UnknownEpoch(_)) => {}
+            Err(ProofError::UnknownEpoch(_)) if !is_chain_complete => {}
             Err(error) => report.add_finding(Finding::new(
                 FindingKind::Corrupt,
                 height,

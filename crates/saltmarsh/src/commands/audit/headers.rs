@@ -87,6 +87,32 @@ pub(super) fn check_headers(
     Ok(())
 }
 
+/// Checks the contents and the parent digests of [`super::Source::list_unreplayed_heights`].
+pub(super) fn check_unreplayed_blocks(history: &History, report: &mut Report) -> Result<()> {
+    let heights = history.blocks.list_unreplayed_heights();
+    for height in heights.into_iter().flatten().map(Height) {
+        let block = match history.blocks.get_block(height)? {
+            Ok(block) => block,
+            Err((kind, description)) => {
+                report.add_finding(Finding::new(kind, height, description));
+                continue;
+            }
+        };
+        let is_linked = match height {
+            Height(0) => block.digest == history.genesis.build_block().digest,
+            _ => {
+                let parent = history.blocks.get_header(height.previous())?.into_option();
+                parent.is_none_or(|parent| parent.compute_digest() == block.header.parent)
+            }
+        };
+        if !is_linked || block.verify_contents().is_err() {
+            let description = history.describe_item("the block", "segments/");
+            report.add_finding(Finding::new(FindingKind::Corrupt, height, description));
+        }
+    }
+    Ok(())
+}
+
 /// Reports each of `pins` that is not a certified block of `history`.
 pub(super) fn check_pins(
     history: &History,

@@ -229,6 +229,7 @@ fn run_audit(
         arguments.batch_verifier,
         &mut report,
     )?;
+    headers::check_unreplayed_blocks(&history, &mut report)?;
     report.finish();
     if let Some(state) = state.filter(|_| report.passed) {
         state.save_result(&report, &chain, checkpoint)?;
@@ -236,7 +237,13 @@ fn run_audit(
     arguments
         .output
         .print_result(&report, || report.print_text(genesis))?;
-    ensure!(report.passed, "the audit failed: {}", report.findings[0]);
+    let mut findings = report.findings.iter();
+    let cause = findings.find(|finding| finding.kind != FindingKind::Unverified);
+    ensure!(
+        report.passed,
+        "the audit failed: {}",
+        cause.unwrap_or(&report.findings[0])
+    );
     Ok(())
 }
 

@@ -15,7 +15,8 @@ use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotManifest};
 use saltmarsh_storage::PinnedSnapshot;
 use saltmarsh_types::{Decode, Digest, ExecutedBlock, Genesis, Height};
 
-use super::report::{Finding, FindingKind, Report, classify_lookup};
+use super::report::{Finding, FindingKind, Report};
+use super::source::StoredBlock;
 use super::worker::{ReplayResult, Results, Task};
 use super::{History, start_progress_bar};
 
@@ -118,8 +119,7 @@ impl Replay<'_, '_> {
                 }
                 ledger = match self.read_block(height)? {
                     Ok(block) => self.process_block(block, ledger)?,
-                    Err(kind) => {
-                        let description = self.results.lock().block_description.clone();
+                    Err((kind, description)) => {
                         self.add_finding(Finding::new(kind, height, description));
                         None
                     }
@@ -138,14 +138,16 @@ impl Replay<'_, '_> {
     }
 
     /// Returns the stored block at `height` if it has the certified header.
-    fn read_block(&self, height: Height) -> Result<Result<ExecutedBlock, FindingKind>> {
+    fn read_block(&self, height: Height) -> Result<StoredBlock> {
         let certified_header = self.history.blocks.get_header(height)?.into_option();
-        let encoding = classify_lookup(self.history.blocks.get_encoded_block(height)?);
-        Ok(encoding.and_then(|encoding| {
-            let block = ExecutedBlock::from_bytes(encoding).ok();
-            block
-                .filter(|block| Some(&block.header) == certified_header.as_ref())
-                .ok_or(FindingKind::Corrupt)
+        Ok(self.history.blocks.get_block(height)?.and_then(|block| {
+            match Some(&block.header) == certified_header.as_ref() {
+                true => Ok(block),
+                false => Err((
+                    FindingKind::Corrupt,
+                    self.results.lock().block_description.clone(),
+                )),
+            }
         }))
     }
 

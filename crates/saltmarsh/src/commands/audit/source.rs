@@ -3,13 +3,19 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use rangemap::RangeSet;
 use saltmarsh_storage::{BlockStore, Lookup};
-use saltmarsh_types::{Epoch, Finalization, Genesis, Header, Height, Transition};
+use saltmarsh_types::{
+    Decode, Epoch, ExecutedBlock, Finalization, Genesis, Header, Height, Transition,
+};
 
 use super::report::{FindingKind, classify_lookup};
 
 /// A transition, or the kind and the description of the finding that replaces it.
 pub type StoredTransition = Result<Transition, (FindingKind, String)>;
+
+/// A block, or the kind and the description of the finding that replaces it.
+pub type StoredBlock = Result<ExecutedBlock, (FindingKind, String)>;
 
 /// Untrusted history. An error means that it could not be read, not that it is damaged.
 pub trait Source {
@@ -22,7 +28,12 @@ pub trait Source {
         height.next()
     }
 
-    fn get_encoded_block(&self, height: Height) -> Result<Lookup<bytes::Bytes>>;
+    fn get_block(&self, height: Height) -> Result<StoredBlock>;
+
+    /// Returns the heights of the stored blocks that no replay covers although validators rely on them.
+    fn list_unreplayed_heights(&self) -> RangeSet<u64> {
+        RangeSet::new()
+    }
 
     /// Returns the transition that ends `epoch`, which starts at `first_height`.
     fn get_transition(&self, epoch: Epoch, first_height: Height) -> Result<StoredTransition>;
@@ -54,8 +65,10 @@ impl Source for BlockStore {
         self.skip_pruned_headers(height).max(height.next())
     }
 
-    fn get_encoded_block(&self, height: Height) -> Result<Lookup<bytes::Bytes>> {
-        Ok(self.get_encoded_block(height)?)
+    fn get_block(&self, height: Height) -> Result<StoredBlock> {
+        let block = classify_lookup(self.get_encoded_block(height)?)
+            .and_then(|encoding| ExecutedBlock::from_bytes(encoding).or(Err(FindingKind::Corrupt)));
+        Ok(block.map_err(|kind| (kind, "the block in segments/".to_owned())))
     }
 
     fn get_transition(&self, epoch: Epoch, _first_height: Height) -> Result<StoredTransition> {

@@ -1,71 +1,163 @@
 //! Derives the objects of consecutive heights, and makes the archive contain them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{
-    Batch, Decode, Encode, ExecutedBlock, Finalization, Header, Height, Transition,
-    VerifiedFinalization,
-};
+use saltmarsh_types::{Batch, Encode, ExecutedBlock, Header, Height};
 
-use crate::block_store::archive::ArchiveWindow;
 use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
+use crate::block_store::archive::identity::Identity;
 use crate::block_store::archive::metadata::{BlockEntry, Metadata};
 use crate::block_store::archive::window::{
-    BLOCKS_SUFFIX, FINALIZATION_SUFFIX, METADATA_SUFFIX, TRANSITION_SUFFIX, get_object_name,
+    BLOCKS_SUFFIX, METADATA_SUFFIX, TOMBSTONE, get_object_name,
 };
+use crate::block_store::archive::{ArchiveWindow, get_window_heights};
 use crate::block_store::commit::get_unit_range;
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::block_store::segment::compute_fingerprint;
-use crate::{BlockStore, IndexWindow, Lookup, Result, StorageError};
+use crate::{BlockStore, IndexWindow, Lookup, ObjectStore, Result, StorageError};
 
 /// An object ends with the block that makes it this large.
-const MIN_BLOCKS_OBJECT_BYTES: usize = 8 << 20;
+pub(super) const MIN_BLOCKS_OBJECT_BYTES: usize = 8 << 20;
 
+/// The work on one window, as of one listing of the identified archive.
 pub(super) struct Upload {
     pub store: BlockStore,
+    pub objects: Arc<dyn ObjectStore>,
+    identity: Identity,
+    /// The heights of `window`.
+    pub heights: Range<u64>,
     pub window: ArchiveWindow,
-    /// Whether every object is read back. Otherwise a listed object of the right size suffices.
-    pub should_verify: bool,
+    /// The heights whose catalogs this upload has written after reading their objects back.
+    pub verified_heights: RangeSet<u64>,
+    /// The authenticated headers from the archive, if the window is pruned.
+    pruned_headers: Option<BTreeMap<u64, Header>>,
+    /// Whether each written object is read back.
+    should_verify: bool,
+    /// Whether a listed object of blocks is accepted if it has the expected size.
+    trusts_sizes: bool,
+}
+
+/// Returns `None` if the object store has failed.
+pub(super) fn ignore_archive_error<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::Archive { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl Upload {
-    /// Stores the objects of `heights`, which are in `window`, and then their catalog. Returns
-    /// `false` if neither the store nor the archive has some of their data.
-    pub fn archive_heights(&mut self, heights: Range<u64>) -> Result<bool> {
+    /// Lists the window that contains `height`.
+    pub fn start(
+        store: &BlockStore,
+        objects: Arc<dyn ObjectStore>,
+        identity: Identity,
+        height: u64,
+    ) -> Result<Self> {
+        let window = IndexWindow::from_height(Height(height));
+        let upload = Self {
+            store: store.clone(),
+            window: ArchiveWindow::open(objects.clone(), window)?,
+            objects,
+            identity,
+            heights: get_window_heights(height),
+            verified_heights: RangeSet::new(),
+            pruned_headers: None,
+            should_verify: true,
+            trusts_sizes: false,
+        };
+        upload.check_identity()?;
+        Ok(upload)
+    }
+
+    /// Discards everything that was read, and lists the window again.
+    pub fn reopen_window(&mut self) -> Result<()> {
+        let objects = self.objects.clone();
+        *self = Self::start(&self.store, objects, self.identity, self.heights.start)?;
+        Ok(())
+    }
+
+    /// Call it between a request and any local change that depends on its result.
+    pub fn check_identity(&self) -> Result<()> {
+        self.identity.check_archive(&*self.objects)
+    }
+
+    /// Stores the objects of the window and then its catalog. Returns `false` if neither the store
+    /// nor the archive has some of its data. With `may_split`, each range of the other blocks then
+    /// gets its own objects and catalog.
+    pub fn archive_window(&mut self, may_split: bool) -> Result<bool> {
+        self.withdraw_reversed_certificates()?;
+        let heights = self.heights.clone();
+        let has_catalog = self.store.0.state.lock().archive.heights.overlaps(&heights);
+        // Otherwise nothing relies on the objects before pruning has verified them.
+        self.should_verify = has_catalog || !self.store.are_payloads_stored(&heights);
+        if !self.should_verify {
+            let last_height = Height(heights.end - 1);
+            self.trusts_sizes = ignore_archive_error(self.window.get_header(last_height))?
+                == Some(self.store.get_header(last_height)?);
+        }
+        if self.archive_heights(heights.clone())? {
+            return Ok(true);
+        }
+        if may_split && !self.store.is_header_pruned(Height(heights.start)) {
+            let mut available_heights = RangeSet::new();
+            for height in heights.clone() {
+                if self.has_block(height)? {
+                    available_heights.insert(get_unit_range(height));
+                }
+            }
+            for range in available_heights
+                .into_iter()
+                .filter(|range| *range != heights)
+            {
+                self.archive_heights(range)?;
+            }
+        }
+        Ok(false)
+    }
+
+    fn archive_heights(&mut self, heights: Range<u64>) -> Result<bool> {
         let lookup = convert_to_lookup(self.store_objects(heights.clone()))?;
         let Lookup::Available(catalog) = lookup else {
             tracing::warn!(
                 first_height = heights.start,
                 last_height = heights.end - 1,
-                "cannot archive these blocks, because some data is missing or damaged"
+                "cannot archive all these blocks, because some data is missing or damaged"
             );
             return Ok(false);
         };
-        self.store.write_catalog(&catalog, self.should_verify)?;
+        self.check_identity()?;
+        if !self.store.is_header_pruned(Height(heights.start)) {
+            self.store.write_catalog(&catalog)?;
+        }
+        if self.should_verify {
+            self.verified_heights.insert(heights);
+        }
         Ok(true)
     }
 
-    /// Prunes the window at `heights` after reading back its metadata and certificates. Returns
-    /// `false` if some of that data is missing or damaged.
-    pub fn prune_window(&mut self, heights: &Range<u64>) -> Result<bool> {
+    /// Prunes the window after reading back its metadata and certificates. Returns `false` if some
+    /// of that data is missing or damaged.
+    pub fn prune_window(&mut self) -> Result<bool> {
         let mut verify_and_prune = || {
-            let catalog = self.store.read_catalog(heights.start)?;
-            let name = get_object_name(heights, METADATA_SUFFIX);
-            let contents = self.window.read_object(&name)?.unwrap_or_default();
-            let metadata = catalog.authenticate_metadata(contents);
-            let metadata = metadata.ok_or(ReadError::Corrupt)?;
-            self.store_certificates(&metadata.headers)?;
-            Ok(self.store.prune_window(catalog, &metadata)?)
+            let catalog = self.store.read_catalog(self.heights.start)?;
+            let metadata = self.read_metadata(&catalog)?;
+            let checkpoint_heights = self.store_certificates(&metadata.headers)?;
+            self.check_identity()?;
+            Ok(self
+                .store
+                .prune_window(catalog, &metadata, &checkpoint_heights)?)
         };
         Ok(convert_to_lookup(verify_and_prune())?.is_available())
     }
 
     /// Certificates are last, so a reader that finds one finds the blocks below it.
     fn store_objects(&mut self, heights: Range<u64>) -> ReadResult<Catalog> {
-        let last_header = self.store.read_header(heights.end - 1)?;
+        let last_header = self.read_header(heights.end - 1)?;
         let mut catalog = Catalog {
             heights: heights.clone(),
             summary: CatalogSummary {
@@ -83,7 +175,7 @@ impl Upload {
             let first_height = height;
             let (mut records, mut blocks) = (Vec::new(), Vec::new());
             while height < heights.end && records.len() < MIN_BLOCKS_OBJECT_BYTES {
-                let block = self.read_block(Height(height))?;
+                let block = self.read_block(height)?;
                 let encoding = block.to_bytes();
                 (encoding.len() as u32).encode(&mut records);
                 records.extend_from_slice(&encoding);
@@ -102,13 +194,14 @@ impl Upload {
                     }
                 }
                 // Unlike `block.header`, this header does not retain the block's encoding.
-                metadata.headers.push(self.store.read_header(height)?);
+                metadata.headers.push(self.read_header(height)?);
                 height += 1;
             }
-            self.store_object(
-                &get_object_name(&(first_height..height), BLOCKS_SUFFIX),
-                records,
-            )?;
+            let name = get_object_name(&(first_height..height), BLOCKS_SUFFIX);
+            let size_bytes = Some(records.len() as u64);
+            if !self.trusts_sizes || self.window.get_object_size(&name) != size_bytes {
+                self.store_object(&name, records)?;
+            }
             metadata.objects.push(blocks);
         }
         let contents = metadata.to_bytes();
@@ -120,7 +213,11 @@ impl Upload {
     }
 
     /// Returns [`CatalogSummary::min_id_time_ms`]. Searches are correct with any value.
-    fn compute_min_id_time_ms(&self, first_height: u64, last_header: &Header) -> ReadResult<u64> {
+    fn compute_min_id_time_ms(
+        &mut self,
+        first_height: u64,
+        last_header: &Header,
+    ) -> ReadResult<u64> {
         let Some(height) = first_height.checked_sub(IndexWindow::BLOCK_COUNT + 1) else {
             return Ok(0);
         };
@@ -129,75 +226,59 @@ impl Upload {
             return Ok(timestamp_ms + 1);
         }
         // Backfill has not reached that header, so both windows are assumed to be equally long.
-        let first_ms = self.store.read_header(first_height)?.timestamp_ms;
+        let first_ms = self.read_header(first_height)?.timestamp_ms;
         Ok(first_ms.saturating_sub((last_header.timestamp_ms + 1).saturating_sub(first_ms)))
     }
 
-    /// Returns the local block at `height`, or else the archived one if it is authentic.
-    fn read_block(&mut self, height: Height) -> ReadResult<Arc<ExecutedBlock>> {
-        if let Lookup::Available(block) = self.store.get_uncached_block(height)? {
-            return Ok(block);
+    pub fn read_header(&mut self, height: u64) -> ReadResult<Header> {
+        match self.store.read_local_header(height) {
+            Err(ReadError::Pruned) => {}
+            result => return result,
         }
-        let header = self.store.read_header(height.0)?;
-        let encoding = self.window.get_encoded_block(height)?.into_option();
-        let block = encoding.and_then(|encoding| ExecutedBlock::from_bytes(encoding).ok());
-        block
-            .filter(|block| block.header == header && block.verify_contents().is_ok())
-            .map(Arc::new)
-            .ok_or(ReadError::Missing)
+        if self.pruned_headers.is_none() {
+            let digest = self
+                .store
+                .read_pruned_window(height)?
+                .summary
+                .last_block_digest;
+            self.pruned_headers = Some(self.find_ancestors(self.heights.clone(), digest)?);
+        }
+        let headers = self.pruned_headers.as_ref();
+        let header = headers.and_then(|headers| headers.get(&height));
+        header.cloned().ok_or(ReadError::Missing)
     }
 
-    /// Stores the permanent finalizations of the consecutive `headers` in ascending order.
-    fn store_certificates(&mut self, headers: &[Header]) -> ReadResult<()> {
-        let interval_blocks = self.store.0.checkpoint_schedule.interval_blocks;
-        let mut checkpoint_finalization = None;
-        for (index, header) in headers.iter().enumerate() {
-            if index == 0 || header.height.0.is_multiple_of(interval_blocks) {
-                let lookup = self.store.get_checkpoint_finalization(header.height)?;
-                checkpoint_finalization = lookup.into_option();
-            }
-            let finalization = match header.is_epoch_boundary() {
-                true => Some(self.store.read_epoch_finalization(header.epoch.0)?),
-                false => checkpoint_finalization.take_if(|stored| stored.header == *header),
-            };
-            if let Some(finalization) = finalization {
-                self.store_finalization(&finalization)?;
-            }
+    /// Returns the local block at `height`, or else an authentic archived one.
+    pub fn read_block(&mut self, height: u64) -> ReadResult<Arc<ExecutedBlock>> {
+        match self.store.get_uncached_block(Height(height))? {
+            Lookup::Available(block) => Ok(block),
+            _ => self.read_archived_block(height),
         }
-        Ok(())
     }
 
-    /// Another validator may have stored a certificate with other signers, which is as good.
-    fn store_finalization(&mut self, finalization: &Finalization) -> ReadResult<()> {
-        let header = &finalization.header;
-        let validators = self.store.get_validator_set(header.epoch)?.into_option();
-        let validators = validators.ok_or(ReadError::Missing)?;
-        let get_name = |suffix| get_object_name(&get_unit_range(header.height.0), suffix);
-        if header.is_epoch_boundary() {
-            let transition = Transition {
-                finalization: finalization.clone(),
-                next_validators: self.store.read_validator_set(header.epoch.next().0)?,
-            };
-            self.store_valid_object(
-                &get_name(TRANSITION_SUFFIX),
-                transition.to_bytes().into(),
-                |stored| {
-                    Transition::from_bytes(stored).is_ok_and(|stored| {
-                        stored.finalization.header == *header && stored.verify(&validators).is_ok()
-                    })
-                },
-            )?;
+    fn read_archived_block(&mut self, height: u64) -> ReadResult<Arc<ExecutedBlock>> {
+        let digest = self.read_header(height)?.compute_digest();
+        let block = self.window.find_block(height, digest)?;
+        block.map(Arc::new).ok_or(ReadError::Missing)
+    }
+
+    /// The empty blocks in a gap do not count, because each run of them would need its own objects.
+    fn has_block(&mut self, height: u64) -> Result<bool> {
+        let block = match self.store.are_payloads_stored(&get_unit_range(height)) {
+            true => self.read_block(height),
+            false => self.read_archived_block(height),
+        };
+        Ok(convert_to_lookup(block)?.is_available())
+    }
+
+    /// Whether the store or any object has one of the blocks at `heights`.
+    pub fn has_any_block(&mut self, heights: &RangeSet<u64>) -> Result<bool> {
+        for height in heights.iter().cloned().flatten() {
+            if self.has_block(height)? {
+                return Ok(true);
+            }
         }
-        Ok(self.store_valid_object(
-            &get_name(FINALIZATION_SUFFIX),
-            finalization.to_bytes().into(),
-            |stored| {
-                Finalization::from_bytes(stored).is_ok_and(|stored| {
-                    stored.header == *header
-                        && VerifiedFinalization::new(&stored, &validators).is_ok()
-                })
-            },
-        )?)
+        Ok(false)
     }
 
     pub fn store_object(&mut self, name: &str, contents: Vec<u8>) -> Result<()> {
@@ -205,33 +286,35 @@ impl Upload {
         self.store_valid_object(name, contents.clone(), |stored| stored == contents)
     }
 
-    /// Writes `contents` unless the archive has an object `name` that `is_valid`.
-    fn store_valid_object(
+    /// Writes `contents` unless the archive has an object `name` that `is_valid`. A copy of the
+    /// replaced object is kept, because it may be the only record of a reversed chain.
+    pub fn store_valid_object(
         &mut self,
         name: &str,
         contents: Bytes,
         is_valid: impl Fn(Bytes) -> bool,
     ) -> Result<()> {
-        let (should_verify, size_bytes) = (self.should_verify, contents.len() as u64);
-        let is_stored = |window: &mut ArchiveWindow| match should_verify {
-            true => window
-                .read_object(name)
-                .map(|stored| stored.is_some_and(&is_valid)),
-            false => Ok(window.get_object_size(name) == Some(size_bytes)),
-        };
-        if is_stored(&mut self.window)? {
-            return Ok(());
-        }
-        if should_verify && self.window.get_object_size(name).is_some() {
-            tracing::warn!(name, "replacing a damaged object in the archive");
+        if let Some(stored) = ignore_archive_error(self.window.read_object(name))?.flatten() {
+            if is_valid(stored.clone()) {
+                return Ok(());
+            }
+            if !stored.is_empty() && stored != TOMBSTONE {
+                let copy_name = format!("replaced/{name}.{}", hash_bytes(&stored));
+                tracing::warn!(
+                    name,
+                    copy_name,
+                    "replacing an object in the archive that is damaged or of a reversed chain"
+                );
+                self.objects.write_object(&copy_name, stored)?;
+            }
         }
         self.window.write_object(name, contents)?;
-        match is_stored(&mut self.window)? {
-            true => Ok(()),
-            false => Err(StorageError::archive(
+        if self.should_verify && !self.window.read_object(name)?.is_some_and(is_valid) {
+            return Err(StorageError::archive(
                 name,
                 "it differs from what was written",
-            )),
+            ));
         }
+        Ok(())
     }
 }

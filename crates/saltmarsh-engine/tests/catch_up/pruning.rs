@@ -1,0 +1,38 @@
+//! What the prune policy removes does not depend on the local clock or on peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltmarsh_engine::open_engine;
+use saltmarsh_types::Height;
+
+use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
+
+#[test]
+fn clock_that_is_ahead_prunes_nothing_within_the_retention() {
+    const MAX_AGE: Duration = Duration::from_secs(3600);
+    let mut cluster = Cluster::with_config(4, |_, config| {
+        config.archiver.max_payload_age = Some(MAX_AGE);
+    });
+    cluster.finalize_blocks(4 * CHECKPOINT_INTERVAL_BLOCKS);
+    cluster.crash_node(SUBJECT);
+    let mut now = cluster.get_now();
+    now.unix_ms += 2 * MAX_AGE.as_millis() as u64;
+    let disk = Arc::new(cluster.disks[SUBJECT].clone());
+    let mut engine = open_engine(cluster.configs[SUBJECT].clone(), disk, 0, now).unwrap();
+    engine.archiver.step(now).unwrap();
+    assert_eq!(engine.services.block_store.get_prune_height(), Height(0));
+}
+
+#[test]
+fn pinned_obsolete_snapshot_does_not_stop_pruning() {
+    let mut cluster = Cluster::with_config(4, |_, config| {
+        config.archiver.max_payload_bytes = Some(0);
+    });
+    let snapshots = cluster.get_services(SUBJECT).snapshots.clone();
+    cluster.wait_until(|_| !snapshots.list_heights().is_empty());
+    let snapshot = snapshots.pin_snapshot(snapshots.list_heights()[0]).unwrap();
+    cluster.finalize_blocks(5 * CHECKPOINT_INTERVAL_BLOCKS);
+    assert!(cluster.get_store(SUBJECT).get_prune_height() > snapshot.height());
+    snapshot.read_chunk(0).unwrap();
+}

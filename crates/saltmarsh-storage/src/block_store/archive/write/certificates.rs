@@ -1,0 +1,129 @@
+//! Makes the archive contain the permanent finalizations of this chain, and none of a reversed one.
+
+use saltmarsh_types::{
+    Decode, Encode, Finalization, Header, Height, Transition, VerifiedFinalization,
+};
+
+use super::upload::{Upload, ignore_archive_error};
+use crate::block_store::archive::window::{
+    FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_object_name,
+};
+use crate::block_store::commit::get_unit_range;
+use crate::block_store::lookup::{ReadError, ReadResult};
+use crate::{Lookup, Result};
+
+impl Upload {
+    /// Stores the permanent finalizations of the consecutive `headers` in ascending order, and
+    /// returns the heights of those that do not end an epoch.
+    pub fn store_certificates(&mut self, headers: &[Header]) -> ReadResult<Vec<Height>> {
+        let interval_blocks = self.store.0.checkpoint_schedule.interval_blocks;
+        let (mut checkpoint_finalization, mut checkpoint_heights) = (None, Vec::new());
+        for (index, header) in headers.iter().enumerate() {
+            if index == 0 || header.height.0.is_multiple_of(interval_blocks) {
+                let lookup = self.store.get_checkpoint_finalization(header.height)?;
+                checkpoint_finalization = lookup.into_option();
+            }
+            let finalization = match header.is_epoch_boundary() {
+                true => Some(self.store.read_epoch_finalization(header.epoch.0)?),
+                false => checkpoint_finalization.take_if(|stored| stored.header == *header),
+            };
+            if let Some(finalization) = finalization {
+                self.store_finalization(&finalization)?;
+                checkpoint_heights.extend((!header.is_epoch_boundary()).then_some(header.height));
+            }
+        }
+        Ok(checkpoint_heights)
+    }
+
+    /// Another validator may have stored a certificate with other signers, which is as good.
+    fn store_finalization(&mut self, finalization: &Finalization) -> ReadResult<()> {
+        let header = &finalization.header;
+        let validators = self.store.get_validator_set(header.epoch)?.into_option();
+        let validators = validators.ok_or(ReadError::Missing)?;
+        let get_name = |suffix| get_object_name(&get_unit_range(header.height.0), suffix);
+        if header.is_epoch_boundary() {
+            let transition = Transition {
+                finalization: finalization.clone(),
+                next_validators: self.store.read_validator_set(header.epoch.next().0)?,
+            };
+            self.store_valid_object(
+                &get_name(TRANSITION_SUFFIX),
+                transition.to_bytes().into(),
+                |stored| {
+                    Transition::from_bytes(stored).is_ok_and(|stored| {
+                        stored.finalization.header == *header && stored.verify(&validators).is_ok()
+                    })
+                },
+            )?;
+        }
+        Ok(self.store_valid_object(
+            &get_name(FINALIZATION_SUFFIX),
+            finalization.to_bytes().into(),
+            |stored| {
+                Finalization::from_bytes(stored).is_ok_and(|stored| {
+                    stored.header == *header
+                        && VerifiedFinalization::new(&stored, &validators).is_ok()
+                })
+            },
+        )?)
+    }
+
+    /// Replaces the certificates of blocks that a restart with data loss has reversed with
+    /// tombstones, and returns whether there were any.
+    pub fn withdraw_reversed_certificates(&mut self) -> Result<bool> {
+        let mut certificates = Vec::new();
+        for height in self.window.list_finalization_heights() {
+            let lookup = ignore_archive_error(self.window.get_finalization(height))?;
+            let finalization = lookup.and_then(Lookup::into_option);
+            certificates.push((height, FINALIZATION_SUFFIX, finalization));
+        }
+        for height in self.window.list_transition_heights() {
+            let lookup = ignore_archive_error(self.window.get_transition(height))?;
+            let transition = lookup.and_then(Lookup::into_option);
+            let finalization = transition.map(|transition| transition.finalization);
+            certificates.push((height, TRANSITION_SUFFIX, finalization));
+        }
+        let mut has_withdrawn = false;
+        for (height, suffix, finalization) in certificates {
+            if let Some(finalization) = finalization
+                && self.is_reversed(&finalization)?
+            {
+                let name = get_object_name(&get_unit_range(height.0), suffix);
+                // Another validator may have replaced the object meanwhile.
+                self.store_valid_object(&name, TOMBSTONE.into(), |stored| {
+                    !stored.starts_with(&finalization.to_bytes())
+                })?;
+                has_withdrawn = true;
+            }
+        }
+        Ok(has_withdrawn)
+    }
+
+    /// Whether `finalization` is of a block that cannot be in this chain, and not merely damaged.
+    fn is_reversed(&mut self, finalization: &Finalization) -> Result<bool> {
+        let (header, tip) = (&finalization.header, self.store.get_tip());
+        let is_conflicting = match header.height > tip.height {
+            true => (header.epoch, header.view) <= (tip.epoch, tip.view),
+            false => {
+                let stored = self.store.get_header(header.height)?.into_option();
+                stored.is_some_and(|stored| stored != *header)
+            }
+        };
+        if !is_conflicting {
+            return Ok(false);
+        }
+        let validators = self.store.get_validator_set(header.epoch)?.into_option();
+        if validators.is_some_and(|set| VerifiedFinalization::new(finalization, &set).is_ok()) {
+            // A restart continues in a higher view, so otherwise this store has the reversed chain.
+            return Ok((header.epoch, header.view) <= (tip.epoch, tip.view));
+        }
+        let archived = self
+            .window
+            .find_header(header.height.0, header.compute_digest());
+        Ok(ignore_archive_error(archived)?.flatten().is_some())
+    }
+
+    pub fn has_certificate_above_tip(&self) -> bool {
+        self.window.list_finalization_heights().pop() > Some(self.store.get_tip().height)
+    }
+}

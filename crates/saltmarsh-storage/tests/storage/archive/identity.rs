@@ -1,0 +1,120 @@
+//! Locations that are not, or no longer exactly, the archive that the catalogs describe.
+
+use saltmarsh_types::testing::certify_header;
+
+use super::*;
+
+#[test]
+fn neither_writes_to_an_empty_mount_point_nor_prunes() {
+    // Release 0.3.0 and backups have no identity file.
+    for (should_restart, has_identity) in [(false, true), (true, true), (true, false)] {
+        let mut fixture = Fixture::create_partly_pruned();
+        let mut writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+        while writer.step(Height(0)).unwrap() {}
+        let mounted = std::mem::take(&mut *fixture.objects.objects.lock());
+        if !has_identity {
+            fixture.file_system.remove_file("archive-identity").unwrap();
+        }
+        if should_restart {
+            fixture = Fixture::open(fixture.file_system, fixture.objects);
+            writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+        }
+        for _ in 0..4 {
+            assert_eq!(fixture.prune_payloads().unwrap(), Height(1500));
+            assert!(writer.step(Height(TIP as u64)).is_err());
+        }
+        assert!(fixture.objects.objects.lock().is_empty());
+
+        *fixture.objects.objects.lock() = mounted;
+        if !has_identity {
+            fixture.objects.remove_objects("identity/");
+        }
+        assert_eq!(fixture.archive_and_prune().unwrap(), PRUNE_HEIGHT);
+        fixture.assert_blocks((0..=TIP).step_by(7));
+    }
+}
+
+#[test]
+fn uploads_the_objects_that_a_new_location_lacks() {
+    let original = Fixture::create(Arc::default());
+    original.run_writer().unwrap();
+    original.objects.remove_objects("identity/");
+    let expected = original.objects.objects.lock().clone();
+    for prefix in ["", "000000002048/", "000000001024/000000001024-"] {
+        let objects = Arc::new(TestObjects {
+            objects: expected.clone().into(),
+            location: "new",
+            ..TestObjects::default()
+        });
+        objects.remove_objects(prefix);
+        let fixture = Fixture::open(original.file_system.deep_copy(), objects);
+        fixture.run_writer().unwrap();
+        fixture.objects.remove_objects("identity/");
+        assert!(*fixture.objects.objects.lock() == expected, "{prefix}");
+    }
+}
+
+/// Appends empty blocks in `view` up to `tip_height`, which gets a finalization.
+pub(super) fn append_empty_blocks(store: &BlockStore, view: u64, tip_height: u64) {
+    let mut parent = store.get_tip();
+    let lookup = store.get_history_frontier(parent.height.0).unwrap();
+    let (mut frontier, mut blocks) = (lookup.into_option().unwrap(), Vec::new());
+    while parent.height.0 < tip_height {
+        let mut block = Arc::unwrap_or_clone(build_child_block(&parent, &mut frontier, Vec::new()));
+        block.header.view = View(view);
+        block.header.checkpoint_height = block.header.height;
+        block.digest = block.header.compute_digest();
+        parent = block.header.clone();
+        blocks.push(Arc::new(block));
+    }
+    let finalization = certify_header(CHAIN.genesis.validator_set(), &parent);
+    store
+        .append_blocks(&blocks, Some(Arc::new(finalization)))
+        .unwrap();
+    store.flush().unwrap();
+}
+
+#[test]
+fn replaces_a_reversed_chain_and_keeps_copies_of_its_objects() {
+    let objects = Arc::<TestObjects>::default();
+    let [reversed, restarted] =
+        [(); 2].map(|()| Fixture::open(MemoryFileSystem::new(), objects.clone()));
+    let list_certified_heights = || -> Vec<Height> {
+        let windows = list_archived_windows(&*objects).unwrap().into_iter();
+        let windows = windows.map(|window| ArchiveWindow::open(objects.clone(), window).unwrap());
+        windows
+            .flat_map(|window| window.list_finalization_heights())
+            .collect()
+    };
+    for height in [100, 500, 700, 1500, 2100] {
+        append_empty_blocks(&reversed.store, height, height);
+    }
+    reversed.run_writer().unwrap();
+    let reversed_objects = objects.objects.lock().clone();
+
+    append_empty_blocks(&restarted.store, 100, 100);
+    append_empty_blocks(&restarted.store, 3000, 200);
+    restarted.run_writer().unwrap();
+    assert_eq!(list_certified_heights(), [Height(100)]);
+
+    append_empty_blocks(&restarted.store, 3001, 500);
+    append_empty_blocks(&restarted.store, 3002, 1100);
+    restarted.run_writer().unwrap();
+    assert_eq!(list_certified_heights(), [100, 200, 500].map(Height));
+    let mut window =
+        ArchiveWindow::open(objects.clone(), IndexWindow::from_height(Height(0))).unwrap();
+    assert_eq!(
+        window.get_header(Height(1023)).unwrap(),
+        restarted.store.get_header(Height(1023)).unwrap()
+    );
+    for (name, contents) in reversed_objects {
+        assert!(
+            objects
+                .objects
+                .lock()
+                .values()
+                .any(|other| *other == contents),
+            "{name}"
+        );
+    }
+}
