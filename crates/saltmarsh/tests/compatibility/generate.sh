@@ -2,6 +2,7 @@
 # Writes the compatibility fixture of the current release. README.md describes its contents.
 #
 # Usage: generate.sh SALTMARSH_PROGRAM OUTPUT.tar.xz
+# An OUTPUT that ends in -payment-files gets only payment files, in more states.
 # Needs faketime, Python 3, xz, and the example outbox_payment of saltmarsh-client beside the program.
 set -euo pipefail
 shopt -s inherit_errexit
@@ -134,7 +135,49 @@ export_proofs() {
     saltmarsh export validators
 }
 
+write_archive() {
+    tar --create --directory "$work_directory" --sort=name --owner=0 --group=0 --numeric-owner \
+        --exclude node.log single | xz > "$output_file"
+}
+
+# Usage: pay_rows FILE ROW...
+pay_rows() {
+    printf '%s\n' 'payer,payee,amount_minor_units,EndToEndId,value date' "${@:2}" > "$1"
+    saltmarsh transfer --file "$1"
+}
+
+# Usage: is_credited ACCOUNT
+is_credited() {
+    (($(saltmarsh balance "$1" --json | get_field balance) > 100000000))
+}
+
+# Usage: interrupt_file FILE PAYEE
+interrupt_file() {
+    saltmarsh transfer --file "$1" --sequential &
+    wait_until is_credited "$2"
+    kill -KILL $!
+    wait $! || (($? == 137))
+}
+
 create_network single 1
+if [[ $output_file == *-payment-files.tar.xz ]]; then
+    pay_rows extended.csv 0,701,1,INV-1, 0,701,2,INV-2,
+    pay_rows extended.csv 0,701,2,INV-2, 0,701,4,INV-3,
+    pay_rows PAYMENTS.001 0,702,1,202412030000011234,03/12/2024
+    pay_rows january.csv 1,703,100000001,LEASE,2024-01-28 || (($? == 3))
+    saltmarsh transfer --from 2 --to 1 --amount 1
+    pay_rows february.csv 1,703,100000001,LEASE,2024-02-28
+    # Leaves time to kill a run between two batches.
+    set_parameter block_interval_ms=400
+    { echo payer,payee,amount_minor_units && seq -f 0,704,%g 8000; } > interrupted.csv
+    interrupt_file interrupted.csv 704
+    { echo payer,payee,amount_minor_units,EndToEndId && seq -f 0,705,1,E2E-%g 8000; } > interrupted-references.csv
+    interrupt_file interrupted-references.csv 705
+    stop_validators TERM
+    write_archive
+    exit
+fi
+
 send_transfer archived 1
 send_transfer rejected 999999999999 || (($? == 3))
 printf 'payer,payee,amount_EUR,note\n1,701,12.50,Invoice 17\n2,701,1000,Rent\n' > payments.csv
@@ -184,5 +227,4 @@ ln -s . devnet
 timeout --foreground --signal KILL 3 "${program%/*}/examples/outbox_payment" || (($? == 137))
 rm devnet
 
-tar --create --directory "$work_directory" --sort=name --owner=0 --group=0 --numeric-owner \
-    --exclude node.log single | xz > "$output_file"
+write_archive
