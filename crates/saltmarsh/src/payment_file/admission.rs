@@ -2,15 +2,20 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use saltmarsh_client::Participant;
 
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
-use super::history::{self, CHANGED_DETAILS_HELP};
-use super::journal::{Identity, Instruction, Journal, Record, get_journal_path};
+use super::history::History;
+use super::instruction::Instruction;
+use super::journal::{Contents, Identity, Journal, get_journal_path};
 use super::lookup::Rows;
-use super::results::get_results_path;
+use super::old_results::matches_old_run;
+use super::results::{find_results_path, get_previous_results_path};
+
+pub const CHANGED_DETAILS_HELP: &str = "If they are the same payments, pass --accept-changed-details, which pays no row again. \
+    New payments need a file with another name, and new references or else --allow-duplicate";
 
 /// Locks the journal of `file` if it has one, and fails if the file has changed so that its rows
 /// cannot be told from the earlier ones.
@@ -20,7 +25,7 @@ pub fn lock_journal(
     file: &PaymentFile,
     participant: &Participant,
 ) -> Result<Option<Journal>> {
-    let (path, results_path) = (get_journal_path(input_path), get_results_path(input_path));
+    let (path, results_path) = (get_journal_path(input_path), find_results_path(input_path)?);
     // A concurrent run writes the journal first.
     let has_results = results_path.try_exists()?;
     if !has_contents(&path)? {
@@ -50,9 +55,9 @@ pub fn lock_journal(
     if arguments.accept_changed_details {
         return Ok(Some(journal));
     }
-    let is_unchanged = match contents.instruction {
+    let is_unchanged = match contents.get_instruction() {
         Some(instruction) => instruction.details_digest == file.compute_details_digest(),
-        None => history::matches_old_run(input_path, file)?,
+        None => matches_old_run(input_path, file)?,
     };
     ensure!(
         is_unchanged,
@@ -63,72 +68,56 @@ pub fn lock_journal(
 }
 
 impl Rows<'_> {
-    /// Checks a file that has no instruction, and commits one. `journal` can hold other payments,
-    /// or the batches of an earlier release.
-    pub fn commit_instruction(&self, journal: Option<Journal>) -> Result<(Journal, Instruction)> {
-        let (input_path, file) = (self.input_path, self.file);
-        let instruction = Instruction::new(file, self.max_height);
-        let identity = build_identity(self.participant, file);
-        // Otherwise concurrent runs of two copies each find no journal of the other.
-        let directory = input_path.with_file_name(".");
-        let _directory_lock = std::fs::File::open(&directory)
-            .and_then(|file| file.lock().map(|()| file))
-            .with_context(|| format!("cannot lock {}", directory.display()))?;
-        let mut journal = match journal {
+    /// Checks a file that has no instruction, and returns one. `contents` are those of its journal,
+    /// which can have other payments, or the batches of an earlier release.
+    pub fn admit_file(
+        &self,
+        history: &History,
+        contents: Option<&Contents>,
+    ) -> Result<Instruction> {
+        let mut instruction = Instruction::new(self.file, self.max_height);
+        let matching_contents = contents.filter(|contents| contents.matches_file(self.file));
+        match matching_contents.and_then(Contents::derive_old_id) {
             // A run resumes whatever the record holds, so that one conflict does not hide the results.
-            Some(journal) if journal.contents().matches_file(file) => journal,
-            Some(mut journal) => {
-                self.check_references()?;
-                if let Some(failure) = self.failures.first() {
-                    ensure!(journal.contents().old_batches.is_empty(), "{failure:#}");
-                }
-                let results_path = get_results_path(input_path);
-                if results_path.try_exists()? {
-                    if !self.arguments.allow_duplicate {
-                        let previous = journal.contents().instruction;
-                        history::check_replaced_references(
-                            &results_path,
-                            file,
-                            &self.states,
-                            previous,
-                        )?;
-                    }
-                    std::fs::rename(
-                        results_path,
-                        input_path.with_extension("previous-results.csv"),
-                    )?;
-                }
-                journal.clear_records(identity);
-                journal
-            }
+            Some(id) => instruction.first_reference = id,
             None => {
                 self.check_references()?;
-                self.check_for_duplicate(&instruction)?;
-                let path = get_journal_path(input_path);
-                ensure!(
-                    !has_contents(&path)?,
-                    "another process has started to pay this file"
-                );
-                Journal::open(&path, identity)?
+                let previous = contents.and_then(|contents| contents.list_ids().last());
+                self.check_for_duplicates(history, &instruction, previous)?;
             }
-        };
-        journal.commit_record(Record::Instruction(instruction))?;
-        Ok((journal, instruction))
+        }
+        Ok(instruction)
     }
 
-    fn check_for_duplicate(&self, instruction: &Instruction) -> Result<()> {
-        let sent_count = self.count_sent_rows();
-        if self.arguments.allow_duplicate || sent_count == self.states.len() {
-            return Ok(());
+    /// Returns the journal for a new instruction. An existing one keeps its earlier versions.
+    pub fn prepare_journal(&self, history: &History, journal: Option<Journal>) -> Result<Journal> {
+        let Some(mut journal) = journal else {
+            let path = get_journal_path(self.input_path);
+            return Journal::open(&path, build_identity(self.participant, self.file));
+        };
+        if journal.contents().matches_file(self.file) {
+            return Ok(journal);
         }
-        history::check_for_duplicate(self.input_path, self.file, instruction, self.participant)?;
-        let unreferenced_count = self.states.len() - self.file.count_references();
-        ensure!(
-            sent_count == 0 || unreferenced_count == 0,
-            "the references of {sent_count} rows were already sent, so the {unreferenced_count} rows without a reference may be paid too. Delete those that are, or pass --allow-duplicate to pay them all"
-        );
-        Ok(())
+        // The rows of an earlier release's run are not in the journal yet.
+        let previous_id = journal.contents().list_ids().last();
+        if let Some(previous) = previous_id.and_then(|id| history.files.get(&id)) {
+            journal.commit_entry(&previous.entry, &previous.read_encoding()?)?;
+        }
+        let results_path = find_results_path(self.input_path)?;
+        if results_path.try_exists()? {
+            std::fs::rename(results_path, get_previous_results_path(self.input_path))?;
+        }
+        Ok(journal)
     }
+}
+
+/// Fails if another run has created the journal since [`lock_journal`] found none.
+pub fn check_journal_absence(input_path: &Path) -> Result<()> {
+    ensure!(
+        !has_contents(&get_journal_path(input_path))?,
+        "another process has started to pay this file"
+    );
+    Ok(())
 }
 
 fn has_contents(path: &Path) -> Result<bool> {

@@ -8,7 +8,9 @@ use csv::StringRecord;
 use saltmarsh_types::Reference;
 
 use super::amount::{AmountFormat, AmountUnit};
+use super::file::PaymentFile;
 use super::mapping::{Condition, Mapping, Role, normalize_name};
+use super::row::is_absent_reference;
 use super::table::Table;
 
 const MAX_COLUMNS: usize = 64;
@@ -177,6 +179,28 @@ fn find_results_role(normalized_name: &str) -> Option<Role> {
     }
 }
 
+/// Returns how many of the leading `names` are those that a results file adds to its input.
+pub fn count_results_columns(names: &[String]) -> usize {
+    let names: Vec<_> = names.iter().map(|name| normalize_name(name)).collect();
+    let is_added = |name: &&String| is_results_header(&names) && find_results_role(name).is_some();
+    names.iter().take_while(is_added).count()
+}
+
+/// Whether the column with `index` has a reference that is not a UUID.
+fn contains_text(header: &Table<'_>, index: usize) -> bool {
+    let mut table = header.open_remainder();
+    while matches!(table.read_record(), Ok(true)) {
+        let value = table.get_field(index);
+        if !is_absent_reference(value)
+            && value.parse::<Reference>().is_err()
+            && table.record != header.record
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// Whether the first value of the column with `index` is not a UUID.
 fn starts_with_text(table: &Table<'_>, index: usize) -> bool {
     table
@@ -205,6 +229,9 @@ pub struct Columns {
     pub requires_uuids: bool,
     /// The columns that are copied to the results.
     pub extra_indexes: Vec<usize>,
+    has_reference_parts: bool,
+    /// The reference column if it starts with a UUID, for which release 0.3.0 copied no text.
+    undigested_index: Option<usize>,
 }
 
 impl Columns {
@@ -245,9 +272,11 @@ impl Columns {
             reference_index.is_some() || !has_reference_parts,
             "\"reference_part\" and references_per_payee need a column with the role \"reference\""
         );
+        let undigested_index = reference_index
+            .filter(|&index| !has_reference_parts && !starts_with_text(table, index));
         let is_extra = |&index: &usize| match roles[index] {
             Role::Payer | Role::Payee | Role::Amount | Role::Currency => false,
-            Role::Reference => has_reference_parts || starts_with_text(table, index),
+            Role::Reference => undigested_index.is_none() || contains_text(table, index),
             _ => true,
         };
         Ok(Self {
@@ -262,8 +291,34 @@ impl Columns {
                 }),
             extra_indexes: (0..roles.len()).filter(is_extra).collect(),
             header: table.record.clone(),
+            has_reference_parts,
+            undigested_index,
             keys,
             roles,
         })
+    }
+
+    /// Sets the fields of `file` that describe the copied columns.
+    pub fn describe_extra_columns(&self, file: &mut PaymentFile) {
+        let extra_indexes = self.extra_indexes.iter().copied();
+        file.set_extra_names(
+            extra_indexes
+                .clone()
+                .map(|index| self.header[index].trim().into())
+                .collect(),
+        );
+        file.has_reference_parts = self.has_reference_parts;
+        file.undigested_column = extra_indexes
+            .clone()
+            .position(|index| Some(index) == self.undigested_index);
+        for role in [Role::Reference, Role::ReferencePart] {
+            let details = extra_indexes
+                .clone()
+                .skip(file.results_column_count)
+                .enumerate();
+            let columns = details.filter(|&(_, index)| self.roles[index] == role);
+            file.reference_columns
+                .extend(columns.map(|(column, _)| column));
+        }
     }
 }

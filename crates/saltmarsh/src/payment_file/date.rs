@@ -130,6 +130,34 @@ fn is_weekday(text: &str) -> bool {
         .any(|name| text.starts_with(name))
 }
 
+/// Returns the number of the month whose name is `text`, which is in upper case.
+pub fn parse_month_name(text: &str) -> Option<i8> {
+    let mut months = MONTHS.iter();
+    let index = months.position(|names| names.split(' ').any(|name| text.starts_with(name)))?;
+    Some(index as i8 + 1)
+}
+
+/// Returns the latest time up to `max_time` that a text can mean whose earliest reading, to the
+/// minute, is `time`.
+pub fn find_latest_reading(time: Timestamp, max_time: Timestamp) -> Timestamp {
+    let civil = TimeZone::UTC.to_datetime(time);
+    let components = ["%y", "%m", "%d"].map(|format| civil.strftime(format).to_string());
+    [
+        [0, 1, 2],
+        [0, 2, 1],
+        [1, 0, 2],
+        [1, 2, 0],
+        [2, 0, 1],
+        [2, 1, 0],
+    ]
+    .into_iter()
+    .filter_map(|order: [usize; 3]| build_date(order.map(|index| &*components[index])))
+    .filter_map(|date| convert_to_timestamp(date.to_datetime(civil.time())))
+    .filter(|&reading| reading <= max_time)
+    .fold(time, Timestamp::max)
+        + 59.seconds()
+}
+
 fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
     let year = match year.len() {
         2 => 2000 + year.parse::<i16>().ok()?,
@@ -139,13 +167,7 @@ fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
             .filter(|year| (1900..2200).contains(year))?,
         _ => return None,
     };
-    let month = match MONTHS
-        .iter()
-        .position(|names| names.split(' ').any(|name| month.starts_with(name)))
-    {
-        Some(index) => index as i8 + 1,
-        None => month.parse().ok()?,
-    };
+    let month = parse_month_name(month).or_else(|| month.parse().ok())?;
     let day = day.trim_end_matches(['S', 'T', 'N', 'D', 'R', 'H']);
     Date::new(year, month, day.parse().ok()?).ok()
 }

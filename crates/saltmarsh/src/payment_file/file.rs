@@ -1,23 +1,58 @@
 //! A valid payment file, and the digests by which later runs recognize it.
 
-use csv::StringRecord;
-use saltmarsh_crypto::hash_parts;
-use saltmarsh_types::{Digest, Encode, Transfer};
+use std::collections::HashMap;
 
+use csv::StringRecord;
+use saltmarsh_client::parse_reference;
+use saltmarsh_crypto::hash_parts;
+use saltmarsh_types::{Digest, Encode, Reference, Transfer};
+
+use super::columns::count_results_columns;
+use super::results::unescape_formula;
 use super::structure::Truncation;
+
+/// The earliest and the latest Unix time that an execution date can mean, or 0 without a date.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TimeRange {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+}
+
+impl TimeRange {
+    pub fn from_time(time_ms: u64) -> Self {
+        Self {
+            earliest_ms: time_ms,
+            latest_ms: time_ms,
+        }
+    }
+
+    /// Another spelling of one date has fewer or more readings, which moves only one end later.
+    pub fn is_after(self, other: Self) -> bool {
+        other.latest_ms > 0
+            && self.earliest_ms > other.earliest_ms
+            && self.latest_ms > other.latest_ms
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct PaymentFile {
     pub delimiter: u8,
     pub transfers: Vec<Transfer>,
     pub line_numbers: Vec<usize>,
-    /// By row index: the earliest Unix time that the execution date can mean, or 0.
-    pub execution_times_ms: Vec<u64>,
+    /// By row index: the date in its columns, or else in the titles.
+    pub execution_times: Vec<TimeRange>,
     /// By row index: whether the reference is derived from text, which can recur or be reformatted.
     pub has_text_reference: Vec<bool>,
     pub ignored_names: Vec<String>,
     /// The names of the columns that are copied to the results.
     pub extra_names: Vec<String>,
+    /// How many leading `extra_names` come from a results file. The others are *details*.
+    pub results_column_count: usize,
+    /// The details from which text references are derived, with the reference column first.
+    pub reference_columns: Vec<usize>,
+    pub has_reference_parts: bool,
+    /// The index in `extra_names` of a column that [`Self::compute_details_digest`] omits.
+    pub undigested_column: Option<usize>,
     /// `extra_names.len()` fields per transfer.
     pub extra_fields: StringRecord,
     /// The lines of the rows that the mapping skips.
@@ -26,6 +61,8 @@ pub struct PaymentFile {
     pub skipped_fields: StringRecord,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
+    /// The distinct `titles` that are not totals, in sorted order.
+    pub detail_titles: Vec<String>,
     pub truncation: Option<Truncation>,
 }
 
@@ -49,6 +86,49 @@ impl PaymentFile {
         (0..field_count).map(move |index| &self.extra_fields[row_index * field_count + index])
     }
 
+    pub fn index_references(&self) -> HashMap<Reference, usize> {
+        let rows = self.transfers.iter().enumerate();
+        rows.filter_map(|(index, transfer)| Some((transfer.reference?, index)))
+            .collect()
+    }
+
+    pub fn set_extra_names(&mut self, names: Vec<String>) {
+        (self.results_column_count, self.extra_names) = (count_results_columns(&names), names);
+    }
+
+    pub fn get_detail_names(&self) -> &[String] {
+        &self.extra_names[self.results_column_count..]
+    }
+
+    pub fn list_details(&self, row_index: usize) -> impl Iterator<Item = &str> {
+        self.list_extra_fields(row_index)
+            .skip(self.results_column_count)
+    }
+
+    pub fn get_detail(&self, row_index: usize, column_index: usize) -> &str {
+        &self.extra_fields
+            [row_index * self.extra_names.len() + self.results_column_count + column_index]
+    }
+
+    /// Ignores the order of the columns, and whether one of them repeats the reference.
+    pub fn has_equal_details<'a>(
+        &'a self,
+        row_index: usize,
+        details: impl Iterator<Item = &'a str>,
+    ) -> bool {
+        let mut values = [
+            sort_details(self.list_details(row_index).map(unescape_formula)),
+            sort_details(details.map(unescape_formula)),
+        ];
+        if values[0] != values[1] {
+            let reference = self.transfers[row_index].reference;
+            for values in &mut values {
+                values.retain(|value| Some(parse_reference(value)) != reference);
+            }
+        }
+        values[0] == values[1]
+    }
+
     /// Covers the transfers and their order, but not the file's formatting.
     pub fn compute_digest(&self) -> Digest {
         hash_transfers(self.transfers.iter().copied())
@@ -64,7 +144,9 @@ impl PaymentFile {
         // No field contains NUL.
         let mut text = self.titles.join("\n") + "\0";
         for row_index in 0..self.transfers.len() {
-            for value in sort_details(self.list_extra_fields(row_index)) {
+            let fields = self.list_extra_fields(row_index).enumerate();
+            let fields = fields.filter(|&(index, _)| Some(index) != self.undigested_column);
+            for value in sort_details(fields.map(|(_, field)| field)) {
                 text.extend([value, "\0"]);
             }
             text.push('\0');
@@ -74,7 +156,7 @@ impl PaymentFile {
 }
 
 /// Returns the nonempty `fields` in sorted order.
-pub fn sort_details<'a>(fields: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
+fn sort_details<'a>(fields: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
     let mut values: Vec<_> = fields.filter(|field| !field.is_empty()).collect();
     values.sort_unstable();
     values
@@ -87,7 +169,7 @@ pub fn compute_unordered_digest<'a>(transfers: impl IntoIterator<Item = &'a Tran
     hash_transfers(transfers.into_iter())
 }
 
-fn remove_reference(transfer: &Transfer) -> Transfer {
+pub fn remove_reference(transfer: &Transfer) -> Transfer {
     Transfer {
         reference: None,
         ..*transfer

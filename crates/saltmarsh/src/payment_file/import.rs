@@ -2,26 +2,28 @@
 //!
 //! Those releases ignored many reference columns, so the chain lacks such references. Their results
 //! files have the values. A UUID or an `EndToEndId` is imported as the payment's reference. Any other
-//! unique value can become a reference through a later mapping, so it is imported as an *alias*, which
+//! value can become a reference through a later mapping, so it is imported as an *alias*, which
 //! matches only a row with the same payer, payee and amount.
 //!
 //! The outbox replaces a damaged record silently, and the chain cannot restore imports. So a symbolic
 //! link beside the record names each imported directory, from which every run imports what is missing.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use saltmarsh_api::files::sync_parent_directory;
-use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt, find_state_directory};
+use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
 use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
-use saltmarsh_types::{Digest, Reference, Transfer};
+use saltmarsh_types::{Reference, Transfer};
 
 use super::file::PaymentFile;
+use super::history::{History, find_state_path};
 use super::journal::{JournalReader, get_journal_path, list_journals, list_own_journals};
 use super::mapping::normalize_name;
-use super::results::{get_results_path, read_results};
-use super::row::{check_reference, is_absent_reference, normalize_reference};
+use super::old_results::OldResults;
+use super::row::{check_reference, is_absent_reference};
 use super::state::RowState;
 
 /// Bounds the memory and the lock time of one import into the record.
@@ -69,9 +71,7 @@ pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
 }
 
 fn find_link_directory(participant: &Participant) -> Result<PathBuf> {
-    let network_id = participant.client().genesis().network_id();
-    let name = format!("{network_id}/participant-{}.imports", participant.id());
-    Ok(find_state_directory()?.join(name))
+    find_state_path(participant, "imports")
 }
 
 fn link_directory(participant: &Participant, directory: &Path) -> Result<()> {
@@ -103,6 +103,7 @@ pub async fn import_directory(
             format!("cannot import {}, whose references may be paid already; make it readable, restore it, or move it to another directory", path.display())
         })?;
     }
+    History::load_directory(directory, None, participant)?.copy_all_files()?;
     import
         .failures
         .into_iter()
@@ -110,15 +111,28 @@ pub async fn import_directory(
         .map_or(Ok(import.journal_count), Err)
 }
 
-/// Returns the directory of `input_path`, and the linked directories that still exist.
-pub fn list_directories(input_path: &Path, participant: &Participant) -> Result<BTreeSet<PathBuf>> {
-    let mut directories = BTreeSet::from([input_path.with_file_name(".").canonicalize()?]);
-    for link in find_link_directory(participant)?
-        .read_dir()
-        .into_iter()
-        .flatten()
-    {
-        directories.extend(link?.path().canonicalize());
+/// Returns `input_directory`, and the linked directories that still exist.
+pub fn list_directories(
+    input_directory: &Path,
+    participant: &Participant,
+) -> Result<BTreeSet<PathBuf>> {
+    let mut directories = BTreeSet::from([input_directory.canonicalize()?]);
+    let link_directory = find_link_directory(participant)?;
+    if !link_directory.try_exists()? {
+        return Ok(directories);
+    }
+    for link in link_directory.read_dir()? {
+        let path = link?.path();
+        match path.canonicalize() {
+            // The state directory has what was imported from it.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => directories.extend([result.with_context(|| {
+                format!(
+                    "cannot follow {}, the link to an imported directory",
+                    path.display()
+                )
+            })?]),
+        }
     }
     Ok(directories)
 }
@@ -140,8 +154,10 @@ async fn import_missing_journals(
     participant: &Participant,
     journals: impl Iterator<Item = (PathBuf, JournalReader)>,
 ) -> Result<Import> {
-    // The record has this key if it has all payments of the journal.
-    let derive_marker = |reader: JournalReader| derive_key(&reader.compute_digest().to_string());
+    // The record has this key if it has all payments of the journal. Release 0.3.0, which omitted
+    // some, used the bare digest.
+    let derive_marker =
+        |reader: JournalReader| derive_key(&format!("all {}", reader.compute_digest()));
     let (paths, markers): (Vec<_>, Vec<_>) = journals
         .map(|(path, reader)| (path, derive_marker(reader)))
         .unzip();
@@ -179,14 +195,13 @@ impl Import {
                 Err(error) => self.failures.push(error),
             }
         }
-        let mut columns = Vec::new();
+        let mut ignored = None;
         if batches
             .list_transfers()
             .any(|transfer| transfer.reference.is_none())
         {
-            let results_path = get_results_path(input_path);
-            match read_unique_columns(&results_path, reader.identity().payments_digest) {
-                Ok(unique_columns) => columns = unique_columns,
+            match OldResults::find_ordered_file(input_path, reader.identity().payments_digest) {
+                Ok(results) => ignored = Some(IgnoredColumns::new(results.file)),
                 Err(error) => self.failures.push(error.context(format!(
                     "the references in columns that were ignored are unknown; once any edited results file is renamed, `saltmarsh transfer --file {}` restores the results that have them",
                     input_path.display()
@@ -196,10 +211,17 @@ impl Import {
 
         let (mut receipts, mut markers) = (Vec::new(), None);
         for row in batches.list_sent_rows() {
-            let transfer = &row.batch.transfers()[usize::from(row.index)];
-            let keys = columns
-                .iter()
-                .filter_map(|column| column.derive_key(row.row_index, transfer))
+            let transfer = row.get_transfer();
+            let outcome = row
+                .execution
+                .map(|execution| execution.outcomes[usize::from(row.index)]);
+            if outcome.is_some_and(|outcome| !outcome.is_settled()) {
+                continue;
+            }
+            let keys = ignored
+                .iter_mut()
+                .filter(|_| transfer.reference.is_none())
+                .flat_map(|columns| columns.derive_keys(row.row_index, transfer))
                 .chain(transfer.reference);
             let Some(execution) = row.execution else {
                 let state = RowState::Blocked(row.batch.key().id, row.index);
@@ -212,10 +234,8 @@ impl Import {
                 receipt,
                 is_repeated: true,
             };
-            if receipt.outcome.is_settled() {
-                receipts.extend(keys.map(build_receipt));
-                markers.get_or_insert_with(|| [derive_key("aliases"), marker].map(build_receipt));
-            }
+            receipts.extend(keys.map(build_receipt));
+            markers.get_or_insert_with(|| [derive_key("aliases"), marker].map(build_receipt));
             if receipts.len() >= MAX_RECEIPTS_PER_IMPORT {
                 outbox
                     .import_payments(std::mem::take(&mut receipts))
@@ -223,7 +243,7 @@ impl Import {
             }
         }
         if let Some([alias_marker, journal_marker]) = markers {
-            receipts.extend((!columns.is_empty()).then_some(alias_marker));
+            receipts.extend(ignored.is_some().then_some(alias_marker));
             receipts
                 .extend((self.failures.len() == previous_failure_count).then_some(journal_marker));
             outbox.import_payments(receipts).await?;
@@ -232,70 +252,46 @@ impl Import {
     }
 }
 
-/// A column of a results file that can hold references.
-#[derive(Default)]
-struct UniqueColumn {
-    /// By row index: the reference, and whether it is only an alias.
-    references: Vec<Option<(Reference, bool)>>,
+/// The columns of a results file, any of which can hold references.
+struct IgnoredColumns {
+    file: PaymentFile,
+    end_to_end_column: Option<usize>,
+    /// The keys that were returned.
+    keys: HashSet<Reference>,
 }
 
-impl UniqueColumn {
-    fn derive_key(&self, row_index: usize, transfer: &Transfer) -> Option<Reference> {
-        let (reference, is_alias) = self
-            .references
-            .get(row_index)?
-            .filter(|_| transfer.reference.is_none())?;
-        Some(if is_alias {
-            derive_alias(transfer, reference)
-        } else {
-            reference
-        })
-    }
-}
-
-/// Fails unless the results have the payments with `expected_digest`, because rows match by index.
-fn read_unique_columns(results_path: &Path, expected_digest: Digest) -> Result<Vec<UniqueColumn>> {
-    // Each column with its references so far, or `None` after a repeated one.
-    let mut columns = Vec::<Option<(UniqueColumn, HashSet<Reference>)>>::new();
-    let mut file = PaymentFile::default();
-    read_results(results_path, |row| {
-        file.transfers.extend(row.get_transfer());
-        // Results that this release restored have an ignored UUID under `reference`.
-        let list_fields = || {
-            row.list_extra_names()
-                .zip(row.list_extra_fields())
-                .chain([("reference", row.get_field("reference"))])
-        };
-        columns.resize_with(list_fields().count(), || Some(Default::default()));
-        for (entry, (name, value)) in columns.iter_mut().zip(list_fields()) {
-            let Some((column, references)) = entry else {
-                continue;
-            };
-            let text = normalize_reference(value)
-                .ok()
-                .filter(|text| !is_absent_reference(text));
-            let reference = text
-                .map(parse_reference)
-                .filter(|&reference| check_reference(reference).is_ok());
-            let is_alias =
-                value.parse::<Reference>().is_err() && normalize_name(name) != "ENDTOENDID";
-            column
-                .references
-                .push(reference.map(|reference| (reference, is_alias)));
-            if reference.is_some_and(|reference| !references.insert(reference)) {
-                *entry = None;
-            }
+impl IgnoredColumns {
+    fn new(file: PaymentFile) -> Self {
+        let mut names = file.get_detail_names().iter();
+        Self {
+            end_to_end_column: names.position(|name| normalize_name(name) == "ENDTOENDID"),
+            file,
+            keys: HashSet::new(),
         }
-        Ok(())
-    })?;
-    ensure!(
-        [file.compute_digest(), file.compute_unreferenced_digest()].contains(&expected_digest),
-        "the rows of {} were edited or sorted",
-        results_path.display()
-    );
-    Ok(columns
-        .into_iter()
-        .flatten()
-        .map(|(column, _)| column)
-        .collect())
+    }
+
+    /// Returns the references and aliases of a row. A reference that an earlier row had becomes an alias.
+    fn derive_keys(&mut self, row_index: usize, transfer: &Transfer) -> Vec<Reference> {
+        // Results that a later release restored have an ignored UUID under `reference`.
+        let Some(Transfer { reference, .. }) = self.file.transfers.get(row_index) else {
+            return Vec::new();
+        };
+        let values = self.file.list_details(row_index).enumerate();
+        let values = values.filter(|(_, value)| !is_absent_reference(value));
+        values
+            .map(|(column, value)| {
+                let is_reference = value.parse::<Reference>().is_ok()
+                    || (Some(column) == self.end_to_end_column
+                        && !value.contains(char::REPLACEMENT_CHARACTER));
+                (parse_reference(value), is_reference)
+            })
+            .chain(reference.map(|reference| (reference, true)))
+            .filter(|&(reference, _)| check_reference(reference).is_ok())
+            .filter_map(|(reference, is_reference)| {
+                let keys = is_reference.then_some(reference).into_iter();
+                keys.chain([derive_alias(transfer, reference)])
+                    .find(|&key| self.keys.insert(key))
+            })
+            .collect()
+    }
 }

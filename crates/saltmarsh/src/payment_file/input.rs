@@ -72,11 +72,6 @@ pub fn parse_payments(
         title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
         file: PaymentFile {
             delimiter: header.delimiter,
-            extra_names: columns
-                .extra_indexes
-                .iter()
-                .map(|&index| header.get_field(index).into())
-                .collect(),
             ignored_names: columns
                 .header
                 .iter()
@@ -108,7 +103,17 @@ pub fn parse_payments(
         }
         invalid_count += usize::from(is_invalid);
     }
-    let file = parser.file;
+    let mut file = parser.file;
+    columns.describe_extra_columns(&mut file);
+    file.detail_titles.sort_unstable();
+    file.detail_titles.dedup();
+    for time in file
+        .execution_times
+        .iter_mut()
+        .filter(|time| time.latest_ms == 0)
+    {
+        *time = parser.title_checker.execution_time.unwrap_or_default();
+    }
     for (line_number, error) in parser.structure.field_counts.list_errors(header.delimiter) {
         let mut valid_lines = [&file.line_numbers, &file.skipped_line_numbers].into_iter();
         invalid_count +=
@@ -201,9 +206,11 @@ impl<'a> FileParser<'a> {
             if account_count < 2 {
                 self.total_candidates.add_distinct_title(&title);
             }
+            let text = title.pattern.map(|_| join_words(record));
+            self.file.titles.extend(text.clone());
             self.file
-                .titles
-                .extend(title.pattern.map(|_| join_words(record)));
+                .detail_titles
+                .extend(text.filter(|_| *title.role != Role::Total));
             return self
                 .title_checker
                 .check_row(&title, record, table.line_number);
@@ -240,7 +247,7 @@ impl<'a> FileParser<'a> {
             )?;
             self.title_checker.add_amounts(Some(row.transfer.amount), 0);
             file.transfers.push(row.transfer);
-            file.execution_times_ms.push(row.execution_time_ms);
+            file.execution_times.push(row.execution_time);
             file.has_text_reference.push(row.has_text_reference);
             file.line_numbers.push(table.line_number);
             file.extra_fields.extend(extra_fields);

@@ -8,14 +8,15 @@ use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentReceipt};
 use saltmarsh_types::{Height, Reference};
 
+use super::admission::CHANGED_DETAILS_HELP;
 use super::arguments::FileArguments;
 use super::build_error_reporter;
 use super::file::PaymentFile;
-use super::history::{self, CHANGED_DETAILS_HELP, EarlierRow};
+use super::history::History;
 use super::import::{build_payment, derive_alias, has_aliases, import_journals, list_directories};
-use super::journal::Instruction;
+use super::instruction::generate_reference;
+use super::old_batches::OldBatches;
 use super::state::{RowReceipt, RowState};
-use crate::output::format_timestamp;
 
 /// Bounds the memory of one lookup.
 const LOOKUP_ROW_COUNT: usize = 100_000;
@@ -31,10 +32,12 @@ pub struct Rows<'a> {
     /// The settled payments whose references rows have with other content, by row index.
     conflicts: Vec<(usize, PaymentReceipt)>,
     /// By row index: how a row differs from the payment that its reference identifies.
-    changes: BTreeMap<usize, String>,
+    pub changes: BTreeMap<usize, String>,
+    /// By row index: the rejection of another file's attempt.
+    pub rejections: BTreeMap<usize, RowReceipt>,
     /// The highest height of any receipt that was found.
     pub max_height: Height,
-    /// Why rows are [`RowState::Blocked`].
+    /// Why rows are blocked.
     pub failures: Vec<anyhow::Error>,
 }
 
@@ -55,24 +58,29 @@ impl<'a> Rows<'a> {
             states: vec![RowState::Unsent; file.transfers.len()],
             conflicts: Vec::new(),
             changes: BTreeMap::new(),
+            rejections: BTreeMap::new(),
             max_height: Height(0),
             failures: Vec::new(),
         })
     }
 
-    /// Finds the payments of the rows. Without `instruction`, no run has sent this file.
-    pub async fn find_payments(&mut self, instruction: Option<Instruction>) -> Result<()> {
+    /// Finds the transfers with the rows' references, which [`Self::attribute_receipts`] must then
+    /// judge. The arguments are those of the file's instruction, if a run may have sent it.
+    pub async fn find_payments(
+        &mut self,
+        first_reference: Option<Reference>,
+        previous_height: Option<Height>,
+    ) -> Result<()> {
         let file = self.file;
-        let get_reference = |index: usize| match instruction {
-            Some(instruction) => Some(instruction.get_reference(file, index)),
-            None => file.transfers[index].reference,
+        let get_reference = |index: usize| {
+            let generated = first_reference.map(|first| generate_reference(first, index));
+            file.transfers[index].reference.or(generated)
         };
-        let previous_height =
-            instruction.map_or(Height(u64::MAX), |instruction| instruction.previous_height);
+        let previous_height = previous_height.unwrap_or(Height(u64::MAX));
         if file.count_references() == 0 {
             return self.look_up_keys(get_reference, previous_height).await;
         }
-        let directories = list_directories(self.input_path, self.participant)?;
+        let directories = list_directories(&self.input_path.with_file_name("."), self.participant)?;
         let import = import_journals(&self.outbox, self.participant, &directories).await?;
         self.look_up_keys(get_reference, previous_height).await?;
         let get_alias = |index: usize| {
@@ -84,16 +92,11 @@ impl<'a> Rows<'a> {
         if has_aliases(&self.outbox).await? {
             self.look_up_keys(get_alias, Height(u64::MAX)).await?;
         }
-        if !self.arguments.accept_changed_details {
-            let earlier_rows =
-                history::find_earlier_rows(&directories, file, &self.states, self.participant)?;
-            self.compare_repeated_rows(&earlier_rows);
-        }
         for failure in &import.failures {
             print_diagnostic!("warning: {failure:#}");
         }
         if !import.blocked_references.is_empty() {
-            self.failures = import.failures;
+            self.failures.extend(import.failures);
             for (index, state) in self
                 .states
                 .iter_mut()
@@ -137,18 +140,23 @@ impl<'a> Rows<'a> {
                 else {
                     continue;
                 };
-                let is_previous = receipt.cursor.height <= previous_height;
+                let is_previous = receipt.cursor.height <= previous_height
+                    && self.file.transfers[index].reference.is_some();
                 self.max_height = self.max_height.max(receipt.cursor.height);
-                if is_previous && !receipt.outcome.is_settled() {
+                let is_equal =
+                    payment == build_payment(&self.file.transfers[index], payment.reference);
+                let row_receipt = RowReceipt::new(&receipt, is_previous);
+                if !receipt.outcome.is_settled() && (is_previous || !is_equal) {
+                    self.rejections
+                        .extend(is_equal.then_some((index, row_receipt)));
                     continue;
                 }
-                self.states[index] =
-                    if payment == build_payment(&self.file.transfers[index], payment.reference) {
-                        RowState::Final(RowReceipt::new(&receipt, is_previous))
-                    } else {
-                        self.conflicts.push((index, found));
-                        RowState::Conflict
-                    };
+                self.states[index] = if is_equal {
+                    RowState::Final(row_receipt)
+                } else {
+                    self.conflicts.push((index, found));
+                    RowState::Conflict
+                };
             }
         }
         Ok(())
@@ -197,37 +205,6 @@ impl<'a> Rows<'a> {
         Ok(())
     }
 
-    /// A reference can recur in a new payment, as an employee's ID does. So a row that another file
-    /// paid must not differ from that file's row, and with a text reference it must equal that row.
-    fn compare_repeated_rows(&mut self, earlier_rows: &[EarlierRow]) {
-        let file = self.file;
-        for (index, state) in self.states.iter_mut().enumerate() {
-            let RowState::Final(
-                receipt @ RowReceipt {
-                    is_repeated: true, ..
-                },
-            ) = *state
-            else {
-                continue;
-            };
-            let change = match &earlier_rows[index] {
-                EarlierRow::Equal => continue,
-                EarlierRow::Different(path) => Some(format!(
-                    "for a row with other details in {}",
-                    path.display()
-                )),
-                _ if receipt.timestamp_ms < file.execution_times_ms[index] => {
-                    let time = format_timestamp(receipt.timestamp_ms);
-                    Some(format!("at {time}, before its execution date"))
-                }
-                _ if file.has_text_reference[index] && !self.arguments.accept_already_paid => None,
-                _ => continue,
-            };
-            self.changes.extend(change.map(|change| (index, change)));
-            *state = RowState::Unconfirmed(receipt);
-        }
-    }
-
     pub fn count_sent_rows(&self) -> usize {
         self.states
             .iter()
@@ -254,7 +231,12 @@ pub async fn count_paid_references(
         return Ok(0);
     }
     let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
-    rows.find_payments(None).await?;
+    rows.find_payments(None, None).await?;
+    rows.attribute_receipts(
+        &History::load(input_path, participant)?,
+        None,
+        &OldBatches::default(),
+    )?;
     let result = rows.check_references().map(|()| rows.count_sent_rows());
     rows.close().await;
     result

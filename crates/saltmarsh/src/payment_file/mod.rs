@@ -7,21 +7,27 @@
 mod admission;
 mod amount;
 mod arguments;
+mod attribution;
 mod columns;
 mod date;
 mod draft;
+mod duplicates;
 mod field_counts;
 mod file;
 mod history;
 mod import;
 mod input;
+mod instruction;
 mod journal;
 mod lookup;
+mod manifest;
 mod mapping;
 mod old_batches;
+mod old_results;
 mod results;
 mod row;
 mod run;
+mod spelling;
 mod state;
 mod structure;
 mod table;
@@ -87,7 +93,7 @@ impl FileArguments {
             .await
             .with_context(describe_refusal)?;
         let previous_count = run.count_rows().count_final_rows();
-        let mut result = Ok(());
+        let (mut result, mut finish_result) = (Ok(()), Ok(()));
         if previous_count < file.transfers.len() {
             let shutdown = listen_for_shutdown()?;
             run.write_results(results::Phase::BeforeSending)
@@ -96,19 +102,15 @@ impl FileArguments {
                 result = run.send_rows(self.sequential) => result,
                 () = shutdown => Err(anyhow!("interrupted by a signal")),
             };
+            finish_result = run.finish_rows();
         } else {
             print_diagnostic!("This run sent nothing: every row was final before it started.");
         }
         let counts = run.count_rows();
         let output_result = run
             .write_results(results::Phase::AfterSending)
-            .and_then(|()| {
-                reporter.print_run(
-                    &counts,
-                    previous_count,
-                    &results::get_results_path(&input_path),
-                )
-            });
+            .and_then(|()| reporter.print_run(&counts, previous_count, &run.results_path))
+            .and(finish_result);
         run.close().await;
         for error in [&result, &output_result]
             .into_iter()
@@ -120,8 +122,8 @@ impl FileArguments {
         }
         if counts.unconfirmed_count > 0 {
             print_diagnostic!(
-                "error: {} rows were not paid, because earlier payments have their references, accounts and amounts; the results show when. \
-                 If they are the same payments, pass --accept-already-paid. New payments need new references",
+                "error: nothing was sent for {} unconfirmed rows: earlier transfers have their references, accounts and amounts, but can be other payments; the results show when they settled. \
+                 If they are the same payments, pass --accept-already-paid, or --accept-changed-details if dates or notes differ. New payments need new references",
                 counts.unconfirmed_count
             );
         }

@@ -44,7 +44,7 @@ pub enum BatchRecord {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct FirstPayment(BatchId, u16, Height, u64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct OldBatches {
     /// By batch index: the batches that have not expired, each with its execution if it is final.
     batches: BTreeMap<usize, (Batch, Option<Execution>)>,
@@ -52,6 +52,7 @@ pub struct OldBatches {
     first_payments: BTreeMap<usize, FirstPayment>,
     /// Includes the expired batches.
     pub batch_ids: HashSet<BatchId>,
+    pub first_batch_id: Option<BatchId>,
 }
 
 /// A row in a batch that has executed or may execute.
@@ -60,6 +61,12 @@ pub struct SentRow<'a> {
     pub batch: &'a Batch,
     pub index: u16,
     pub execution: Option<&'a Execution>,
+}
+
+impl SentRow<'_> {
+    pub fn get_transfer(&self) -> &Transfer {
+        &self.batch.transfers()[usize::from(self.index)]
+    }
 }
 
 impl OldBatches {
@@ -71,6 +78,7 @@ impl OldBatches {
                 encoding,
             } => {
                 self.batch_ids.insert(batch_id);
+                self.first_batch_id.get_or_insert(batch_id);
                 self.batches
                     .insert(batch_index, (Batch::from_bytes(encoding)?, None));
             }
@@ -88,10 +96,6 @@ impl OldBatches {
             BatchRecord::Repeated { rows } => self.first_payments.extend(rows),
         }
         Ok(())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
     }
 
     pub fn list_transfers(&self) -> impl Iterator<Item = &Transfer> {

@@ -11,6 +11,7 @@ use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_types::{BatchId, Reference, Transfer};
 
 use super::file::PaymentFile;
+use super::journal::list_journals;
 use super::state::RowState;
 use super::table::Table;
 use crate::files::read_file;
@@ -39,8 +40,38 @@ pub enum Phase {
     AfterSending,
 }
 
+/// Keeps any extension but `.csv`, so that `PAYMENTS.001` and `PAYMENTS.002` have their own results.
+fn replace_extension(input_path: &Path, extension: &str) -> PathBuf {
+    match input_path.extension() {
+        Some(old_extension) if old_extension.eq_ignore_ascii_case("csv") => {
+            input_path.with_extension(extension)
+        }
+        _ => input_path.with_added_extension(extension),
+    }
+}
+
 pub fn get_results_path(input_path: &Path) -> PathBuf {
-    input_path.with_extension("results.csv")
+    replace_extension(input_path, "results.csv")
+}
+
+pub fn get_previous_results_path(input_path: &Path) -> PathBuf {
+    replace_extension(input_path, "previous-results.csv")
+}
+
+/// Returns the path of the last run's results. Releases up to 0.3.0 replaced every extension, so
+/// their results are those of `input_path` unless another file with its stem has a journal.
+pub fn find_results_path(input_path: &Path) -> Result<PathBuf> {
+    let (path, old_path) = (
+        get_results_path(input_path),
+        input_path.with_extension("results.csv"),
+    );
+    let is_old = !path.try_exists()?
+        && old_path.try_exists()?
+        && list_journals(&input_path.with_file_name(""))?.all(|(journal_path, _)| {
+            let other_path = journal_path.with_extension("");
+            other_path == input_path || other_path.file_stem() != input_path.file_stem()
+        });
+    Ok(if is_old { old_path } else { path })
 }
 
 /// Replaces the file at `path` atomically and durably, with mode 0600. `rows` has the state and the
@@ -138,7 +169,9 @@ fn write_rows<'a>(
 fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static, str>) {
     match state {
         RowState::Unsent if phase == Phase::AfterSending => ("unsent", "".into()),
-        RowState::Unsent | RowState::Unknown | RowState::Blocked(..) => ("unknown", "".into()),
+        RowState::Unsent | RowState::Unknown | RowState::Unverifiable | RowState::Blocked(..) => {
+            ("unknown", "".into())
+        }
         RowState::Unconfirmed(_) => ("unconfirmed", "reference_already_used".into()),
         RowState::Conflict => ("rejected", "reference_conflict".into()),
         RowState::Final(receipt) if !receipt.outcome.is_settled() => {
@@ -162,7 +195,7 @@ fn escape_formula(text: &str) -> Cow<'_, [u8]> {
     }
 }
 
-fn unescape_formula(text: &str) -> &str {
+pub fn unescape_formula(text: &str) -> &str {
     text.strip_prefix('\'')
         .filter(|rest| rest.starts_with(FORMULA_PREFIXES))
         .unwrap_or(text)

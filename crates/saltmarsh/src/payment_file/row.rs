@@ -8,6 +8,7 @@ use saltmarsh_client::{normalize_number, parse_reference};
 use saltmarsh_types::{AccountId, Reference, Transfer};
 
 use super::columns::Columns;
+use super::file::TimeRange;
 use super::input::LedgerFacts;
 use super::mapping::{Role, contains_value, normalize_name};
 use super::structure::parse_account_number;
@@ -21,8 +22,7 @@ const PART_SEPARATOR: char = '\u{1f}';
 
 pub struct Row {
     pub transfer: Transfer,
-    /// The earliest Unix time that the execution date can mean, or 0.
-    pub execution_time_ms: u64,
+    pub execution_time: TimeRange,
     pub has_text_reference: bool,
 }
 
@@ -81,7 +81,7 @@ impl<'a> RowParser<'a> {
         let payee = self.parse_payee(table).map_err(&mut *report_error);
         let amount = self.parse_amount(table).map_err(&mut *report_error);
         let reference = self.parse_reference(table).map_err(&mut *report_error);
-        let execution_time_ms = self
+        let execution_time = self
             .check_other_columns(table)
             .map_err(&mut *report_error)
             .ok()?;
@@ -93,13 +93,13 @@ impl<'a> RowParser<'a> {
                 amount: amount.ok()?,
                 reference,
             },
-            execution_time_ms,
+            execution_time,
             has_text_reference,
         })
     }
 
-    /// Returns [`Row::execution_time_ms`].
-    fn check_other_columns(&self, table: &Table<'_>) -> Result<u64> {
+    /// Returns [`Row::execution_time`].
+    fn check_other_columns(&self, table: &Table<'_>) -> Result<TimeRange> {
         let mut execution_time = None;
         for (index, (name, role)) in self
             .columns
@@ -113,7 +113,7 @@ impl<'a> RowParser<'a> {
             execution_time =
                 execution_time.max(result.map_err(|reason| anyhow!("{name} {value:?} {reason}"))?);
         }
-        Ok(execution_time.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)))
+        Ok(execution_time.unwrap_or_default())
     }
 
     fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {

@@ -1,32 +1,39 @@
 //! One run of a payment file: passes the rows that are not final to the outbox.
 
 use std::cell::{Cell, OnceCell};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{OutboxError, OutboxOptions, PAYMENTS_PER_BATCH};
 
-use super::admission::lock_journal;
+use super::admission::{check_journal_absence, lock_journal};
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
-use super::history;
+use super::history::History;
 use super::import::build_payment;
-use super::journal::{Instruction, Journal, Record};
+use super::instruction::Instruction;
+use super::journal::{Entry, Journal, Record};
 use super::lookup::Rows;
-use super::results::{self, Phase, get_results_path};
+use super::manifest::encode_rows;
+use super::old_batches::OldBatches;
+use super::results::{self, Phase, find_results_path, read_results};
 use super::state::{Counts, RowReceipt, RowState};
 use crate::output::start_progress_bar;
 
 pub struct Run<'a> {
     rows: Rows<'a>,
     instruction: Instruction,
-    journal: Journal,
-    results_path: PathBuf,
-    /// Whether an earlier run may have sent rows, whose results the outbox reports as repeated.
-    is_resumed: bool,
+    /// The journal beside the file, and then its copy in the state directory.
+    journals: Arc<Mutex<Vec<Journal>>>,
+    /// The batches with which an earlier release began this version of the file.
+    old_batches: OldBatches,
+    pub results_path: PathBuf,
 }
 
 impl<'a> Run<'a> {
@@ -38,53 +45,159 @@ impl<'a> Run<'a> {
         participant: &'a Participant,
         mut options: OutboxOptions,
     ) -> Result<Self> {
-        let journal = lock_journal(arguments, input_path, file, participant)?;
+        let mut journal = lock_journal(arguments, input_path, file, participant)?;
         // No pruned block has a reference that is yet to be generated.
         options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
         let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
-        let contents = journal.as_ref().map(Journal::contents);
-        let instruction = contents
-            .filter(|contents| contents.matches_file(file))
-            .and_then(|contents| contents.instruction);
-        let is_resumed = instruction.is_some();
-        if is_resumed {
-            rows.states.fill(RowState::Unknown);
-        }
-        rows.find_payments(instruction).await?;
-        let (mut journal, instruction) = match (journal, instruction) {
-            (Some(journal), Some(instruction)) => (journal, instruction),
-            (journal, _) => rows.commit_instruction(journal)?,
-        };
-
-        for result in journal
-            .contents()
-            .old_batches
-            .resolve_batches(participant)
-            .await
-        {
-            match result {
-                Ok(record) => journal.commit_record(Record::Batch(record))?,
-                Err(error) => rows.failures.insert(0, error),
+        if let Some(journal) = &mut journal {
+            for result in journal
+                .contents()
+                .old_batches
+                .resolve_batches(participant)
+                .await
+            {
+                match result {
+                    Ok(record) => journal.commit_record(Record::Batch(record))?,
+                    Err(error) => rows.failures.push(error),
+                }
             }
         }
-        let old_batches = &journal.contents().old_batches;
-        for (index, state) in old_batches.list_states() {
-            *rows
-                .states
-                .get_mut(index)
-                .context("the journal has more rows than the file")? = state;
+        let contents = journal.as_ref().map(Journal::contents);
+        let own_contents = contents.filter(|contents| contents.matches_file(file));
+        let instruction = own_contents.and_then(|contents| contents.get_instruction());
+        // A journal that was restored from before the upgrade lacks its instruction.
+        let own_id = own_contents.and_then(|contents| contents.list_ids().last());
+        let old_batches = own_contents
+            .filter(|contents| contents.entries.len() <= 1)
+            .map_or_else(OldBatches::default, |contents| contents.old_batches.clone());
+        if own_id.is_some() {
+            rows.states.fill(RowState::Unknown);
         }
-        let results_path = get_results_path(input_path);
-        if rows.states.iter().any(RowState::can_be_sent) && results_path.try_exists()? {
-            history::check_results_coverage(&results_path, &rows.states, &old_batches.batch_ids)?;
+        let previous_height = instruction.map(|instruction| instruction.previous_height);
+        rows.find_payments(own_id, previous_height).await?;
+        let gap_end = rows.outbox.get_gap_end().await?;
+
+        let mut history = History::load(input_path, participant)?;
+        if journal.is_none() {
+            check_journal_absence(input_path)?;
         }
-        Ok(Self {
+        let own = own_id.and_then(|id| history.files.get(&id));
+        rows.attribute_receipts(&history, own, &old_batches)?;
+        rows.retain_rejections(&history)?;
+        let has_unpaid_rows = rows.states.iter().any(RowState::can_be_sent);
+        rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
+        let instruction = instruction.map_or_else(|| rows.admit_file(&history, contents), Ok)?;
+        let journal = rows.prepare_journal(&history, journal)?;
+        let run = Self {
             rows,
             instruction,
-            journal,
-            results_path,
-            is_resumed,
+            journals: Arc::new(Mutex::new(vec![journal])),
+            old_batches,
+            results_path: find_results_path(input_path)?,
+        };
+        if has_unpaid_rows && run.results_path.try_exists()? {
+            run.check_results_coverage()?;
+        }
+        run.store_rows(&mut history)?;
+        Ok(run)
+    }
+
+    /// Fails if the results name a batch or a generated reference that this run does not know, as
+    /// after restoring an old journal, or after losing a record whose history is pruned.
+    fn check_results_coverage(&self) -> Result<()> {
+        let (Rows { file, states, .. }, path) = (&self.rows, self.results_path.display());
+        let receipts = states.iter().filter_map(RowState::get_receipt);
+        let mut batch_ids: HashSet<_> = receipts.map(|receipt| receipt.batch_id).collect();
+        batch_ids.extend(&self.old_batches.batch_ids);
+        let references = file.index_references();
+        read_results(&self.results_path, |row| {
+            // Another file can have paid a rejected row since.
+            if let Some((batch_id, _)) = row.get_position().filter(|_| !row.is_rejected()) {
+                ensure!(
+                    batch_ids.contains(&batch_id),
+                    "the journal is older than {path}, or the payment record is incomplete: they lack batch {batch_id}; restore the latest ones. If a restart of the network reversed that batch, rename the results file"
+                );
+            }
+            if let ("unknown", Some(reference)) = (row.get_field("status"), row.get_reference()) {
+                ensure!(
+                    self.instruction.is_generated(reference) || references.contains_key(&reference),
+                    "the journal is older than {path}: it lacks reference {reference}, which may be paid; restore the latest one"
+                );
+            }
+            Ok(())
         })
+    }
+
+    /// Stores the instruction and the current claim of each row in both journals.
+    fn store_rows(&self, history: &mut History) -> Result<()> {
+        let (
+            Rows {
+                file,
+                states,
+                input_path,
+                ..
+            },
+            instruction,
+        ) = (&self.rows, self.instruction);
+        let mut journals = self.journals.lock();
+        let contents = journals[0].contents();
+        let stored = history.files.get(&instruction.first_reference);
+        let mut entry =
+            stored.map_or_else(|| Entry::new(instruction, None), |own| own.entry.clone());
+        entry.instruction = instruction;
+        // After a signal, the outbox can have added a batch since `history` was loaded.
+        if let Some(last) = contents
+            .entries
+            .last()
+            .filter(|last| last.instruction == instruction)
+        {
+            entry.batches.extend(&last.batches);
+        }
+        let mut references: Vec<_> = (0..states.len())
+            .map(|index| instruction.get_reference(file, index))
+            .collect();
+        for row in self.old_batches.list_sent_rows() {
+            if row.get_transfer().reference.is_none() {
+                references[row.row_index] = instruction.generate_reference(row.row_index);
+            }
+        }
+        let claims = states
+            .iter()
+            .map(|state| state.get_claim(|id| entry.batches.contains_key(&id)));
+        let encoding = encode_rows(file, references.into_iter().zip(claims))?;
+        let identity = contents.identity;
+        let mut manifest = identity.build_manifest(input_path, file, &encoding);
+        manifest.revision = entry.get_revision().unwrap_or(0);
+        manifest.revision += u64::from(entry.manifest.as_ref() != Some(&manifest));
+        entry.manifest = Some(manifest);
+        journals[0].commit_entry(&entry, &encoding)?;
+        let copy = history.store_copy(identity, &entry, &encoding)?;
+        journals.splice(1.., [copy]);
+        Ok(())
+    }
+
+    /// Judges the transfers that other runs sent meanwhile, and stores the rows if that or a
+    /// rejection changes their claims.
+    pub fn finish_rows(&mut self) -> Result<()> {
+        let Rows {
+            input_path,
+            participant,
+            states,
+            ..
+        } = &self.rows;
+        let is_open = |state: &RowState| match state {
+            RowState::Final(receipt) => receipt.outcome.is_settled(),
+            state => state.can_be_sent(),
+        };
+        if self.rows.file.count_references() == 0 && states.iter().all(is_open) {
+            return Ok(());
+        }
+        let mut history = History::load(input_path, participant)?;
+        let own = history.files.get(&self.instruction.first_reference);
+        let own = own.context("the journal was removed during the run")?;
+        self.rows
+            .attribute_receipts(&history, Some(own), &self.old_batches)?;
+        self.store_rows(&mut history)
     }
 
     pub fn count_rows(&self) -> Counts {
@@ -93,7 +206,7 @@ impl<'a> Run<'a> {
 
     pub fn write_results(&self, phase: Phase) -> Result<()> {
         let (file, states) = (self.rows.file, &self.rows.states);
-        let old_batch_ids = &self.journal.contents().old_batches.batch_ids;
+        let old_batch_ids = &self.old_batches.batch_ids;
         let get_reference = |index: usize| match states[index].get_position() {
             Some((batch_id, _)) if old_batch_ids.contains(&batch_id) => {
                 file.transfers[index].reference
@@ -108,23 +221,33 @@ impl<'a> Run<'a> {
     }
 
     /// Returns the first failure, after the payments in flight have ended. Cancelling it is safe.
+    /// Another run's transfer stays unconfirmed until [`Self::finish_rows`].
     pub async fn send_rows(&mut self, is_sequential: bool) -> Result<()> {
         let Rows {
             file,
             outbox,
             states,
             failures,
+            participant,
             ..
         } = &mut self.rows;
-        let is_blocked = |state: &RowState| matches!(state, RowState::Blocked(..));
+        let (journals, client) = (self.journals.clone(), participant.client().clone());
+        outbox.set_batch_recorder(move |batch_id| {
+            let record = || Record::SentBatch(batch_id, client.min_height());
+            let mut journals = journals.lock();
+            let result = journals
+                .iter_mut()
+                .try_for_each(|journal| journal.commit_record(record()));
+            result.map_err(|error| OutboxError::Record(format!("{error:#}")))
+        });
         let row_indexes: Vec<_> = (0..states.len())
-            .take_while(|&index| !(is_sequential && is_blocked(&states[index])))
+            .take_while(|&index| !(is_sequential && states[index].is_blocked()))
             .filter(|&index| states[index].can_be_sent())
             .collect();
         let blocking_failure = failures
             .drain(..)
             .next()
-            .filter(|_| states.iter().any(is_blocked));
+            .filter(|_| states.iter().any(RowState::is_blocked));
         let progress_bar = start_progress_bar("paying", row_indexes.len() as u64, "rows");
         let states = Cell::from_mut(&mut states[..]).as_slice_of_cells();
         let first_failure = OnceCell::new();
@@ -147,10 +270,17 @@ impl<'a> Run<'a> {
             while let Some((index, result)) = results.next().await {
                 progress_bar.inc(1);
                 match result {
-                    Ok(paid) => states[chunk[index]].set(RowState::Final(RowReceipt::new(
-                        &paid.receipt,
-                        paid.is_repeated && !self.is_resumed,
-                    ))),
+                    Ok(paid) => {
+                        let is_repeated =
+                            paid.is_repeated && file.transfers[chunk[index]].reference.is_some();
+                        let receipt = RowReceipt::new(&paid.receipt, is_repeated);
+                        states[chunk[index]].set(
+                            match is_repeated && receipt.outcome.is_settled() {
+                                true => RowState::Unconfirmed(receipt),
+                                false => RowState::Final(receipt),
+                            },
+                        );
+                    }
                     Err(OutboxError::Conflict { .. }) => {
                         states[chunk[index]].set(RowState::Conflict)
                     }

@@ -3,17 +3,21 @@
 use saltmarsh_client::TransferReceipt;
 use saltmarsh_types::{BatchId, Height, Outcome};
 
+use super::manifest::Claim;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RowState {
     /// No run has sent the row.
     Unsent,
     /// The row may be paid. Passing it to the outbox again is safe.
     Unknown,
-    /// The row has this index in a batch of an earlier release, whose outcome is unknown.
+    /// The row may be paid in a pruned block.
+    Unverifiable,
+    /// The row has this index in a batch whose outcome the outbox cannot find.
     Blocked(BatchId, u16),
     /// Another payment has used the row's reference, so the row is not paid.
     Conflict,
-    /// Another file or command paid the row's text reference, which can have recurred since.
+    /// A transfer has settled with the row's reference and content, but can be another payment.
     Unconfirmed(RowReceipt),
     Final(RowReceipt),
 }
@@ -60,6 +64,24 @@ impl RowState {
         }
     }
 
+    /// `is_own_batch` tells whether the row's instruction sent a batch.
+    pub fn get_claim(&self, is_own_batch: impl Fn(BatchId) -> bool) -> Claim {
+        match *self {
+            Self::Unsent | Self::Unknown | Self::Unverifiable => Claim::Open,
+            Self::Conflict | Self::Unconfirmed(_) => Claim::Unpaid,
+            Self::Final(receipt) if !receipt.outcome.is_settled() => Claim::Unpaid,
+            Self::Final(receipt) if is_own_batch(receipt.batch_id) => Claim::Open,
+            Self::Final(RowReceipt {
+                batch_id, index, ..
+            })
+            | Self::Blocked(batch_id, index) => Claim::Position(batch_id, index),
+        }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        matches!(self, Self::Unverifiable | Self::Blocked(..))
+    }
+
     pub fn can_be_sent(&self) -> bool {
         matches!(self, Self::Unsent | Self::Unknown)
     }
@@ -82,7 +104,9 @@ impl Counts {
         for state in states {
             *match state {
                 RowState::Unsent => &mut counts.unsent_count,
-                RowState::Unknown | RowState::Blocked(..) => &mut counts.unknown_count,
+                RowState::Unknown | RowState::Unverifiable | RowState::Blocked(..) => {
+                    &mut counts.unknown_count
+                }
                 RowState::Unconfirmed(_) => &mut counts.unconfirmed_count,
                 RowState::Final(receipt) if receipt.outcome.is_settled() => {
                     counts.already_paid_count += usize::from(receipt.is_repeated);

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 
 use super::amount::AmountFormat;
+use super::file::TimeRange;
 use super::mapping::{Mapping, Role, split_pattern};
 use super::values::ValueChecker;
 
@@ -133,6 +134,8 @@ pub struct TitleChecker<'a> {
     has_trailing_total: bool,
     /// The totals above the first payment, with their line numbers.
     leading_totals: Vec<(usize, u64)>,
+    /// The latest execution date in a title.
+    pub execution_time: Option<TimeRange>,
 }
 
 impl<'a> TitleChecker<'a> {
@@ -146,6 +149,7 @@ impl<'a> TitleChecker<'a> {
             has_payments: false,
             has_trailing_total: false,
             leading_totals: Vec::new(),
+            execution_time: None,
         }
     }
 
@@ -197,7 +201,10 @@ impl<'a> TitleChecker<'a> {
             Role::Undecided => Err(describe_unknown_title(record)),
             Role::Total => self.check_total(record, value, line_number),
             _ => match self.checker.check_value(role, value) {
-                Ok(_) => Ok(()),
+                Ok(time) => {
+                    self.execution_time = self.execution_time.max(time);
+                    Ok(())
+                }
                 Err(reason) => bail!("{value:?} {reason}"),
             },
         }

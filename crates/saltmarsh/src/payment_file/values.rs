@@ -5,6 +5,7 @@ use jiff::Timestamp;
 
 use super::amount::AmountFormat;
 use super::date::{DateOrder, parse_time_range};
+use super::file::TimeRange;
 use super::mapping::{Role, contains_value};
 
 #[derive(Clone, Copy)]
@@ -15,9 +16,9 @@ pub struct ValueChecker<'a> {
 }
 
 impl ValueChecker<'_> {
-    /// Returns the earliest time that `value` can mean if it is an execution date. An error message
+    /// Returns the times that `value` can mean if it is an execution date. An error message
     /// continues the phrase `NAME "VALUE"`.
-    pub fn check_value(&self, role: &Role, value: &str) -> Result<Option<Timestamp>> {
+    pub fn check_value(&self, role: &Role, value: &str) -> Result<Option<TimeRange>> {
         match role {
             Role::Currency => ensure!(
                 self.format.is_currency(value),
@@ -41,7 +42,12 @@ impl ValueChecker<'_> {
                     latest <= now,
                     "is ambiguous: it can mean the future time {latest}; set date_order to \"day_first\", \"month_first\" or \"year_first\" in a mapping"
                 );
-                return Ok(Some(earliest));
+                let [earliest_ms, latest_ms] =
+                    [earliest, latest].map(|time| time.as_millisecond().try_into().unwrap_or(0));
+                return Ok(Some(TimeRange {
+                    earliest_ms,
+                    latest_ms,
+                }));
             }
             _ => {}
         }

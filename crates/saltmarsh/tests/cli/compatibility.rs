@@ -1,5 +1,6 @@
 //! Files of earlier releases, which every later release must open. `../compatibility/README.md` lists them.
 
+mod payment_files;
 mod version_3;
 
 use std::fs;

@@ -6,6 +6,7 @@ mod archive;
 mod compatibility;
 mod data_directory;
 mod disk_loss;
+mod earlier_files;
 mod find;
 mod host_faults;
 mod keys;

@@ -21,16 +21,19 @@ fn format_file(column_name: &str, rows: &[(usize, &str)]) -> String {
     format!("payer,payee,amount,{column_name}\n") + &rows.iter().map(format_row).collect::<String>()
 }
 
-/// Writes the files of a run that signed two rows without references and was then killed.
-fn write_old_run(
+/// Writes the files of a run that signed its first two rows without references and was then killed.
+fn write_old_run<const ROW_COUNT: usize>(
     network: &Network,
     batch_id: BatchId,
     column_name: &str,
-    values: [&str; 2],
+    values: [&str; ROW_COUNT],
 ) -> Batch {
     let participant = load_participant(network, 0);
-    let transfers: [Transfer; 2] = [build_transfer(0, 700, 1), build_transfer(1, 700, 2)];
-    let batch = participant.sign_transfers(batch_id, &transfers).unwrap();
+    let transfers: [Transfer; ROW_COUNT] =
+        std::array::from_fn(|index| build_transfer(index as u32, 700, index as u64 + 1));
+    let batch = participant
+        .sign_transfers(batch_id, &transfers[..2])
+        .unwrap();
     let encoding: String = batch
         .encoding()
         .iter()
@@ -38,7 +41,8 @@ fn write_old_run(
         .collect();
     let record =
         json!({ "signed": { "batch_index": 0, "batch_id": batch_id, "encoding": encoding } })
-            .to_string();
+            .to_string()
+            + "\n";
     let mut journal = b"SM1:PAYJ".to_vec();
     participant
         .client()
@@ -48,24 +52,26 @@ fn write_old_run(
     participant.id().encode(&mut journal);
     saltmarsh_crypto::hash_parts(&[
         b"SM1:PAYF",
-        &transfers[0].to_bytes(),
-        &transfers[1].to_bytes(),
+        &transfers.map(|transfer| transfer.to_bytes()).concat(),
     ])
     .encode(&mut journal);
     (record.len() as u64).encode(&mut journal);
     crc32fast::hash(format!("SM1:PAYJ{record}").as_bytes()).encode(&mut journal);
     journal.extend(record.bytes());
-    let [first, second] = values;
-    let results = format!(
-        "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,{column_name}\n\
-         2,unknown,,0,700,1,,,,,,{first}\n3,unknown,,1,700,2,,,,,,{second}\n"
+    let rows = Vec::from_iter(values.into_iter().enumerate());
+    let mut results = format!(
+        "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,{column_name}\n"
     );
+    for (index, value) in &rows {
+        results += &format!(
+            "{},unknown,,{index},700,{},,,,,,{value}\n",
+            index + 2,
+            index + 1
+        );
+    }
     fs::create_dir_all(network.get_path("old")).unwrap();
     for (name, contents) in [
-        (
-            "csv",
-            format_file(column_name, &[(0, first), (1, second)]).into_bytes(),
-        ),
+        ("csv", format_file(column_name, &rows).into_bytes()),
         ("csv.journal", journal),
         ("results.csv", results.into_bytes()),
     ] {
@@ -312,4 +318,62 @@ fn pays_the_rows_of_a_batch_from_the_future_only_after_a_key_rotation() {
         network.get_balance(700),
         crate::support::INITIAL_BALANCE + 3
     );
+}
+
+#[tokio::test]
+async fn does_not_pay_an_imported_reference_again_if_it_was_repeated_undecodable_or_gains_parts() {
+    let network = Network::start(1);
+    for (values, reference, mapping, expected_code) in [
+        (["A-1", "A-2", "A-2"], "A-1", "", 8),
+        (["M\u{fffd}LLER", "B-2", "B-3"], "MÜLLER", "", 1),
+        (
+            ["C-1", "C-2", "C-3"],
+            "C-1",
+            "references_per_payee = true",
+            1,
+        ),
+    ] {
+        execute_batch(
+            &network,
+            &write_old_run(&network, generate_batch_id(), "EndToEndId", values),
+        )
+        .await;
+        network
+            .run_command("import-journals old")
+            .assert_result(0, "Imported 1 journals");
+        fs::remove_dir_all(network.get_path("old")).unwrap();
+        fs::write(network.get_path("mapping.toml"), mapping).unwrap();
+        let text =
+            format_file("EndToEndId", &[(0, reference)]) + &format!("0,701,0.01,{reference}-NEW\n");
+        fs::write(network.get_path(&format!("{reference}.csv")), text).unwrap();
+        network
+            .run_command(&format!(
+                "transfer --file {reference}.csv --mapping mapping.toml"
+            ))
+            .assert_result(expected_code, " 1 ");
+    }
+    assert_paid_amount(&network, 9);
+}
+
+#[tokio::test]
+async fn does_not_pay_an_unfinished_file_again_from_a_sorted_copy_or_a_restored_journal() {
+    let network = Network::start(1);
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "note", [""; 3]),
+    )
+    .await;
+    let journal = fs::read(network.get_path("old/payments.csv.journal")).unwrap();
+    let text = format_file("note", &[(2, ""), (1, ""), (0, "")]);
+    fs::write(network.get_path("old/sorted.csv"), text).unwrap();
+    for _ in 0..2 {
+        network
+            .run_command("transfer --file old/sorted.csv")
+            .assert_result(1, "payments.csv had");
+        assert_eq!(network.get_json(COMMAND)["rows"]["settled_count"], 3);
+        fs::write(network.get_path("old/payments.csv.journal"), &journal).unwrap();
+        fs::remove_file(network.get_path("old/payments.results.csv")).unwrap();
+        fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    }
+    assert_paid_amount(&network, 6);
 }

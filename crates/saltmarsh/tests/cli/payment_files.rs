@@ -177,7 +177,10 @@ fn sends_nothing_if_the_journal_is_locked_lost_or_outdated() {
     for name in [JOURNAL, RESULTS] {
         fs::remove_file(network.get_path(name)).unwrap();
     }
-    // Without either file this is a new instruction, which the wrong key leaves unpaid.
+    network
+        .run_command(COMMAND)
+        .assert_result(1, "1001 rows may be paid already");
+    // The option makes it a new instruction, which the wrong key leaves unpaid.
     let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
     fs::write(
         network.get_path("wrong-key.toml"),
@@ -185,7 +188,9 @@ fn sends_nothing_if_the_journal_is_locked_lost_or_outdated() {
     )
     .unwrap();
     network
-        .run_command(&format!("{COMMAND} --config wrong-key.toml"))
+        .run_command(&format!(
+            "{COMMAND} --allow-duplicate --config wrong-key.toml"
+        ))
         .assert_result(4, "was refused");
     fs::write(network.get_path(RESULTS), results).unwrap();
     network
@@ -227,6 +232,13 @@ fn pays_a_new_file_but_not_an_old_one_again_after_pruning_and_a_lost_record() {
     network
         .run_command(&format!("{COMMAND} --accept-pruned-history"))
         .assert_result(1, "the payment record is incomplete");
+    // The results of a killed run name no batch either.
+    fs::remove_file(network.get_path(RESULTS)).unwrap();
+    for _ in 0..2 {
+        network
+            .run_command(&format!("{COMMAND} --accept-pruned-history"))
+            .assert_result(4, "which --accept-pruned-history does not cover");
+    }
     fs::write(
         network.get_path("new.csv"),
         "payer,payee,amount\n0,700,0.10\n",

@@ -15,7 +15,8 @@ use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
 use super::arguments::append_draft;
 use super::file::PaymentFile;
 use super::input::{LedgerFacts, parse_payments};
-use super::journal::{Identity, Instruction, Journal, Record};
+use super::instruction::Instruction;
+use super::journal::{Identity, Journal, Record};
 use super::mapping::Mapping;
 
 const FORMAT: AmountFormat = AmountFormat {
@@ -373,7 +374,7 @@ fn journal_ignores_an_interrupted_commit_and_detects_all_other_damage() {
         fs::write(&path, contents).unwrap();
         open_journal()
             .ok()
-            .map(|journal| journal.contents().instruction)
+            .map(|journal| journal.contents().get_instruction())
     };
     assert_eq!(recover_state(&extended), Some(Some(second)));
     let tail = &extended[committed.len()..];

@@ -1,0 +1,336 @@
+//! Decides whether the transfer that has a row's reference is that row's payment.
+//!
+//! A reference can recur in a new payment, as an employee's ID does. A journal has the ID of every
+//! batch before it is sent, so the history names the row for which a transfer was made. The current
+//! row is `settled` only if it is that row, or a copy of it.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow};
+use saltmarsh_types::{BatchId, Height, Reference};
+
+use super::file::{PaymentFile, remove_reference};
+use super::history::{EarlierFile, History};
+use super::lookup::Rows;
+use super::manifest::{Claim, ManifestRow};
+use super::old_batches::OldBatches;
+use super::state::{RowReceipt, RowState};
+use crate::output::format_timestamp;
+
+/// How firmly a stored row is tied to a transfer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Link {
+    #[default]
+    Absent,
+    /// Release 0.3.0, which stored no batch IDs, can have sent the transfer for the row.
+    Possible,
+    /// The row's instruction sent a batch with that ID. Before protocol version 3, several can.
+    Sent,
+    /// A run has attributed the transfer to the row.
+    Confirmed,
+}
+
+impl Link {
+    fn new(earlier: &EarlierFile, claim: Claim, receipt: &RowReceipt) -> Self {
+        match claim {
+            _ if claim == Claim::Position(receipt.batch_id, receipt.index) => Self::Confirmed,
+            Claim::Open if earlier.entry.batches.contains_key(&receipt.batch_id) => Self::Sent,
+            Claim::Open if earlier.entry.instruction.can_omit_batch(receipt.height) => {
+                Self::Possible
+            }
+            _ => Self::Absent,
+        }
+    }
+}
+
+/// The stored rows that are tied to the transfer with one row's reference.
+#[derive(Clone, Copy, Default)]
+struct Evidence<'a> {
+    /// The firmest link of the row itself, or of an equal one.
+    equal_link: Link,
+    /// A file whose row has other details.
+    different_file: Option<&'a EarlierFile>,
+    has_different_sender: bool,
+}
+
+impl Evidence<'_> {
+    fn confirms_row(&self) -> bool {
+        match self.equal_link {
+            Link::Absent => false,
+            Link::Possible => self.different_file.is_none(),
+            Link::Sent => !self.has_different_sender,
+            Link::Confirmed => true,
+        }
+    }
+}
+
+/// Finds the current row that a stored one corresponds to.
+struct RowIndex {
+    by_reference: HashMap<Reference, usize>,
+    /// Releases 0.1.0 and 0.2.0 sent rows without their references.
+    by_position: HashMap<(BatchId, u16), usize>,
+}
+
+impl RowIndex {
+    fn find_row(&self, row: &ManifestRow<'_>) -> Option<usize> {
+        let find_position = || match row.claim {
+            Claim::Position(batch_id, index) => self.by_position.get(&(batch_id, index)),
+            _ => None,
+        };
+        let index = self.by_reference.get(&row.reference).or_else(find_position);
+        index.copied()
+    }
+}
+
+impl Rows<'_> {
+    /// Returns the row's settled transfer, unless only the row's own instruction has its reference.
+    fn get_shared_receipt(&self, index: usize) -> Option<&RowReceipt> {
+        self.file.transfers[index].reference?;
+        let receipt = self.states[index].get_receipt();
+        receipt.filter(|receipt| receipt.outcome.is_settled())
+    }
+
+    /// Makes each row whose reference has settled either final or unconfirmed. `history` must be
+    /// loaded after the receipts were found, and `own` is the file's instruction in it. `old_batches`
+    /// are those of the file's journal, which name their rows.
+    pub fn attribute_receipts(
+        &mut self,
+        history: &History,
+        own: Option<&EarlierFile>,
+        old_batches: &OldBatches,
+    ) -> Result<()> {
+        let (evidence, is_complete) = self.collect_evidence(history, own);
+        let (file, arguments) = (self.file, self.arguments);
+        self.changes.clear();
+        for (index, evidence) in evidence.iter().enumerate() {
+            let Some(mut receipt) = self.get_shared_receipt(index).copied() else {
+                continue;
+            };
+            let is_settled = if evidence.confirms_row() || arguments.accept_changed_details {
+                true
+            } else if receipt.timestamp_ms < file.execution_times[index].latest_ms {
+                let time = format_timestamp(receipt.timestamp_ms);
+                let change = format!("at {time}, before its execution date");
+                self.changes.insert(index, change);
+                false
+            } else if let Some(other) = evidence.different_file {
+                let change = format!("for a row with other details in {}", other.get_name());
+                self.changes.insert(index, change);
+                false
+            } else {
+                arguments.accept_already_paid || (is_complete && !file.has_text_reference[index])
+            };
+            receipt.is_repeated =
+                own.is_none_or(|own| Link::new(own, Claim::Open, &receipt) == Link::Absent);
+            self.states[index] = match is_settled {
+                true => RowState::Final(receipt),
+                false => RowState::Unconfirmed(receipt),
+            };
+        }
+        for (index, state) in old_batches.list_states() {
+            *self
+                .states
+                .get_mut(index)
+                .context("the journal has more rows than the file")? = state;
+        }
+        Ok(())
+    }
+
+    /// Returns the evidence for each row, and whether every journal was readable.
+    fn collect_evidence<'a>(
+        &self,
+        history: &'a History,
+        own: Option<&EarlierFile>,
+    ) -> (Vec<Evidence<'a>>, bool) {
+        let is_own = |file: &EarlierFile| own.is_some_and(|own| std::ptr::eq(own, file));
+        let mut exclusive_batches = own.map(|own| own.entry.batches.clone()).unwrap_or_default();
+        for other in history.files.values().filter(|file| !is_own(file)) {
+            for batch_id in other.entry.batches.keys() {
+                exclusive_batches.remove(batch_id);
+            }
+        }
+        let mut evidence = vec![Evidence::default(); self.states.len()];
+        let mut by_position = HashMap::new();
+        for (index, evidence) in evidence.iter_mut().enumerate() {
+            let Some(receipt) = self.get_shared_receipt(index) else {
+                continue;
+            };
+            if exclusive_batches.contains_key(&receipt.batch_id) {
+                evidence.equal_link = Link::Confirmed;
+                continue;
+            }
+            by_position.insert((receipt.batch_id, receipt.index), index);
+            if let Some(own) = own.filter(|own| own.entry.manifest.is_none()) {
+                evidence.equal_link = Link::new(own, Claim::Open, receipt);
+            }
+        }
+        let mut is_complete = history.unreadable_journals.is_empty();
+        if !by_position.is_empty() {
+            let row_index = RowIndex {
+                by_reference: self.file.index_references(),
+                by_position,
+            };
+            for earlier in history.files.values() {
+                let result = self.add_evidence(earlier, is_own(earlier), &row_index, &mut evidence);
+                if let Err(error) = result {
+                    print_diagnostic!("warning: {error:#}");
+                    is_complete = false;
+                }
+            }
+        }
+        (evidence, is_complete)
+    }
+
+    fn add_evidence<'a>(
+        &self,
+        earlier: &'a EarlierFile,
+        is_own: bool,
+        row_index: &RowIndex,
+        evidence: &mut [Evidence<'a>],
+    ) -> Result<()> {
+        let file = self.file;
+        let has_equal_titles = std::cell::LazyCell::new(|| compare_titles(earlier, file));
+        let (mut equal_rows, mut shared_count, mut has_other_payments) = (Vec::new(), 0, false);
+        earlier.visit_rows(|row| {
+            let Some(index) = row_index.find_row(row) else {
+                has_other_payments |= row.claim != Claim::Unpaid;
+                return;
+            };
+            shared_count += 1;
+            let Some(receipt) = self.get_shared_receipt(index) else {
+                return;
+            };
+            let link = Link::new(earlier, row.claim, receipt);
+            if link == Link::Absent || is_own {
+                evidence[index].equal_link = evidence[index].equal_link.max(link);
+                return;
+            }
+            let due_time_ms = receipt.timestamp_ms.max(row.execution_time.latest_ms);
+            if *has_equal_titles == Some(false)
+                || file.execution_times[index].latest_ms > due_time_ms
+                || !file.has_equal_details(index, row.list_details())
+            {
+                evidence[index].different_file = Some(earlier);
+                evidence[index].has_different_sender |= link == Link::Sent;
+            } else if has_equal_titles.is_some() {
+                equal_rows.push((index, link));
+            }
+        })?;
+        // An undated row such as `RENT` can be equal in two files that are otherwise different.
+        let is_copy = !has_other_payments
+            || (earlier.version_index.is_some() && shared_count == file.transfers.len());
+        for (index, link) in equal_rows {
+            if is_copy
+                || !file.has_text_reference[index]
+                || file.execution_times[index].latest_ms > 0
+            {
+                evidence[index].equal_link = evidence[index].equal_link.max(link);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the rejections of earlier versions of the file final if it was only sorted or extended,
+    /// because such a row may have been paid in another way since.
+    pub fn retain_rejections(&mut self, history: &History) -> Result<()> {
+        if self.rejections.is_empty() {
+            return Ok(());
+        }
+        let indexes = self.file.index_references();
+        let versions = history.files.values();
+        for earlier in versions.filter(|file| file.version_index.is_some()) {
+            let (mut rejections, mut is_contained) = (Vec::new(), true);
+            earlier.visit_rows(|row| match indexes.get(&row.reference) {
+                Some(index) if remove_reference(&self.file.transfers[*index]) == row.transfer => {
+                    rejections.extend(self.rejections.get_key_value(index));
+                }
+                index => is_contained &= index.is_some(),
+            })?;
+            for (&index, &receipt) in rejections {
+                if is_contained
+                    && receipt.height > earlier.entry.instruction.previous_height
+                    && self.states[index].can_be_sent()
+                {
+                    self.states[index] = RowState::Final(receipt);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks each row that a stored one may have paid in a batch that the record cannot show: one
+    /// up to `gap_end`, or one that is missing from `old_batches`, those of the file's own journal.
+    pub fn block_unverifiable_rows(
+        &mut self,
+        history: &History,
+        own: Option<&EarlierFile>,
+        old_batches: &OldBatches,
+        gap_end: Height,
+    ) -> Result<()> {
+        let has_gap = gap_end > Height(0);
+        if !has_gap && old_batches.batch_ids.is_empty() {
+            return Ok(());
+        }
+        let mut indexes = self.file.index_references();
+        if let Some(own) = own {
+            let instruction = own.entry.instruction;
+            indexes.extend((0..self.states.len()).map(|i| (instruction.generate_reference(i), i)));
+        }
+        indexes.retain(|_, index| self.states[*index].can_be_sent());
+        let files = match has_gap {
+            _ if indexes.is_empty() => Vec::new(),
+            true => history.files.values().collect(),
+            false => Vec::from_iter(own),
+        };
+        for earlier in files {
+            let can_be_pruned = earlier.entry.can_have_batch_at(gap_end);
+            let mut blocked_rows = Vec::new();
+            let is_own = own.is_some_and(|own| std::ptr::eq(own, earlier));
+            if can_be_pruned && is_own && earlier.entry.manifest.is_none() {
+                blocked_rows.extend(indexes.values().map(|&index| (index, Claim::Open)));
+            }
+            earlier.visit_rows(|row| {
+                let may_be_paid = match row.claim {
+                    Claim::Unpaid => false,
+                    Claim::Open => can_be_pruned,
+                    Claim::Position(batch_id, _) => !old_batches.batch_ids.contains(&batch_id),
+                };
+                let index = indexes.get(&row.reference).filter(|_| may_be_paid);
+                blocked_rows.extend(index.map(|&index| (index, row.claim)));
+            })?;
+            if !blocked_rows.is_empty() {
+                let cause = match has_gap {
+                    true => {
+                        "that the validators have pruned, which --accept-pruned-history does not cover. Restore the payment record, configure an endpoint that retains the blocks, or look the rows up in an archive"
+                    }
+                    false => {
+                        "that its journal lacks. Restore the latest journal, or look the rows up with `saltmarsh statement`"
+                    }
+                };
+                self.failures.push(anyhow!(
+                    "the unknown rows are not sent, because a run of {} may have paid them in batches {cause}. Pay those that are unpaid from another file, with new references and --allow-duplicate",
+                    earlier.get_name()
+                ));
+            }
+            for (index, claim) in blocked_rows {
+                self.states[index] = match claim {
+                    Claim::Position(batch_id, index) => RowState::Blocked(batch_id, index),
+                    _ if self.states[index].is_blocked() => continue,
+                    _ => RowState::Unverifiable,
+                };
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` if the titles of `earlier` are unknown and matter. A file without titles, such as
+/// rows that were copied from results, contradicts none.
+pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool> {
+    match &earlier.entry.manifest.as_ref()?.titles {
+        _ if file.detail_titles.is_empty() => Some(true),
+        Some(titles) => Some(titles.is_empty() || *titles == file.detail_titles),
+        None => (earlier.entry.instruction.details_digest == file.compute_details_digest())
+            .then_some(true),
+    }
+}

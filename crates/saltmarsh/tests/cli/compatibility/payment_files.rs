@@ -1,0 +1,77 @@
+//! Finished and interrupted payment files of release 0.3.0.
+
+use std::fs;
+
+use super::{Fixture, INITIAL_BALANCE};
+use crate::support::{Output, STATE_DIRECTORY, run_command};
+
+const ARCHIVE: &str = "0.3.0-payment-files";
+
+fn pay_text(fixture: &Fixture, name: &str, text: &str) -> Output {
+    fs::write(fixture.directory.join(name), text).unwrap();
+    run_command(&fixture.directory, &format!("transfer --file {name}"))
+}
+
+#[test]
+fn resumes_interrupted_files_also_from_restored_journals() {
+    let fixture = Fixture::start(ARCHIVE);
+    for name in ["interrupted", "interrupted-references"] {
+        let journal_path = fixture.directory.join(format!("{name}.csv.journal"));
+        let journal = fs::read(&journal_path).unwrap();
+        for expected_counts in [1000..=7000, 8000..=8000] {
+            let report = fixture.get_json(&format!("transfer --file {name}.csv"));
+            assert!(
+                expected_counts.contains(&report["previously_final_count"].as_u64().unwrap()),
+                "{report}"
+            );
+            assert_eq!(report["rows"]["already_paid_count"], 0);
+            fs::write(&journal_path, &journal).unwrap();
+        }
+    }
+    fixture.assert_balance(704, INITIAL_BALANCE + 8000 * 8001 / 2);
+    fixture.assert_balance(705, INITIAL_BALANCE + 8000);
+}
+
+#[test]
+fn attributes_the_payments_of_finished_files_by_their_results() {
+    let fixture = Fixture::start(ARCHIVE);
+    for _ in 0..2 {
+        for (name, expected) in [
+            ("january.csv", 8),
+            ("february.csv", 0),
+            ("extended.csv", 0),
+            ("PAYMENTS.001", 0),
+        ] {
+            pay_text(&fixture, name, &fixture.read_file(name))
+                .assert_result(expected, "sent nothing");
+        }
+    }
+    let text = fixture.read_file("extended.csv") + "0,701,1,INV-1,\n0,701,8,INV-4,\n";
+    for name in ["extended.csv", "PAYMENTS.002"] {
+        pay_text(&fixture, name, &text).assert_result(0, "");
+        fs::remove_dir_all(fixture.directory.join(STATE_DIRECTORY)).unwrap();
+    }
+    fixture.assert_balance(701, INITIAL_BALANCE + 15);
+}
+
+#[test]
+fn refuses_a_file_with_rewritten_references_with_or_without_its_results() {
+    for expected in ["under another reference", "its results file is missing"] {
+        let fixture = Fixture::start(ARCHIVE);
+        if expected.contains("missing") {
+            fs::remove_file(fixture.directory.join("PAYMENTS.results.csv")).unwrap();
+        }
+        let text = fixture.read_file("PAYMENTS.001");
+        for name in ["PAYMENTS.001", "copy.csv"] {
+            pay_text(&fixture, name, &text.replace("234,03/12/", "000,03.12."))
+                .assert_result(1, expected);
+        }
+        pay_text(
+            &fixture,
+            "PAYMENTS.001",
+            &text.replace("234,03/12/", "235,04.12."),
+        )
+        .assert_result(0, "");
+        fixture.assert_balance(702, INITIAL_BALANCE + 2);
+    }
+}

@@ -1,0 +1,284 @@
+//! A file neither repeats nor claims the payments of earlier files, whatever became of their results.
+
+use std::fs;
+use std::process::Stdio;
+
+use crate::payment_files::assert_paid_amount;
+use crate::support::{Network, Output, STATE_DIRECTORY, build_command, collect_output};
+
+const HEADER: &str = "payer,payee,amount_minor_units,EndToEndId,note,value date";
+
+/// `lines` are separated by `|`.
+fn write_lines(network: &Network, path: &str, lines: &str) {
+    fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
+    fs::write(network.get_path(path), lines.replace('|', "\n") + "\n").unwrap();
+}
+
+/// Writes `rows` below [`HEADER`] to the first word of `arguments`, and pays that file.
+fn pay_rows(network: &Network, arguments: &str, rows: &str) -> Output {
+    let path = arguments.split(' ').next().unwrap();
+    write_lines(network, path, &format!("{HEADER}|{rows}"));
+    network.run_command(&format!("transfer --file {arguments}"))
+}
+
+fn remove_state(network: &Network) {
+    fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+}
+
+#[test]
+fn refuses_rewritten_references_under_any_name_but_pays_the_next_period() {
+    let network = Network::start(1);
+    let (mapping, original) = (
+        "columns.note = 'reference_part'",
+        "0,700,1,E1,2020-12,03/12/2020",
+    );
+    write_lines(&network, "a.toml", mapping);
+    write_lines(
+        &network,
+        "b.toml",
+        &format!("{mapping}|references_per_payee = true|date_order = 'day_first'"),
+    );
+    pay_rows(&network, "payroll.csv --mapping a.toml", original).assert_result(0, "");
+    fs::remove_file(network.get_path("payroll.results.csv")).unwrap();
+    for path in ["payroll.csv", "copy.csv", "other/copy.csv"] {
+        for (mapping, row) in [("a", "0,700,1,E1,Dez 20,03.12.2020"), ("b", original)] {
+            pay_rows(
+                &network,
+                &format!("{path} --mapping {mapping}.toml"),
+                &format!("0,701,1,E2,2020-12,|{row}"),
+            )
+            .assert_result(1, "line 3: ");
+        }
+    }
+    pay_rows(
+        &network,
+        "payroll.csv --mapping a.toml",
+        "0,700,1,E1,2021-01,03/01/2021",
+    )
+    .assert_result(0, "");
+    pay_rows(
+        &network,
+        "undated.csv --mapping a.toml",
+        "0,700,1,E1,2021-02,",
+    )
+    .assert_result(0, "");
+    for (path, reference, expected) in [
+        ("a.csv", "234", 0),
+        ("b.csv", "000", 1),
+        ("c.csv", "235", 0),
+    ] {
+        pay_rows(
+            &network,
+            path,
+            &format!("0,700,10,202601280000011{reference},,"),
+        )
+        .assert_result(expected, "");
+    }
+    assert_paid_amount(&network, 23);
+}
+
+#[test]
+fn refuses_an_edited_copy_without_references_in_any_directory() {
+    let network = Network::start(1);
+    let rows = "0,700,1,,January,|0,700,2,,January,|0,700,4,,January,|0,700,999999,,January,";
+    pay_rows(&network, "a/payroll.csv", rows).assert_result(3, "");
+    for (path, rows) in [
+        ("b/payroll.csv", rows),
+        ("a/extended.csv", &format!("0,700,8,,January,|{rows}")),
+        ("a/corrected.csv", &rows.replace("999999", "9")),
+        ("a/part.csv", "0,700,2,,January,"),
+    ] {
+        pay_rows(&network, path, rows).assert_result(1, "rows may be paid already");
+    }
+    pay_rows(&network, "a/retry.csv", "0,700,999999,,January,").assert_result(3, "");
+    pay_rows(
+        &network,
+        "b/payroll.csv",
+        &rows.replace("January", "February"),
+    )
+    .assert_result(3, "");
+    assert_paid_amount(&network, 14);
+}
+
+#[test]
+fn refuses_a_copy_beside_a_journal_with_any_damage() {
+    let network = Network::start(1);
+    pay_rows(&network, "payroll.csv", "0,700,1,,,").assert_result(0, "");
+    remove_state(&network);
+    let path = network.get_path("payroll.csv.journal");
+    let journal = fs::read(&path).unwrap();
+    for offset in [0, 20, 42, 60, 80, 100, journal.len() - 1] {
+        let mut damaged = journal.clone();
+        damaged[offset] ^= 1;
+        for contents in [&damaged, &journal[..offset]] {
+            fs::write(&path, contents).unwrap();
+            pay_rows(&network, "copy.csv", "0,700,1,,,|0,701,1,,,").assert_result(1, "payroll.csv");
+        }
+    }
+    fs::write(&path, journal).unwrap();
+    write_lines(&network, "accounts.journal", "another program's file");
+    pay_rows(&network, "new.csv", "0,700,2,,,").assert_result(0, "");
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn refuses_recurring_references_under_other_titles() {
+    let network = Network::start(1);
+    write_lines(
+        &network,
+        "mapping.toml",
+        "[titles]|'Run *' = 'ignore'|'Due *' = 'execution_date'|'Sum *' = 'total'",
+    );
+    let pay_titles = |path: &str, titles: &str, rows: &str| {
+        write_lines(
+            &network,
+            path,
+            &format!("{titles}|{HEADER}|0,700,1,E1,,|{rows}"),
+        );
+        network.run_command(&format!("transfer --file {path} --mapping mapping.toml"))
+    };
+    let extension = "0,700,2,E2,,|Sum 3";
+    pay_titles("payroll.csv", "Run January|Due 2020-01-28", "Sum 1").assert_result(0, "");
+    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let time =
+        jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap()).unwrap();
+    for path in ["payroll.csv", "next.csv"] {
+        pay_titles(path, "Run February|Due 2020-01-28", extension)
+            .assert_result(1, "with other details");
+        pay_titles(path, &format!("Run January|Due {time}"), extension)
+            .assert_result(1, "before its execution date");
+    }
+    pay_titles("payroll.csv", "Run January|Due 2020-01-28", extension).assert_result(0, "");
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn does_not_claim_the_payment_that_a_later_file_made_on_any_host() {
+    let network = Network::start(1);
+    for (payer, host) in [(0, STATE_DIRECTORY), (1, "other-host")] {
+        let (january, february) = (
+            format!("january-{payer}.csv"),
+            format!("{payer}/february.csv"),
+        );
+        let row = format!("{payer},700,100001,LEASE-{payer}");
+        pay_rows(&network, &january, &format!("{row},January,")).assert_result(3, "");
+        network.get_json(&format!("transfer --from 9 --to {payer} --amount 1"));
+        write_lines(&network, &february, &format!("{HEADER}|{row},February,"));
+        let mut command = build_command(
+            network.directory.path(),
+            &format!("transfer --file {february}"),
+        );
+        collect_output(command.env("SALTMARSH_STATE_DIRECTORY", network.get_path(host)))
+            .assert_result(0, "");
+        for _ in 0..2 {
+            pay_rows(&network, &january, &format!("{row},January,"))
+                .assert_result(8, "1 unconfirmed rows");
+        }
+    }
+    assert_paid_amount(&network, 200_002);
+}
+
+#[test]
+fn settles_one_of_several_concurrent_files_with_a_recurring_reference() {
+    const ROUND_COUNT: u64 = 5;
+    let network = Network::start(1);
+    for round in 0..ROUND_COUNT {
+        let runs = ["January", "February", "March"].map(|month| {
+            let path = format!("{round}-{month}.csv");
+            write_lines(
+                &network,
+                &path,
+                &format!("{HEADER}|0,700,1,LEASE-{round},{month},"),
+            );
+            let mut command =
+                build_command(network.directory.path(), &format!("transfer --file {path}"));
+            command
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap()
+        });
+        let statuses = runs.map(|mut run| run.wait().unwrap());
+        assert_eq!(statuses.iter().filter(|status| status.success()).count(), 1);
+    }
+    assert_paid_amount(&network, ROUND_COUNT);
+}
+
+#[test]
+fn remembers_every_version_of_a_file_without_results_or_state_directory() {
+    const SALARY: &str = "0,700,1,8a562c67-ca16-48ba-b074-65581be6f001";
+    let network = Network::start(1);
+    for rows in [
+        &format!("{SALARY},January,|0,700,2,INV-1,,"),
+        &format!("0,700,2,INV-1,,|{SALARY},January,"),
+        "0,700,4,INV-2,,",
+        "0,700,4,INV-2,,|0,700,8,INV-3,,",
+    ] {
+        pay_rows(&network, "payments.csv", rows).assert_result(0, "");
+        fs::remove_file(network.get_path("payments.results.csv")).unwrap();
+        remove_state(&network);
+    }
+    pay_rows(&network, "payments.csv", &format!("{SALARY},February,"))
+        .assert_result(1, "with other details");
+    assert_paid_amount(&network, 15);
+}
+
+#[test]
+fn does_not_settle_an_equal_undated_row_of_an_otherwise_different_file() {
+    let network = Network::start(1);
+    let common_rows = "0,700,1,RENT,,|0,700,2,INV-1,,2020-01-01";
+    pay_rows(
+        &network,
+        "january.csv",
+        &format!("{common_rows}|0,700,4,INV-2,,"),
+    )
+    .assert_result(0, "");
+    let rows = format!("{common_rows}|0,700,8,INV-3,,");
+    for path in ["february.csv", "february.csv", "copy.csv"] {
+        let counts = &pay_rows(&network, &format!("{path} --json"), &rows).parse_json(8)["rows"];
+        assert_eq!(
+            [&counts["settled_count"], &counts["unconfirmed_count"]],
+            [2, 1]
+        );
+    }
+    assert_paid_amount(&network, 15);
+}
+
+#[test]
+fn retries_a_rejected_row_from_its_results_but_not_from_an_extended_file() {
+    let network = Network::start(1);
+    let (row, extension) = ("0,700,100001,INV-1,Paper,", "1,700,2,INV-2,Toner,");
+    pay_rows(&network, "payments.csv", row).assert_result(3, "");
+    let results = fs::read_to_string(network.get_path("payments.results.csv")).unwrap();
+    network.get_json("transfer --from 9 --to 0 --amount 1");
+    pay_rows(&network, "payments.csv", &format!("{extension}|{row}")).assert_result(3, "");
+    assert_paid_amount(&network, 2);
+    let remove_batch_id = |line: &str| {
+        let mut fields: Vec<_> = line.split(',').collect();
+        fields.remove(7);
+        fields.join(",") + "|"
+    };
+    write_lines(
+        &network,
+        "retry.csv",
+        &results.lines().map(remove_batch_id).collect::<String>(),
+    );
+    for name in ["retry", "payments"] {
+        network.get_json(&format!("transfer --file {name}.csv"));
+    }
+    assert_paid_amount(&network, 100_003);
+}
+
+#[test]
+fn gives_files_that_differ_in_their_extension_their_own_results() {
+    let network = Network::start(1);
+    for amount in [1, 2, 1] {
+        pay_rows(
+            &network,
+            &format!("PAYMENTS.00{amount}"),
+            &format!("0,700,{amount},,,"),
+        )
+        .assert_result(0, &format!("PAYMENTS.00{amount}.results.csv"));
+    }
+    assert_paid_amount(&network, 3);
+}
