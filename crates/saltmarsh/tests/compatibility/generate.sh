@@ -3,6 +3,7 @@
 #
 # Usage: generate.sh SALTMARSH_PROGRAM OUTPUT.tar.xz
 # An OUTPUT that ends in -payment-files gets only payment files, in more states.
+# One that ends in -hidden-history gets two transfers that release 0.3.0 no longer serves.
 # Needs faketime, Python 3, xz, and the example outbox_payment of saltmarsh-client beside the program.
 set -euo pipefail
 shopt -s inherit_errexit
@@ -159,7 +160,64 @@ interrupt_file() {
     wait $! || (($? == 137))
 }
 
+# Usage: restart_and_wait BLOCK_COUNT
+restart_and_wait() {
+    stop_validators TERM
+    start_validators
+    wait_for_blocks "$1"
+}
+
+# Usage: require_hidden TRANSFER_NAME
+require_hidden() {
+    if saltmarsh batch "$(get_field batch_id < "$1.json")" --timeout-s 3; then
+        echo "the transfer $1 is still readable" >&2
+        exit 1
+    fi
+}
+
 create_network single 1
+if [[ $output_file == *-hidden-history.tar.xz ]]; then
+    data_directory=validators/0/data archive=validators/0/archive
+    mkdir $archive
+    sed -i 's|^\[storage\]|[archive]\nlocation = "archive"\n\n&\nmax_payload_bytes = 1000000|' validators/0/node.toml
+    send_transfer archived 1
+    set_parameter term_duration_ms=1
+    restart_and_wait 50
+    send_transfer unmounted 20
+    segments=("$data_directory"/segments/*)
+    sed -i "s|^max_payload_bytes.*|max_payload_bytes = 2000|" validators/0/node.toml
+    restart_and_wait 1050
+    wait_until test ! -e "${segments[0]}"
+
+    # The second segment is pruned while the archive is an empty mount point.
+    segments=("$data_directory"/segments/*)
+    sed -i 's|^max_payload_bytes.*|max_payload_bytes = 0|' validators/0/node.toml
+    mv $archive volume && mkdir $archive
+    restart_and_wait 1
+    wait_until test ! -e "${segments[0]}"
+    stop_validators TERM
+    rm -r $archive && mv volume $archive
+    sed -i '/^max_payload_bytes/d' validators/0/node.toml
+    start_validators
+
+    # The third is unreadable during one request.
+    send_transfer unreadable 300
+    wait_for_blocks 100
+    set_parameter term_duration_ms=60000
+    replace_machine
+    restart_and_wait 1
+    segments=("$data_directory"/segments/*)
+    mv "${segments[0]}" segment
+    require_hidden unreadable
+    mv segment "${segments[0]}"
+    restart_and_wait 1
+    require_hidden unreadable
+    require_hidden unmounted
+    saltmarsh export chain
+    stop_validators TERM
+    write_archive
+    exit
+fi
 if [[ $output_file == *-payment-files.tar.xz ]]; then
     pay_rows extended.csv 0,701,1,INV-1, 0,701,2,INV-2,
     pay_rows extended.csv 0,701,2,INV-2, 0,701,4,INV-3,

@@ -52,6 +52,19 @@ fn serves_transfers_from_the_archive_the_block_store_and_the_wal() {
 }
 
 #[test]
+fn regains_the_intact_transfers_that_the_release_no_longer_served() {
+    let fixture = Fixture::start("0.3.0-hidden-history");
+    for name in ["archived", "unmounted", "unreadable"] {
+        let acknowledgement = fixture.read_acknowledgement(name);
+        let batch_id = acknowledgement["batch_id"].as_str().unwrap();
+        let command = format!("proof transfer {batch_id} --output proofs/{name}.proof");
+        crate::support::wait_until(|| run_command(&fixture.directory, &command).exit_code == 0);
+        fixture.assert_receipt(name, &acknowledgement);
+    }
+    fixture.audit_history("validators/0/archive");
+}
+
+#[test]
 fn only_the_archive_has_the_first_transfer_and_only_the_wal_the_last() {
     let fixture = Fixture::extract(RELEASE, "single");
     let report = run_command(
