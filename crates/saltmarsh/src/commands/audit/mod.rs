@@ -16,7 +16,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use saltmarsh_node::{ArchiveConfig, ArchiveStore, read_json};
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore, find_state_root_header,
@@ -237,13 +237,9 @@ fn run_audit(
     arguments
         .output
         .print_result(&report, || report.print_text(genesis))?;
-    let mut findings = report.findings.iter();
-    let cause = findings.find(|finding| finding.kind != FindingKind::Unverified);
-    ensure!(
-        report.passed,
-        "the audit failed: {}",
-        cause.unwrap_or(&report.findings[0])
-    );
+    if let Some(finding) = report.findings.iter().min_by_key(|finding| finding.kind) {
+        bail!("the audit failed: {finding}");
+    }
     Ok(())
 }
 

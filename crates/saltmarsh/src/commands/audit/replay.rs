@@ -113,14 +113,28 @@ impl Replay<'_, '_> {
             let mut ledger = initial_ledger
                 .take()
                 .filter(|ledger| ledger.get_finalized_header().height.next().0 == range.start);
+            // The height after a pruned block, if only empty ones have followed it.
+            let mut pruned_end_height = None;
             for height in range.clone().map(Height) {
                 if ledger.is_none() {
                     ledger = self.restore_ledger(height.previous())?;
                 }
                 ledger = match self.read_block(height)? {
-                    Ok(block) => self.process_block(block, ledger)?,
+                    Ok(block) => {
+                        pruned_end_height = pruned_end_height
+                            .filter(|_| block.payload.is_empty() && ledger.is_none());
+                        self.process_block(block, ledger)?
+                    }
                     Err((kind, description)) => {
-                        self.add_finding(Finding::new(kind, height, description));
+                        let is_pruned = kind == FindingKind::Pruned;
+                        let first_height =
+                            pruned_end_height.filter(|_| is_pruned).unwrap_or(height);
+                        pruned_end_height = is_pruned.then_some(height.next());
+                        self.add_finding(Finding::for_range(
+                            kind,
+                            first_height..=height,
+                            description,
+                        ));
                         None
                     }
                 };

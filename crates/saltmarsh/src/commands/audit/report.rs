@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::output::{format_amount, print_field};
 
-/// Further findings are only counted.
+/// Further findings of the same kind are only counted.
 const MAX_FINDING_COUNT: usize = 1000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -149,6 +149,8 @@ impl AddAssign for Totals {
 #[derive(Serialize)]
 pub struct Report {
     pub passed: bool,
+    /// Whether a finding is anything other than a gap or the consequence of one.
+    pub is_damaged: bool,
     pub network_id: NetworkId,
     /// Earlier audits have checked the blocks up to this one. Only `totals` includes them.
     pub start_height: Height,
@@ -191,6 +193,7 @@ impl Report {
     pub(super) fn new(genesis: &Genesis, tip: &Header) -> Self {
         Self {
             passed: false,
+            is_damaged: false,
             network_id: *genesis.network_id(),
             start_height: Height(0),
             tip_height: tip.height,
@@ -224,7 +227,8 @@ impl Report {
         {
             return;
         }
-        if self.findings.len() < MAX_FINDING_COUNT {
+        let findings = self.findings.iter();
+        if findings.filter(|other| other.kind == finding.kind).count() < MAX_FINDING_COUNT {
             self.findings.push(finding);
         } else {
             self.omitted_finding_count += 1;
@@ -246,6 +250,11 @@ impl Report {
             .dedup_by(|next, previous| next == previous || previous.try_merge(next));
         self.state_root_count = self.matched_checkpoints.len();
         self.passed = self.findings.is_empty();
+        let worst_kind = self.findings.iter().map(|finding| finding.kind).min();
+        self.is_damaged = !matches!(
+            worst_kind,
+            None | Some(FindingKind::Missing | FindingKind::Pruned)
+        );
     }
 
     pub fn print_text(&self, genesis: &Genesis) -> Result<()> {
@@ -287,6 +296,34 @@ impl Report {
         if self.omitted_finding_count > 0 {
             print_field("omitted findings", self.omitted_finding_count)?;
         }
-        print_field("result", if self.passed { "PASSED" } else { "FAILED" })
+        let result = match (self.passed, self.is_damaged) {
+            (true, _) => "PASSED",
+            (false, false) => "FAILED: incomplete, but undamaged",
+            (false, true) => "FAILED",
+        };
+        print_field("result", result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::testing::{TestConfig, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn gaps_neither_count_as_damage_nor_displace_it() {
+        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+        let mut report = Report::new(&genesis, &Header::default());
+        for index in 0..2 * MAX_FINDING_COUNT as u64 {
+            report.add_finding(Finding::new(FindingKind::Pruned, Height(2 * index), ""));
+        }
+        report.add_unverified_range(1..5000, "");
+        report.finish();
+        assert!(!report.passed && !report.is_damaged);
+        report.add_finding(Finding::new(FindingKind::Corrupt, Height(6000), ""));
+        report.finish();
+        assert!(report.is_damaged);
+        assert_eq!(report.findings.last().unwrap().kind, FindingKind::Corrupt);
     }
 }

@@ -1,0 +1,7 @@
+# The audit did not distinguish a pruned backup from a damaged one
+
+- **Found by** an independent test of the operator's procedures, by a model.
+- **Symptom.** A backup with half of its payments zeroed had 1,000 findings, all `pruned`, which permitted its restore. An intact one had an `unverified` finding, which forbade it.
+- **Cause.** Each run of nonempty blocks was a finding, all kinds shared one limit, and the procedure asked the operator to interpret them.
+- **Fix.** Pruned ranges include their empty blocks, the limit applies to each kind, and the report says whether anything is damaged.
+- **Tests.** `gaps_neither_count_as_damage_nor_displace_it`.
