@@ -2,7 +2,8 @@
 
 use saltmarsh_api::{BundleRequest, ClaimRequest, ErrorCode, paths};
 use saltmarsh_types::{
-    Claims, Encode, Finalization, Height, Proof, VerifiedFinalization, get_max_proof_bytes,
+    AccountId, Batch, BatchContent, BatchKey, Claims, Encode, Finalization, Height, Operation,
+    ParticipantId, Proof, VerifiedFinalization, get_max_proof_bytes,
 };
 
 use crate::support::*;
@@ -123,6 +124,54 @@ async fn proves_a_balance_at_a_certified_checkpoint() {
             INITIAL_BALANCE + if is_covered { 5 } else { 0 }
         );
         is_covered
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn damaged_snapshot_does_not_make_a_new_account_absent() {
+    const INTERVAL_BLOCKS: u64 = 64;
+    let mut cluster = TestCluster::start(2, |spec| {
+        spec.parameters.checkpoint_interval_blocks = INTERVAL_BLOCKS;
+        spec.parameters.checkpoint_delay_blocks = 4;
+    })
+    .await;
+    let (endpoint, network) = (cluster.get_endpoint(0), &cluster.network);
+    endpoint.wait_for_height(INTERVAL_BLOCKS).await;
+    let key = BatchKey {
+        id: generate_batch_id(),
+        participant: ParticipantId::AUTHORITY,
+    };
+    let content = BatchContent::Operation(Box::new(Operation::OpenAccounts {
+        owner: ParticipantId(0),
+        first_account: AccountId(30),
+        account_count: 1,
+    }));
+    let batch = Batch::sign(
+        network.genesis.network_id(),
+        key,
+        &content,
+        &network.authority_key,
+    );
+    let height = endpoint.finalize_batch(&batch.unwrap()).await.height;
+    let build_request = || endpoint.build_get(paths::BALANCE_PROOF, &[&30]);
+    wait_until("a checkpoint has the account", async || {
+        build_request().send().await.unwrap().status().is_success()
+    })
+    .await;
+    // Without a quorum, no later checkpoint replaces the two snapshots.
+    cluster.stop_validator(1);
+    let directory = cluster.load_config(0).data_directory.join("snapshots");
+    wait_until("only a snapshot without the account remains", async || {
+        for entry in std::fs::read_dir(&directory).unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if name.ends_with(".chunk") && name >= format!("{:012}", height.0) {
+                std::fs::write(directory.join(name), "").unwrap();
+            }
+        }
+        let response = build_request().send().await.unwrap();
+        assert_ne!(response.status(), 404);
+        response.text().await.unwrap().contains("has no snapshot")
     })
     .await;
 }

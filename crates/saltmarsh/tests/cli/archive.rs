@@ -14,9 +14,10 @@ use saltmarsh_types::ParticipantId;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, run_command, wait_until};
+use crate::support::{INITIAL_BALANCE, Network, TIMEOUT, build_command, run_command, wait_until};
 
 const WINDOW_BLOCKS: u64 = 1024;
+const CREDENTIALS: &str = "access_key_id = 'test-key'\nsecret_access_key = 'test-secret'";
 
 /// A MinIO process that serves a temporary directory on a free loopback port.
 struct S3Server {
@@ -239,8 +240,7 @@ fn serves_and_audits_pruned_history_from_an_s3_server() {
     fs::create_dir_all(directory.path().join("buckets/history")).unwrap();
     let server = S3Server::start(directory.path());
     let credentials_file = directory.path().join("credentials.toml");
-    let credentials = "access_key_id = 'test-key'\nsecret_access_key = 'test-secret'";
-    write_secret_file(&credentials_file, credentials.as_bytes()).unwrap();
+    write_secret_file(&credentials_file, CREDENTIALS.as_bytes()).unwrap();
     let (location, endpoint) = ("s3://history/saltmarsh", &server.endpoint);
     let arguments = format!(
         "{location} --endpoint {endpoint} --credentials-file {}",
@@ -288,4 +288,31 @@ fn refuses_a_configuration_that_loses_or_exposes_history() {
         output.assert_result(78, expected_text);
         assert!(!output.stderr.contains("test-secret"));
     }
+}
+
+#[test]
+fn loopback_archive_ignores_the_proxies_of_the_environment() {
+    let network = Network::generate(1, |_| {});
+    write_secret_file(&network.get_path("keys.toml"), CREDENTIALS.as_bytes()).unwrap();
+    let [endpoint, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    for listener in [&endpoint, &proxy] {
+        listener.set_nonblocking(true).unwrap();
+    }
+    let [endpoint_url, proxy_url] =
+        [&endpoint, &proxy].map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let arguments =
+        format!("audit s3://history --credentials-file keys.toml --endpoint {endpoint_url}");
+    let mut audit = build_command(&network.get_path(""), &arguments)
+        .envs(["HTTP_PROXY", "http_proxy", "ALL_PROXY"].map(|name| (name, &proxy_url)))
+        .envs(["NO_PROXY", "no_proxy"].map(|name| (name, "")))
+        .spawn()
+        .unwrap();
+    let mut have_connections = [false; 2];
+    wait_until(|| {
+        have_connections = [&endpoint, &proxy].map(|listener| listener.accept().is_ok());
+        have_connections.contains(&true)
+    });
+    audit.kill().unwrap();
+    audit.wait().unwrap();
+    assert_eq!(have_connections, [true, false]);
 }
