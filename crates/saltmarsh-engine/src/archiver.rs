@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use saltmarsh_ledger::Checkpoint;
 use saltmarsh_storage::{PrunePolicy, StorageError, WalReleaser};
-use saltmarsh_types::{Encode, ValidatorId};
+use saltmarsh_types::{Encode, Header, Height, ValidatorId};
 
+use crate::sync::estimate_payload_bytes;
 use crate::{Now, Services, get_retention_key};
 
 /// Validators that share a disk flush at this many different offsets within the interval.
@@ -45,6 +46,45 @@ impl Default for ArchiverConfig {
     }
 }
 
+impl ArchiverConfig {
+    fn get_prune_policy(&self, now: Now, tip: &Header) -> PrunePolicy {
+        // One clock that is ahead, local or the chain's, must not shorten the retention.
+        let unix_ms = now.unix_ms.min(tip.timestamp_ms);
+        PrunePolicy {
+            min_timestamp_ms: self
+                .max_payload_age
+                .map(|age| unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))),
+            max_size_bytes: self.max_payload_bytes,
+        }
+    }
+
+    /// Returns the height from which the prune policy keeps the payloads local, missing ones included.
+    pub fn find_min_retained_height(
+        &self,
+        services: &Services,
+        now: Now,
+    ) -> Result<Height, StorageError> {
+        let block_store = &services.block_store;
+        let tip = block_store.get_tip();
+        let policy = self.get_prune_policy(now, &tip);
+        if policy == PrunePolicy::default() {
+            return Ok(Height(0));
+        }
+        let height = block_store.find_first_header(|header| {
+            policy
+                .min_timestamp_ms
+                .is_none_or(|min_ms| header.timestamp_ms >= min_ms)
+                && policy
+                    .max_size_bytes
+                    .is_none_or(|max_bytes| estimate_payload_bytes(header, &tip) < max_bytes)
+        })?;
+        let oldest_snapshot = services.snapshots.get_oldest_retained_height();
+        Ok(height
+            .max(block_store.get_prune_height())
+            .min(oldest_snapshot.unwrap_or_default()))
+    }
+}
+
 pub struct Archiver {
     config: ArchiverConfig,
     services: Arc<Services>,
@@ -72,6 +112,10 @@ impl Archiver {
             checkpoints: Vec::new(),
             written_chunk_count: 0,
         }
+    }
+
+    pub fn config(&self) -> ArchiverConfig {
+        self.config
     }
 
     /// Takes the result of a checkpoint job. It becomes a snapshot if its block becomes final.
@@ -125,15 +169,7 @@ impl Archiver {
     fn prune_payloads(&self, now: Now) -> Result<(), StorageError> {
         let block_store = &self.services.block_store;
         let tip = block_store.get_tip();
-        // One clock that is ahead, local or the chain's, must not shorten the retention.
-        let unix_ms = now.unix_ms.min(tip.timestamp_ms);
-        let policy = PrunePolicy {
-            min_timestamp_ms: self
-                .config
-                .max_payload_age
-                .map(|age| unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))),
-            max_size_bytes: self.config.max_payload_bytes,
-        };
+        let policy = self.config.get_prune_policy(now, &tip);
         // A peer cannot authenticate a snapshot before a final header contains its state root.
         let oldest_snapshot = self.services.snapshots.get_oldest_retained_height();
         let min_retained_height = oldest_snapshot

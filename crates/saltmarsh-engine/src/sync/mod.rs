@@ -372,7 +372,7 @@ fn find_credible_claim<T: Ord + Default>(claims: impl Iterator<Item = T>, max_fa
 }
 
 /// Estimates the size of the payloads after `earlier`, up to and including that of `later`.
-fn estimate_payload_bytes(earlier: &Header, later: &Header) -> u64 {
+pub(crate) fn estimate_payload_bytes(earlier: &Header, later: &Header) -> u64 {
     later
         .total_transfer_count
         .saturating_sub(earlier.total_transfer_count)

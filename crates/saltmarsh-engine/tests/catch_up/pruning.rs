@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_engine::open_engine;
+use saltmarsh_engine::{ArchiverConfig, open_engine};
 use saltmarsh_types::Height;
 
 use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
@@ -35,4 +35,28 @@ fn pinned_obsolete_snapshot_does_not_stop_pruning() {
     cluster.finalize_blocks(5 * CHECKPOINT_INTERVAL_BLOCKS);
     assert!(cluster.get_store(SUBJECT).get_prune_height() > snapshot.height());
     snapshot.read_chunk(0).unwrap();
+}
+
+#[test]
+fn gap_of_an_outage_is_left_to_the_archive_only_if_the_policy_selects_it() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(90);
+    cluster.configs[SUBJECT].sync.backfill_bytes_per_second = 1;
+    cluster.rejoin_subject();
+    let services = cluster.get_services(SUBJECT);
+    let gap = services.block_store.list_missing_ranges().heights[0].clone();
+    for (max_age_s, max_payload_bytes, expected) in [
+        (None, None, Height(0)),
+        (Some(3600), Some(1 << 30), Height(0)),
+        (Some(0), None, *gap.end()),
+        (Some(3600), Some(0), *gap.end()),
+    ] {
+        let config = ArchiverConfig {
+            max_payload_age: max_age_s.map(Duration::from_secs),
+            max_payload_bytes,
+            ..ArchiverConfig::default()
+        };
+        let height = config.find_min_retained_height(services, cluster.get_now());
+        assert_eq!(height.unwrap(), expected, "{config:?}");
+    }
 }

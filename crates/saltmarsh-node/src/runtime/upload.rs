@@ -5,11 +5,13 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use saltmarsh_engine::ArchiverConfig;
 use saltmarsh_engine::sync::ArchiveRead;
 use saltmarsh_storage::{ArchiveWriter, ObjectStore, SnapshotUploader, StorageError};
 
 use super::indexer::{get_random_delay, sleep_unless_stopping};
 use super::lower_thread_priority;
+use crate::clock::read_clocks;
 use crate::error::Result;
 use crate::state::NodeState;
 
@@ -22,7 +24,11 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_SKIPPED_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 
-pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -> Result<()> {
+pub(super) fn run_upload_loop(
+    node: &NodeState,
+    objects: Arc<dyn ObjectStore>,
+    config: ArchiverConfig,
+) -> Result<()> {
     lower_thread_priority();
     let snapshots = &node.services.snapshots;
     let mut writer = ArchiveWriter::new(&node.services.block_store, objects);
@@ -35,11 +41,10 @@ pub(super) fn run_upload_loop(node: &NodeState, objects: Arc<dyn ObjectStore>) -
             retried_at = Instant::now();
             skipped_interval = MAX_SKIPPED_RETRY_INTERVAL.min(2 * skipped_interval);
         }
-        let oldest_snapshot = snapshots.get_oldest_retained_height();
-        let min_retained_height =
-            oldest_snapshot.filter(|_| node.config.storage.has_prune_policy());
-        let result = writer
-            .step(min_retained_height.unwrap_or_default())
+        writer.set_low_disk_space(node.describe_low_disk_space().is_some());
+        let result = config
+            .find_min_retained_height(&node.services, read_clocks())
+            .and_then(|min_retained_height| writer.step(min_retained_height))
             .and_then(|has_worked| {
                 if !has_worked {
                     snapshot_uploader.upload_snapshot(&mut writer, snapshots)?;

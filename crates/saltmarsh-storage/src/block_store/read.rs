@@ -152,6 +152,19 @@ impl BlockStore {
         convert_to_lookup(search())
     }
 
+    /// Returns the lowest height whose local header can satisfy the monotonic `predicate`.
+    pub fn find_first_header(&self, predicate: impl Fn(&Header) -> bool) -> Result<Height> {
+        let missing_headers = self.0.state.lock().chain.missing_headers.clone();
+        let may_satisfy = |height| {
+            let height = missing_headers.get(&height).map_or(height, |gap| gap.end);
+            Ok(match convert_to_lookup(self.read_local_header(height))? {
+                Lookup::Available(header) => predicate(&header),
+                lookup => lookup != Lookup::Pruned,
+            })
+        };
+        find_first(0..self.get_tip().height.next().0, may_satisfy).map(Height)
+    }
+
     /// Like [`Self::find_batch`] for the blocks with a timestamp in `validity_ms`, which has every
     /// time at which `key` can execute. Returns [`Lookup::AboveTip`] unless the tip is later.
     pub fn find_batch_by_time(

@@ -41,6 +41,7 @@ pub struct ArchiveWriter {
     /// The windows whose catalogs are yet to be compared with a listing of this archive.
     unlisted_heights: RangeSet<u64>,
     is_backfill_stalled: bool,
+    is_disk_space_low: bool,
 }
 
 /// Each range is one window.
@@ -121,6 +122,14 @@ impl ArchiveWriter {
             repair_steps: BTreeMap::new(),
             unlisted_heights: RangeSet::new(),
             is_backfill_stalled: false,
+            is_disk_space_low: false,
+        }
+    }
+
+    /// While `is_low` holds, no payload is copied from the archive to the store.
+    pub fn set_low_disk_space(&mut self, is_low: bool) {
+        if std::mem::replace(&mut self.is_disk_space_low, is_low) != is_low {
+            self.unrecoverable_heights.clear();
         }
     }
 
@@ -322,7 +331,9 @@ impl ArchiveWriter {
                 let mut upload = self.start_upload(identity, heights)?;
                 // With the headers, the next step may find that the payloads need not be local.
                 if !upload.restore_headers()? {
-                    upload.restore_payloads()?;
+                    if !self.is_disk_space_low {
+                        upload.restore_payloads()?;
+                    }
                     self.unrecoverable_heights.insert(heights.clone());
                 }
             }

@@ -200,3 +200,23 @@ fn prunes_the_headers_after_the_last_payload() {
     );
     assert_header(&fixture.open_reader(), &expected, &fixture.store.get_tip());
 }
+
+#[test]
+fn copies_retained_blocks_that_no_peer_supplies_unless_the_disk_is_nearly_full() {
+    let fixture = Fixture::create_from_snapshot(Fixture::create_pruned().objects);
+    let mut writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+    fixture
+        .store
+        .backfill_blocks(&BLOCKS[SEALED_END..])
+        .unwrap();
+    for is_low in [true, false] {
+        writer.set_low_disk_space(is_low);
+        for _ in 0..10 {
+            fixture.store.recheck_unavailable_data().unwrap();
+            while writer.step(Height(0)).unwrap() {}
+        }
+        let missing = fixture.store.list_missing_ranges();
+        assert!(missing.headers.is_empty() && missing.payloads.is_empty() != is_low);
+    }
+    assert!(fixture.store.get_block(Height(1)).unwrap().is_available());
+}
