@@ -110,33 +110,23 @@ impl BatchJob {
             .iter()
             .copied()
             .find(|found| found.receipt.outcome.is_settled());
-        payments.retain(|found| {
-            found.payment == instruction.payment
-                && instruction
-                    .start_height
-                    .is_some_and(|height| found.height() > height)
-        });
+        payments.retain(|found| found.payment == instruction.payment);
         let own = payments.iter().copied().find(|found| {
             let key = found.receipt.batch_key;
-            self.batch_tag.matches_id(key.id) || self.unresolved_keys.contains(&key)
+            instruction
+                .start_height
+                .is_some_and(|height| found.height() > height)
+                && (self.batch_tag.matches_id(key.id) || self.unresolved_keys.contains(&key))
         });
-        let mut result = settled
+        let result = match settled
             .filter(|found| found.payment == instruction.payment)
-            .or(own);
-        // After a crash, the caller may have repeated the payment elsewhere and got its rejection.
-        if let Some(origin) = instruction
-            .origin
-            .filter(|_| result.is_none() && !payments.is_empty())
+            .or(own)
         {
-            let lead_ms = match self.clock_lead_ms {
-                Some(lead_ms) => lead_ms,
-                None => measure_clock_lead_ms(&self.sender.client).await?,
-            };
-            self.clock_lead_ms = Some(lead_ms);
-            result = payments
-                .into_iter()
-                .find(|found| origin.may_precede(found, lead_ms));
-        }
+            None if !payments.is_empty() => {
+                self.find_later_rejection(instruction, payments).await?
+            }
+            result => result,
+        };
         Ok(match result {
             Some(found) => Some(Ok(PaymentReceipt {
                 is_repeated: !self.unresolved_keys.contains(&found.receipt.batch_key),
@@ -149,6 +139,34 @@ impl BatchJob {
                 })
             }),
         })
+    }
+
+    /// Returns the first of other hosts' `rejections` that follows the call of `instruction`. Its
+    /// caller may have given up on this outbox, repeated the payment there, and got that result.
+    async fn find_later_rejection(
+        &mut self,
+        instruction: Instruction,
+        mut rejections: Vec<PaymentReceipt>,
+    ) -> Result<Option<PaymentReceipt>, OutboxError> {
+        loop {
+            // Another call can join during the measurement.
+            let origin = self
+                .sender
+                .pending
+                .get_origin(instruction.payment.reference)?;
+            rejections.retain(|found| found.height() > origin.height);
+            let may_be_abandoned =
+                instruction.is_resumed || instruction.is_reported_pending || !origin.is_recent();
+            if rejections.is_empty() || !may_be_abandoned {
+                return Ok(None);
+            }
+            if let Some(lead_ms) = self.clock_lead_ms {
+                return Ok(rejections
+                    .into_iter()
+                    .find(|found| origin.may_precede(found, lead_ms)));
+            }
+            self.clock_lead_ms = Some(measure_clock_lead_ms(&self.sender.client).await?);
+        }
     }
 
     /// Finishes the payments that the history has, and returns the guard of the others. Returns
@@ -200,7 +218,7 @@ impl BatchJob {
         // `accept_pruned_history` does not cover blocks that can have a payment's own batch.
         let is_unresolved = !self.unresolved_keys.is_empty();
         let is_before_gap = |item: &mut Instruction| {
-            (item.origin.is_some() || is_unresolved) && item.start_height < Some(lookup.gap_end)
+            (item.is_resumed || is_unresolved) && item.start_height < Some(lookup.gap_end)
         };
         for instruction in self.instructions.extract_if(.., is_before_gap) {
             let error = self.unresolved_error.clone();

@@ -9,9 +9,12 @@ use saltmarsh_types::{BatchId, Height, impl_struct_codec};
 use tokio::time::{Instant, sleep};
 
 use super::PaymentReceipt;
+use super::anchor::read_latest_height;
 use crate::chain_time::get_unix_time_ms;
 use crate::{Client, ClientError};
 
+/// A call that is this recent still has its caller, and overlaps every call since it began.
+const MAX_RECENT_AGE_MS: u64 = 5000;
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The clock is compared with at least this many blocks, for at least this time, because restarted
 /// validators first finalize blocks from before their outage.
@@ -59,6 +62,10 @@ impl_struct_codec!(Origin {
 });
 
 impl Origin {
+    pub fn is_recent(&self) -> bool {
+        get_unix_time_ms().abs_diff(self.time_ms) <= MAX_RECENT_AGE_MS
+    }
+
     /// Whether the block of `result` may have been proposed after the payment was accepted.
     pub fn may_precede(&self, result: &PaymentReceipt, clock_lead_ms: i64) -> bool {
         let timestamp_ms = result.receipt.timestamp_ms;
@@ -75,7 +82,8 @@ pub(super) async fn measure_clock_lead_ms(client: &Client) -> Result<i64, Client
             let pool = &client.shared.dispatch.pool;
             return Err(pool.build_timeout_error(timeout, None));
         }
-        client.unpin_validator().get_finalized_height().await?;
+        // A single validator could inflate the result by lagging.
+        read_latest_height(&client.unpin_validator(), true).await?;
         let (height, timestamp_ms) = client.shared.finality.get_latest_block();
         lead_ms = lead_ms.min(get_unix_time_ms().wrapping_sub(timestamp_ms).cast_signed());
         sample_count += usize::from(height > last_height);

@@ -39,39 +39,33 @@ pub(super) struct Instruction {
     pub payment: Payment,
     /// Its own batches are above this height. `None` until a new payment's first attempt.
     pub start_height: Option<Height>,
-    /// Only a resumed payment has it, which an ended process may have sent.
-    pub origin: Option<Origin>,
+    /// Equal within a group.
+    pub batch_tag: BatchTag,
+    /// Whether an ended process may have sent it.
+    pub is_resumed: bool,
     /// Whether a caller was told that it will be retried.
     pub is_reported_pending: bool,
-}
-
-impl Instruction {
-    fn new(payment: Payment, origin: Option<Origin>) -> Self {
-        Self {
-            payment,
-            start_height: origin.map(|origin| origin.height),
-            origin,
-            is_reported_pending: false,
-        }
-    }
-}
-
-/// A row of the queue. The last entry that releases it deletes the row.
-struct RowHandle {
-    id: i64,
-    /// Only a resumed row has it.
-    origin: Option<Origin>,
 }
 
 struct PendingEntry {
     payment: Payment,
     waiters: Vec<oneshot::Sender<PaymentResult>>,
-    row: Option<Arc<RowHandle>>,
+    /// The last entry that releases a row's ID deletes the row.
+    row_id: Option<Arc<i64>>,
+    /// Of its latest call, or of its row if it is resumed.
+    origin: Origin,
+    is_resumed: bool,
 }
 
 impl PendingEntry {
-    fn get_origin(&self) -> Option<Origin> {
-        self.row.as_ref().and_then(|row| row.origin)
+    fn build_instruction(&self) -> Instruction {
+        Instruction {
+            payment: self.payment,
+            start_height: self.is_resumed.then_some(self.origin.height),
+            batch_tag: self.origin.batch_tag,
+            is_resumed: self.is_resumed,
+            is_reported_pending: false,
+        }
     }
 }
 
@@ -83,7 +77,7 @@ struct OpenGroup {
     instructions: Vec<Instruction>,
     /// The highest one among the calls that added `payments`.
     enqueued_height: Height,
-    row: Option<Arc<RowHandle>>,
+    row_id: Option<Arc<i64>>,
     completions: Vec<Completion>,
 }
 
@@ -96,12 +90,12 @@ struct State {
 }
 
 impl State {
-    /// Returns whether `entry` is the first of its reference.
-    fn add_entry(&mut self, entry: PendingEntry) -> bool {
+    /// Returns the instruction of `entry` if it is the first of its reference.
+    fn add_entry(&mut self, entry: PendingEntry) -> Option<Instruction> {
         let entries = self.entries.entry(entry.payment.reference);
         let entries = entries.or_insert_with(|| Vec::with_capacity(1));
         entries.push(entry);
-        entries.len() == 1
+        (entries.len() == 1).then(|| entries[0].build_instruction())
     }
 
     /// Returns the entry of an earlier call whose result a call with `payment` shares.
@@ -117,9 +111,9 @@ impl State {
         };
         let is_pending = entries.iter().any(|entry| entry.payment == payment);
         let last = entries.last_mut().expect("no list of entries is empty");
-        match last.get_origin() {
-            Some(_) if is_pending => Ok(None),
-            None if last.payment == payment => Ok(Some(last)),
+        match last.is_resumed {
+            true if is_pending => Ok(None),
+            false if last.payment == payment => Ok(Some(last)),
             _ => Err(OutboxError::Conflict {
                 existing: last.payment,
                 receipt: None,
@@ -159,10 +153,12 @@ impl PendingSet {
         }
     }
 
-    /// Returns the tag of the batches of `group`, which all its instructions share.
-    pub fn get_batch_tag(&self, group: &[Instruction]) -> BatchTag {
-        let origin = group.first().and_then(|instruction| instruction.origin);
-        origin.map_or(self.batch_tag, |origin| origin.batch_tag)
+    fn build_origin(&self, height: Height) -> Origin {
+        Origin {
+            height: height.max(self.initial_height),
+            time_ms: get_unix_time_ms(),
+            batch_tag: self.batch_tag,
+        }
     }
 
     /// Adds at most [`PAYMENTS_PER_BATCH`] `payments` to one group. They are sent while they are being
@@ -182,25 +178,28 @@ impl PendingSet {
         self.close_group(
             open_group.take_if(|group| group.payments.len() + payments.len() > PAYMENTS_PER_BATCH),
         );
+        let origin = self.build_origin(height);
         for &payment in payments {
             let (waiter, receiver) = oneshot::channel();
             futures.push(PendingPayment(receiver));
             match state.find_shared_entry(payment) {
                 Err(error) => _ = waiter.send(Err(error)),
-                Ok(Some(entry)) => entry.waiters.push(waiter),
+                Ok(Some(entry)) => {
+                    entry.waiters.push(waiter);
+                    entry.origin = origin;
+                }
                 Ok(None) => {
                     unused_permits -= 1;
                     let group = open_group.get_or_insert_with(|| self.open_group());
                     group.payments.push(payment);
                     group.enqueued_height = group.enqueued_height.max(height);
-                    let (waiters, row) = (vec![waiter], group.row.clone());
-                    if state.add_entry(PendingEntry {
+                    group.instructions.extend(state.add_entry(PendingEntry {
                         payment,
-                        waiters,
-                        row,
-                    }) {
-                        group.instructions.push(Instruction::new(payment, None));
-                    }
+                        waiters: vec![waiter],
+                        row_id: group.row_id.clone(),
+                        origin,
+                        is_resumed: false,
+                    }));
                 }
             }
         }
@@ -232,8 +231,7 @@ impl PendingSet {
         self.group_opened.notify_one();
         let id = self.queue.as_ref().map(Queue::allocate_row_id);
         OpenGroup {
-            enqueued_height: self.initial_height,
-            row: id.map(|id| RowHandle { id, origin: None }.into()),
+            row_id: id.map(Arc::new),
             ..OpenGroup::default()
         }
     }
@@ -251,58 +249,58 @@ impl PendingSet {
 
     fn close_group(&self, group: Option<OpenGroup>) {
         let Some(group) = group else { return };
-        if let Some((queue, row)) = self.queue.as_ref().zip(group.row.as_ref()) {
+        if let Some((queue, &id)) = self.queue.as_ref().zip(group.row_id.as_deref()) {
             queue.insert_row(QueueRow {
-                id: row.id,
-                origin: Origin {
-                    height: group.enqueued_height,
-                    time_ms: get_unix_time_ms(),
-                    batch_tag: self.batch_tag,
-                },
+                id,
+                origin: self.build_origin(group.enqueued_height),
                 payments: group.payments,
             });
             for completion in group.completions {
                 queue.flush_changes(completion);
             }
         }
-        self.release_row(group.row);
+        self.release_row(group.row_id);
         self.send_instructions(&group.instructions);
     }
 
     /// Adds the payments of a stored `row`.
     pub fn resume_row(&self, row: &QueueRow) -> Vec<PendingPayment> {
-        let (mut state, origin) = (self.state.lock(), Some(row.origin));
-        let (handle, mut instructions) = (Arc::new(RowHandle { id: row.id, origin }), Vec::new());
+        let mut state = self.state.lock();
+        let (row_id, mut instructions) = (Arc::new(row.id), Vec::new());
         let futures = Vec::from_iter(row.payments.iter().map(|&payment| {
             let (waiter, receiver) = oneshot::channel();
-            let (waiters, row) = (vec![waiter], Some(handle.clone()));
-            if state.get_or_insert_default().add_entry(PendingEntry {
+            instructions.extend(state.get_or_insert_default().add_entry(PendingEntry {
                 payment,
-                waiters,
-                row,
-            }) {
-                instructions.push(Instruction::new(payment, origin));
-            }
+                waiters: vec![waiter],
+                row_id: Some(row_id.clone()),
+                origin: row.origin,
+                is_resumed: true,
+            }));
             PendingPayment(receiver)
         }));
-        self.release_row(Some(handle));
+        self.release_row(Some(row_id));
         self.send_instructions(&instructions);
         futures
     }
 
     fn send_instructions(&self, instructions: &[Instruction]) {
-        let get_tag = |instruction: &Instruction| instruction.origin.map(|origin| origin.batch_tag);
-        let groups = instructions.chunk_by(|left, right| get_tag(left) == get_tag(right));
+        let groups = instructions.chunk_by(|left, right| left.batch_tag == right.batch_tag);
         for group in groups.flat_map(|group| group.chunks(PAYMENTS_PER_BATCH)) {
             // The receiver ends only with `close`, which reports that to the waiters.
             let _ = self.groups.send(group.to_vec());
         }
     }
 
-    fn release_row(&self, row: Option<Arc<RowHandle>>) {
-        if let Some((queue, row)) = self.queue.as_ref().zip(row.and_then(Arc::into_inner)) {
-            queue.delete_row(row.id);
+    fn release_row(&self, row_id: Option<Arc<i64>>) {
+        if let Some((queue, id)) = self.queue.as_ref().zip(row_id.and_then(Arc::into_inner)) {
+            queue.delete_row(id);
         }
+    }
+
+    /// Returns the origin of the running payment with `reference`.
+    pub fn get_origin(&self, reference: Reference) -> Result<Origin, OutboxError> {
+        let state = self.state.lock();
+        Ok(state.as_ref().ok_or(OutboxError::Closed)?.entries[&reference][0].origin)
     }
 
     pub fn is_durable(&self) -> bool {
@@ -331,15 +329,15 @@ impl PendingSet {
             finished.extend(equal_entries.map(|entry| (entry, mark_repeated(result.clone()))));
             finished.push((first, result));
             if let Some(next) = entries.first() {
-                successors.push(Instruction::new(next.payment, next.get_origin()));
+                successors.push(next.build_instruction());
                 state.entries.insert(reference, entries);
             }
         }
         drop(guard);
         let mut permit_count = 0;
         for (entry, mut result) in finished {
-            permit_count += usize::from(entry.get_origin().is_none());
-            self.release_row(entry.row);
+            permit_count += usize::from(!entry.is_resumed);
+            self.release_row(entry.row_id);
             for waiter in entry.waiters {
                 let _ = waiter.send(result.clone());
                 result = mark_repeated(result);

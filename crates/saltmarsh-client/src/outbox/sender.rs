@@ -92,10 +92,9 @@ impl Sender {
                 return;
             };
             let (groups, mut instructions) = (backlog.receive_groups(), Vec::new());
-            let batch_tag = self.pending.get_batch_tag(&groups[0]);
+            let batch_tag = groups[0][0].batch_tag;
             while let Some(group) = groups.pop_front_if(|group| {
-                instructions.len() + group.len() <= max_count
-                    && self.pending.get_batch_tag(group) == batch_tag
+                instructions.len() + group.len() <= max_count && group[0].batch_tag == batch_tag
             }) {
                 instructions.extend(group);
             }

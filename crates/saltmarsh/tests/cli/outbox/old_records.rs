@@ -48,7 +48,11 @@ async fn does_not_repeat_a_pruned_payment_that_has_no_result_in_the_old_record()
         .submit_batch(&write_old_record(&network, id, 1))
         .await
         .unwrap();
-    crate::support::wait_until(|| {
+    let expires_at_ms = *client.genesis().parameters().get_validity_range(&id).end();
+    while client.get_certified_time_ms().await.unwrap() <= expires_at_ms {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    wait_until(|| {
         let output = network.run_command(&format!("batch {id} --json"));
         (output.stdout + &output.stderr).contains("history_pruned")
     });
@@ -109,7 +113,19 @@ async fn imported_payments_outlive_the_record() {
     fs::remove_file(&record_path).unwrap();
     assert_eq!(network.get_json(&format_transfer(0))["already_paid"], true);
 
-    fs::remove_file(&record_path).unwrap();
+    // Release 0.3.0 wrote one root row, and only linked the directories of the journals.
+    let sql = "DELETE FROM root WHERE id = 1";
+    Connection::open(&record_path)
+        .unwrap()
+        .execute(sql, [])
+        .unwrap();
+    fs::remove_dir_all(get_state_path(&network, "imported")).unwrap();
+    fs::create_dir(get_state_path(&network, "imports")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(network.get_json(&format_transfer(0))["already_paid"], true);
+        fs::remove_file(&record_path).unwrap();
+    }
+
     for entry in get_state_path(&network, "imported").read_dir().unwrap() {
         fs::write(entry.unwrap().path(), [0]).unwrap();
     }

@@ -1,6 +1,8 @@
 //! Which rejection is the result of a payment, and which one precedes it.
 
-use saltmarsh_client::Outcome;
+use saltmarsh_api::files::read_secret_key;
+use saltmarsh_client::{Outcome, Scheme};
+use saltmarsh_types::testing::derive_key;
 
 use super::*;
 use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY};
@@ -126,6 +128,30 @@ async fn a_resumed_payment_gets_the_rejection_of_its_repetition_on_another_host(
         resume_payments(&network).await,
         [Outcome::InsufficientFunds]
     );
+}
+
+#[tokio::test]
+async fn a_pending_payment_ends_with_the_rejection_of_its_repetition_on_another_host() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.set_signer(derive_key(Scheme::falcon512(), "unknown"));
+    let payments = [build_excessive_payment(), build_payment(1)];
+    assert!(
+        outbox
+            .send_payments(payments)
+            .all(async |result| result.is_err())
+            .await
+    );
+    reject_payment(&network, "other", payments[0]).await;
+    fund_payer(&network);
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.set_signer(read_secret_key(&network.get_path("participants/0.key")).unwrap());
+    // The two payments would share a batch, whose guard covers the rejection.
+    assert_eq!(
+        send_for_outcome(&outbox, payments[1]).await,
+        Outcome::Settled
+    );
+    crate::payment_files::assert_paid_amount(&network, payments[1].amount);
 }
 
 #[tokio::test]
