@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use saltmarsh_api::{BatchQuery, BatchStatus, ClaimRequest, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
@@ -19,7 +20,8 @@ use crate::output::{
 use crate::output_file::{check_binary_output, write_proof_output};
 use crate::parsers::parse_amount;
 use crate::payment_file::{
-    FileArguments, check_reference, is_absent_reference, normalize_reference,
+    FileArguments, PART_SEPARATOR, check_imported_aliases, check_reference, is_absent_reference,
+    normalize_reference,
 };
 
 #[derive(clap::Args)]
@@ -80,7 +82,12 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
 
 /// Gives `text` the reference that it has in a payment file.
 pub fn parse_reference_argument(text: &str) -> Result<Reference> {
-    let text = normalize_reference(text.trim())?;
+    let parts = text
+        .split(PART_SEPARATOR)
+        .map(|part| normalize_reference(part.trim()));
+    let text = &parts
+        .collect::<Result<Vec<_>>>()?
+        .join(&PART_SEPARATOR.to_string());
     ensure!(
         !is_absent_reference(text) && text.contains(char::is_alphanumeric),
         "it is a placeholder; omit it, or use a unique value"
@@ -103,11 +110,13 @@ async fn check_earlier_attempt(
     if outbox.find_payments(&[reference]).await?[0].is_some() {
         return Ok(());
     }
-    let status = client
-        .get_batch_status(key, BatchQuery::default())
-        .await?
-        .status;
-    if matches!(status, BatchStatus::Unknown) {
+    // Any validator that received the batch can still have it pending.
+    let answers = client.list_validators().into_iter().map(async |validator| {
+        let client = client.pin_validator(validator);
+        let response = client.get_batch_status(key, BatchQuery::default()).await;
+        response.is_ok_and(|response| matches!(response.status, BatchStatus::Unknown))
+    });
+    if !join_all(answers).await.contains(&false) {
         return Ok(());
     }
     match client.wait_for_batch(key).await {
@@ -196,6 +205,7 @@ impl PaymentArguments {
         };
         check_reference(payment.reference)?;
         let outbox = self.outbox.open_outbox(&participant).await?;
+        check_imported_aliases(&outbox, &participant, payment).await?;
         if let Some(batch_id) = self.batch_id {
             check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
         }

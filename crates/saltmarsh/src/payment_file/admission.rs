@@ -2,15 +2,17 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use saltmarsh_client::Participant;
+use saltmarsh_client::outbox::OutboxOptions;
 
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
 use super::history::History;
 use super::instruction::Instruction;
-use super::journal::{Contents, Identity, Journal, get_journal_path};
+use super::journal::{Contents, Identity, Journal, JournalReader, get_journal_path};
 use super::lookup::Rows;
+use super::old_batches::OldBatches;
 use super::old_results::matches_old_run;
 use super::results::{find_results_path, get_previous_results_path};
 
@@ -39,7 +41,50 @@ pub fn lock_journal(
         return arguments.check_truncation(file).map(|()| None);
     }
     let journal = Journal::open(&path, build_identity(participant, file))?;
-    let contents = journal.contents();
+    check_changes(arguments, input_path, file, journal.contents())?;
+    Ok(Some(journal))
+}
+
+/// Makes the checks of a run, but sends nothing and commits no instruction. Returns the number of
+/// rows whose references are paid or may be.
+pub async fn check_file(
+    arguments: &FileArguments,
+    input_path: &Path,
+    file: &PaymentFile,
+    participant: &Participant,
+    options: OutboxOptions,
+) -> Result<usize> {
+    let (path, mut contents) = (get_journal_path(input_path), None);
+    if has_contents(&path)? {
+        let result = JournalReader::open(&path).and_then(|mut reader| reader.read_contents());
+        let result = result.with_context(|| format!("cannot read {}", path.display()));
+        check_changes(arguments, input_path, file, contents.insert(result?))?;
+    }
+    let is_resumed = contents
+        .as_ref()
+        .is_some_and(|contents| contents.matches_file(file));
+    let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
+    rows.find_payments(None, None).await?;
+    let sent_count = rows.count_sent_rows();
+    if !is_resumed {
+        rows.load_old_transfers().await?;
+        let history = History::load(input_path, participant)?;
+        rows.attribute_receipts(&history, None, &OldBatches::default())?;
+        rows.retain_rejections(&history)?;
+        rows.admit_file(&history, contents.as_ref())?;
+    }
+    let result = rows.check_references();
+    rows.close().await;
+    result.map(|()| sent_count)
+}
+
+fn check_changes(
+    arguments: &FileArguments,
+    input_path: &Path,
+    file: &PaymentFile,
+    contents: &Contents,
+) -> Result<()> {
+    let path = get_journal_path(input_path);
     let is_referenced =
         contents.has_only_own_references() && file.count_references() == file.transfers.len();
     if !contents.matches_file(file) {
@@ -50,10 +95,10 @@ pub fn lock_journal(
              Put only new or corrected payments in a file with another name",
             path.display()
         );
-        return arguments.check_truncation(file).map(|()| Some(journal));
+        return arguments.check_truncation(file);
     }
     if arguments.accept_changed_details {
-        return Ok(Some(journal));
+        return Ok(());
     }
     let is_unchanged = match contents.get_instruction() {
         Some(instruction) => instruction.details_digest == file.compute_details_digest(),
@@ -64,14 +109,14 @@ pub fn lock_journal(
         "the accounts and amounts are those for which {} was created, but dates, notes or titles changed. {CHANGED_DETAILS_HELP}",
         path.display()
     );
-    Ok(Some(journal))
+    Ok(())
 }
 
 impl Rows<'_> {
     /// Checks a file that has no instruction, and returns one. `contents` are those of its journal,
     /// which can have other payments, or the batches of an earlier release.
     pub fn admit_file(
-        &self,
+        &mut self,
         history: &History,
         contents: Option<&Contents>,
     ) -> Result<Instruction> {
@@ -84,6 +129,7 @@ impl Rows<'_> {
                 self.check_references()?;
                 let previous = contents.and_then(|contents| contents.list_ids().last());
                 self.check_for_duplicates(history, &instruction, previous)?;
+                self.check_old_transfers(history)?;
             }
         }
         Ok(instruction)

@@ -247,8 +247,10 @@ impl Rows<'_> {
                 index => is_contained &= index.is_some(),
             })?;
             for (&index, &receipt) in rejections {
+                // A restart with data loss can have reused the heights.
+                let is_own = earlier.entry.batches.contains_key(&receipt.batch_id);
                 if is_contained
-                    && receipt.height > earlier.entry.instruction.previous_height
+                    && (is_own || receipt.height > earlier.entry.instruction.previous_height)
                     && self.states[index].can_be_sent()
                 {
                     self.states[index] = RowState::Final(receipt);

@@ -17,7 +17,7 @@ use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
 use super::mapping::normalize_name;
 use super::row::is_absent_reference;
-use super::spelling::{Format, Spelling};
+use super::spelling::{Format, Spelling, can_equal_title};
 use super::state::RowState;
 
 const UNKNOWN_ROWS_HELP: &str =
@@ -260,8 +260,12 @@ impl<'a> UnpaidRows<'a> {
             earlier,
             columns: file.get_detail_names().iter().map(find_column).collect(),
             has_details: manifest.detail_names.is_some(),
-            has_other_titles: manifest.titles.is_some()
-                && compare_titles(earlier, file) == Some(false),
+            has_equal_titles: compare_titles(earlier, file) == Some(true),
+            has_other_titles: manifest.titles.as_ref().is_some_and(|titles| {
+                let mut pairs = titles.iter().zip(&file.detail_titles);
+                titles.len() == file.detail_titles.len()
+                    && !pairs.all(|(left, right)| can_equal_title(left, right))
+            }),
         };
         let row_indexes = comparison
             .find_duplicates(is_previous, has_equal_contents)
@@ -301,6 +305,8 @@ struct Comparison<'a> {
     /// By detail column: the earlier file's column with that name.
     columns: Vec<Option<usize>>,
     has_details: bool,
+    has_equal_titles: bool,
+    /// Whether the titles differ in more than their spelling.
     has_other_titles: bool,
 }
 
@@ -321,7 +327,7 @@ impl Comparison<'_> {
         let (mut row_count, mut shares_references) = (0, false);
         let mut copy_counts = HashMap::<Transfer, usize>::new();
         self.earlier.visit_rows(|row| {
-            row_count += 1;
+            row_count += usize::from(row.claim != Claim::Unpaid);
             let is_shared = references.contains_key(&row.reference);
             shares_references |= is_shared;
             let find_rows =
@@ -365,14 +371,7 @@ impl Comparison<'_> {
     fn is_later(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let file = self.unpaid.file;
         file.execution_times[index].is_after(row.execution_time)
-            && (self.has_other_titles
-                || !file.detail_titles.is_empty() && self.lacks_titles()
-                || !file.has_equal_details(index, row.list_details()))
-    }
-
-    fn lacks_titles(&self) -> bool {
-        let manifest = self.earlier.entry.manifest.as_ref();
-        manifest.is_none_or(|manifest| manifest.titles.is_none())
+            && !(self.has_equal_titles && file.has_equal_details(index, row.list_details()))
     }
 
     /// Whether no title or column distinguishes `row` from the unpaid rows with its content.

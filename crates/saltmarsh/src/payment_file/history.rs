@@ -138,7 +138,13 @@ impl History {
                     Ok(contents) => contents,
                     Err(error) => {
                         let journal = UnreadableJournal { path, error };
-                        history.unreadable_journals.push(journal);
+                        // Like another host's files, those of another user count only beside the file.
+                        if *directory == input_directory
+                            || directory == &copy_directory
+                            || !journal.is_forbidden()
+                        {
+                            history.unreadable_journals.push(journal);
+                        }
                         continue;
                     }
                 };

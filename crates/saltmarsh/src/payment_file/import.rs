@@ -5,14 +5,14 @@
 //! value can become a reference through a later mapping, so it is imported as an *alias*, which
 //! matches only a row with the same payer, payee and amount.
 //!
-//! The outbox replaces a damaged record silently, and the chain cannot restore imports. So a symbolic
-//! link beside the record names each imported directory, from which every run imports what is missing.
+//! A symbolic link beside the record names each imported directory, from which every run imports
+//! what is missing, such as a batch that had no result.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
 use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
@@ -22,6 +22,7 @@ use super::file::PaymentFile;
 use super::history::{History, find_state_path};
 use super::journal::{JournalReader, get_journal_path, list_journals, list_own_journals};
 use super::mapping::normalize_name;
+use super::old_batches::OldBatches;
 use super::old_results::OldResults;
 use super::row::{check_reference, is_absent_reference};
 use super::state::RowState;
@@ -61,6 +62,69 @@ pub async fn has_aliases(outbox: &Outbox) -> Result<bool> {
     has_key(outbox, derive_key("aliases")).await
 }
 
+/// Fails if release 0.1.0 or 0.2.0 may have paid `payment` from a row that had its reference only
+/// as an alias, or in a batch without a result. The outbox recognizes neither.
+pub async fn check_imported_aliases(
+    outbox: &Outbox,
+    participant: &Participant,
+    payment: Payment,
+) -> Result<()> {
+    if !find_link_directory(participant)?.try_exists()? {
+        return Ok(());
+    }
+    let directories = list_linked_directories(participant)?;
+    let import = import_journals(outbox, participant, &directories).await?;
+    let transfer = Transfer::from(payment);
+    let keys = [
+        payment.reference,
+        derive_alias(&transfer, payment.reference),
+    ];
+    let receipts = outbox.find_payments(&keys).await?;
+    let find_settled =
+        |index: usize| receipts[index].filter(|paid| paid.receipt.outcome.is_settled());
+    let blocked = keys
+        .iter()
+        .find_map(|key| import.blocked_references.get(key)?.get_position());
+    let batch_id = find_settled(1).map(|paid| paid.receipt.batch_key.id);
+    match batch_id.or(blocked.map(|(batch_id, _)| batch_id)) {
+        Some(batch_id) if find_settled(0).is_none() => bail!(
+            "batch {batch_id} of an earlier release's payment file has this payer, payee and amount, from a row with this reference in one of its columns; see `saltmarsh batch {batch_id}`. Another payment needs another reference"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Fails if the chain no longer has the last result in `batches`. The outbox discards an imported
+/// receipt whose block was reversed.
+pub async fn check_executions(outbox: &Outbox, batches: &OldBatches) -> Result<()> {
+    let rows = batches.list_sent_rows();
+    let receipts = rows.filter_map(|row| Some((row.get_receipt()?, *row.get_transfer())));
+    let Some((receipt, transfer)) = receipts.max_by_key(|(receipt, _)| receipt.cursor) else {
+        return Ok(());
+    };
+    let batch_id = receipt.batch_key.id;
+    let key = derive_key(&format!("executed {batch_id}"));
+    if has_key(outbox, key).await? {
+        return Ok(());
+    }
+    outbox
+        .import_payments(vec![build_receipt(&transfer, key, receipt)])
+        .await?;
+    ensure!(
+        has_key(outbox, key).await?,
+        "a restart of the network has reversed batch {batch_id}, which the journal lists as final. Compare the rows with `saltmarsh statement`, and pay only the unpaid ones from another file, with --allow-duplicate"
+    );
+    Ok(())
+}
+
+fn build_receipt(transfer: &Transfer, key: Reference, receipt: TransferReceipt) -> PaymentReceipt {
+    PaymentReceipt {
+        payment: build_payment(transfer, key),
+        receipt,
+        is_repeated: true,
+    }
+}
+
 pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
     Payment {
         reference,
@@ -70,6 +134,7 @@ pub fn build_payment(transfer: &Transfer, reference: Reference) -> Payment {
     }
 }
 
+/// The directory exists if the record can have aliases.
 fn find_link_directory(participant: &Participant) -> Result<PathBuf> {
     find_state_path(participant, "imports")
 }
@@ -116,7 +181,13 @@ pub fn list_directories(
     input_directory: &Path,
     participant: &Participant,
 ) -> Result<BTreeSet<PathBuf>> {
-    let mut directories = BTreeSet::from([input_directory.canonicalize()?]);
+    let mut directories = list_linked_directories(participant)?;
+    directories.insert(input_directory.canonicalize()?);
+    Ok(directories)
+}
+
+fn list_linked_directories(participant: &Participant) -> Result<BTreeSet<PathBuf>> {
+    let mut directories = BTreeSet::new();
     let link_directory = find_link_directory(participant)?;
     if !link_directory.try_exists()? {
         return Ok(directories);
@@ -195,11 +266,15 @@ impl Import {
                 Err(error) => self.failures.push(error),
             }
         }
+        for batch_id in batches.list_expired_ids() {
+            outbox.release_old_batch(batch_id).await?;
+        }
         let mut ignored = None;
         if batches
             .list_transfers()
             .any(|transfer| transfer.reference.is_none())
         {
+            std::fs::create_dir_all(find_link_directory(participant)?)?;
             match OldResults::find_ordered_file(input_path, reader.identity().payments_digest) {
                 Ok(results) => ignored = Some(IgnoredColumns::new(results.file)),
                 Err(error) => self.failures.push(error.context(format!(
@@ -212,10 +287,8 @@ impl Import {
         let (mut receipts, mut markers) = (Vec::new(), None);
         for row in batches.list_sent_rows() {
             let transfer = row.get_transfer();
-            let outcome = row
-                .execution
-                .map(|execution| execution.outcomes[usize::from(row.index)]);
-            if outcome.is_some_and(|outcome| !outcome.is_settled()) {
+            let receipt = row.get_receipt();
+            if receipt.is_some_and(|receipt| !receipt.outcome.is_settled()) {
                 continue;
             }
             let keys = ignored
@@ -223,17 +296,12 @@ impl Import {
                 .filter(|_| transfer.reference.is_none())
                 .flat_map(|columns| columns.derive_keys(row.row_index, transfer))
                 .chain(transfer.reference);
-            let Some(execution) = row.execution else {
+            let Some(receipt) = receipt else {
                 let state = RowState::Blocked(row.batch.key().id, row.index);
                 self.blocked_references.extend(keys.map(|key| (key, state)));
                 continue;
             };
-            let receipt = TransferReceipt::new(row.batch.key(), execution, row.index.into());
-            let build_receipt = |key| PaymentReceipt {
-                payment: build_payment(transfer, key),
-                receipt,
-                is_repeated: true,
-            };
+            let build_receipt = |key| build_receipt(transfer, key, receipt);
             receipts.extend(keys.map(build_receipt));
             markers.get_or_insert_with(|| [derive_key("aliases"), marker].map(build_receipt));
             if receipts.len() >= MAX_RECEIPTS_PER_IMPORT {

@@ -12,10 +12,9 @@ use super::admission::CHANGED_DETAILS_HELP;
 use super::arguments::FileArguments;
 use super::build_error_reporter;
 use super::file::PaymentFile;
-use super::history::History;
 use super::import::{build_payment, derive_alias, has_aliases, import_journals, list_directories};
 use super::instruction::generate_reference;
-use super::old_batches::OldBatches;
+use super::old_transfers::OldTransfers;
 use super::state::{RowReceipt, RowState};
 
 /// Bounds the memory of one lookup.
@@ -37,6 +36,7 @@ pub struct Rows<'a> {
     pub rejections: BTreeMap<usize, RowReceipt>,
     /// The highest height of any receipt that was found.
     pub max_height: Height,
+    pub old_transfers: OldTransfers,
     /// Why rows are blocked.
     pub failures: Vec<anyhow::Error>,
 }
@@ -60,6 +60,7 @@ impl<'a> Rows<'a> {
             changes: BTreeMap::new(),
             rejections: BTreeMap::new(),
             max_height: Height(0),
+            old_transfers: OldTransfers::default(),
             failures: Vec::new(),
         })
     }
@@ -217,27 +218,4 @@ impl<'a> Rows<'a> {
             print_diagnostic!("warning: {error}");
         }
     }
-}
-
-/// Returns the number of rows whose references are paid or may be, and sends nothing.
-pub async fn count_paid_references(
-    arguments: &FileArguments,
-    input_path: &Path,
-    file: &PaymentFile,
-    participant: &Participant,
-    options: OutboxOptions,
-) -> Result<usize> {
-    if file.count_references() == 0 {
-        return Ok(0);
-    }
-    let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
-    rows.find_payments(None, None).await?;
-    rows.attribute_receipts(
-        &History::load(input_path, participant)?,
-        None,
-        &OldBatches::default(),
-    )?;
-    let result = rows.check_references().map(|()| rows.count_sent_rows());
-    rows.close().await;
-    result
 }

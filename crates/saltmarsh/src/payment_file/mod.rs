@@ -24,6 +24,7 @@ mod manifest;
 mod mapping;
 mod old_batches;
 mod old_results;
+mod old_transfers;
 mod results;
 mod row;
 mod run;
@@ -49,11 +50,11 @@ use serde_json::{Value, json};
 use crate::exit;
 use crate::local_network::listen_for_shutdown;
 use crate::output::{OutputArguments, format_amount, print_field};
+use admission::check_file;
 pub use arguments::FileArguments;
 use file::PaymentFile;
-pub use import::import_directory;
-use lookup::count_paid_references;
-pub use row::{check_reference, is_absent_reference, normalize_reference};
+pub use import::{check_imported_aliases, import_directory};
+pub use row::{PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference};
 use run::Run;
 
 impl FileArguments {
@@ -83,8 +84,7 @@ impl FileArguments {
         if self.check {
             self.check_truncation(&file)
                 .with_context(describe_refusal)?;
-            let paid_count =
-                count_paid_references(self, &input_path, &file, participant, options).await;
+            let paid_count = check_file(self, &input_path, &file, participant, options).await;
             reporter.print_check(paid_count.with_context(describe_refusal)?)?;
             return Ok(ExitCode::SUCCESS);
         }

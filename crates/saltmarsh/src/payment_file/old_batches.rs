@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use saltmarsh_api::Execution;
-use saltmarsh_client::{Participant, SubmitError};
+use saltmarsh_client::{Participant, SubmitError, TransferReceipt};
 use saltmarsh_types::{Batch, BatchId, Decode, Height, Outcome, Transfer, json};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,14 @@ pub struct SentRow<'a> {
 }
 
 impl SentRow<'_> {
+    pub fn get_receipt(&self) -> Option<TransferReceipt> {
+        Some(TransferReceipt::new(
+            self.batch.key(),
+            self.execution?,
+            self.index.into(),
+        ))
+    }
+
     pub fn get_transfer(&self) -> &Transfer {
         &self.batch.transfers()[usize::from(self.index)]
     }
@@ -98,6 +106,12 @@ impl OldBatches {
         Ok(())
     }
 
+    /// Returns the batches that have not executed and never will.
+    pub fn list_expired_ids(&self) -> HashSet<BatchId> {
+        let current_ids = self.batches.values().map(|(batch, _)| batch.key().id);
+        &self.batch_ids - &current_ids.collect()
+    }
+
     pub fn list_transfers(&self) -> impl Iterator<Item = &Transfer> {
         self.batches
             .values()
@@ -123,19 +137,10 @@ impl OldBatches {
     /// Returns the index and state of each row that is paid, rejected or may be paid.
     pub fn list_states(&self) -> impl Iterator<Item = (usize, RowState)> {
         let sent_states = self.list_sent_rows().map(|row| {
-            let (batch_id, index) = (row.batch.key().id, row.index);
-            let state = row
-                .execution
-                .map_or(RowState::Blocked(batch_id, index), |execution| {
-                    RowState::Final(RowReceipt {
-                        batch_id,
-                        index,
-                        height: execution.height,
-                        timestamp_ms: execution.timestamp_ms,
-                        outcome: execution.outcomes[usize::from(index)],
-                        is_repeated: false,
-                    })
-                });
+            let state = match row.get_receipt() {
+                Some(receipt) => RowState::Final(RowReceipt::new(&receipt, false)),
+                None => RowState::Blocked(row.batch.key().id, row.index),
+            };
             (row.row_index, state)
         });
         sent_states.chain(self.first_payments.iter().map(|(&row_index, &payment)| {

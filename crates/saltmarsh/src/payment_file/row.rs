@@ -18,7 +18,7 @@ use super::values::ValueChecker;
 /// The `EndToEndId` that ISO 20022 programs write for a payment without one.
 const ABSENT_REFERENCE: &str = "NOTPROVIDED";
 /// Joins the parts of a reference, none of which contains a control character.
-const PART_SEPARATOR: char = '\u{1f}';
+pub const PART_SEPARATOR: char = '\u{1f}';
 
 pub struct Row {
     pub transfer: Transfer,
@@ -192,6 +192,12 @@ pub fn is_absent_reference(field: &str) -> bool {
     field.is_empty() || field.eq_ignore_ascii_case(ABSENT_REFERENCE)
 }
 
+pub fn is_scientific(field: &str) -> bool {
+    field.contains('+')
+        && field.contains(['E', 'e'])
+        && field.replace(',', ".").parse::<f64>().is_ok()
+}
+
 /// Returns [`normalize_number`] of `field`, or fails if an export has damaged it.
 pub fn normalize_reference(field: &str) -> Result<&str> {
     ensure!(
@@ -201,9 +207,7 @@ pub fn normalize_reference(field: &str) -> Result<&str> {
         "reference {field:?} has a control character, or needs the encoding in a mapping"
     );
     ensure!(
-        !(field.contains('+')
-            && field.contains(['E', 'e'])
-            && field.replace(',', ".").parse::<f64>().is_ok()),
+        !is_scientific(field),
         "reference {field:?} is in scientific notation, which spreadsheets round; export the column as text"
     );
     Ok(normalize_number(field))

@@ -16,7 +16,7 @@ use super::admission::{check_journal_absence, lock_journal};
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
 use super::history::History;
-use super::import::build_payment;
+use super::import::{build_payment, check_executions};
 use super::instruction::Instruction;
 use super::journal::{Entry, Journal, Record};
 use super::lookup::Rows;
@@ -75,6 +75,10 @@ impl<'a> Run<'a> {
         }
         let previous_height = instruction.map(|instruction| instruction.previous_height);
         rows.find_payments(own_id, previous_height).await?;
+        if own_id.is_none() {
+            rows.load_old_transfers().await?;
+        }
+        check_executions(&rows.outbox, &old_batches).await?;
         let gap_end = rows.outbox.get_gap_end().await?;
 
         let mut history = History::load(input_path, participant)?;

@@ -3,6 +3,7 @@
 
 use super::amount::is_digits;
 use super::date::parse_month_name;
+use super::row::is_scientific;
 
 /// Spreadsheets keep this many digits of a number.
 const SIGNIFICANT_DIGITS: usize = 15;
@@ -10,6 +11,8 @@ const SIGNIFICANT_DIGITS: usize = 15;
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Format {
     Integer,
+    /// A rounded number such as `2.02601E+17`.
+    Scientific,
     /// Has the separators and the kinds of the components, such as `Y-9` for `2026-12`.
     Date(String),
     /// A date if its one word is a month in some language.
@@ -21,7 +24,7 @@ pub struct Spelling {
     pub format: Format,
     /// Omits letter case, punctuation, leading zeros, and the order of a date's components.
     pub key: String,
-    /// The keys of what rounding or a wrong encoding leaves of the value.
+    /// The keys of what rounding, a number format or a wrong encoding leaves of the value.
     pub lossy_keys: Vec<String>,
 }
 
@@ -33,8 +36,11 @@ impl Spelling {
         if format == Format::Integer && key.len() > SIGNIFICANT_DIGITS {
             lossy_keys.extend(round_integer(&key).into_iter().flatten());
         }
-        if text.contains('.') && text.parse::<f64>().is_ok() {
+        if text.contains(['.', ',']) && !text.contains(char::is_alphabetic) {
             lossy_keys.push(classify_text(text.trim_end_matches('0')).1);
+        }
+        if matches!(format, Format::Date(_)) {
+            lossy_keys.push(text.chars().filter(char::is_ascii_alphanumeric).collect());
         }
         if !key.is_ascii() {
             lossy_keys.push(key.chars().filter(char::is_ascii).collect());
@@ -48,7 +54,7 @@ impl Spelling {
 
     /// Whether a spreadsheet or an encoding can have produced the value from another one.
     pub fn is_convertible(&self) -> bool {
-        matches!(self.format, Format::Date(_)) || !self.lossy_keys.is_empty()
+        !self.lossy_keys.is_empty()
     }
 
     pub fn has_equal_key(&self, other: &Self) -> bool {
@@ -65,8 +71,31 @@ impl Spelling {
                 && !formats.contains(&&Format::Text)
                 && formats
                     .iter()
-                    .any(|format| matches!(format, Format::Date(_))))
+                    .any(|format| matches!(format, Format::Date(_) | Format::Scientific)))
     }
+}
+
+/// Whether two titles can be one, in which a spreadsheet has rewritten single words, or all after a label.
+pub fn can_equal_title(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|title| Vec::from_iter(title.split(' ')));
+    let (mut left, mut right) = (&left[..], &right[..]);
+    let is_label = |word: &str| {
+        !word.contains(|character: char| character.is_ascii_digit())
+            && parse_month_name(&word.to_uppercase()).is_none()
+    };
+    while let ([first, rest @ ..], [other, other_rest @ ..]) = (left, right)
+        && first == other
+        && is_label(first)
+    {
+        (left, right) = (rest, other_rest);
+    }
+    let can_equal = |left: &str, right: &str| Spelling::new(left).can_equal(&Spelling::new(right));
+    can_equal(&left.join(" "), &right.join(" "))
+        || (left.len() == right.len()
+            && left
+                .iter()
+                .zip(right)
+                .all(|(left, right)| can_equal(left, right)))
 }
 
 /// Returns `digits` after truncation, after rounding, and as the nearest `f64` in both its forms.
@@ -108,6 +137,7 @@ fn classify_text(text: &str) -> (Format, String) {
         }
     }
     let format = match (has_other_number, word_count, numbers.len()) {
+        _ if is_scientific(&text) => Format::Scientific,
         (false, 0, 2..) => {
             numbers.sort_unstable();
             return (Format::Date(pattern), format!("{numbers:?}"));
@@ -127,6 +157,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn matches_rewritten_titles_but_not_successive_ones() {
+        for (left, right, expected) in [
+            ("Period 2026-12", "Period Dez 26", true),
+            ("Due 03/12/2026 Run 7", "Due 03.12.2026 Run 7", true),
+            ("Due 03/12/2026 Run 7", "Due 03/12/2026 Run 8", false),
+            ("Payroll January 2027", "Payroll February 2027", false),
+        ] {
+            assert_eq!(can_equal_title(left, right), expected, "{left} and {right}");
+        }
+    }
+
+    #[test]
     fn matches_rewritten_values_but_not_successive_ones() {
         for (left, right, expected) in [
             ("2026-12", "Dez 26", true),
@@ -140,6 +182,9 @@ mod tests {
             ("202601280000025678", "202601280000026000", true),
             ("202601280000025678", "202601280000025664", true),
             ("1234567", "1,234,567", true),
+            ("202601280000025678", "2,02601E+17", true),
+            ("1.250,50", "1250.50", true),
+            ("125,50", "125.5", true),
             ("007", "7.0", true),
             ("MÜLLER-1", "M\u{fffd}LLER-1", true),
             ("MÜLLER-1", "MÃœLLER-1", true),

@@ -74,6 +74,7 @@ fn refuses_rewritten_references_under_any_name_but_pays_the_next_period() {
         )
         .assert_result(expected, "");
     }
+    network.get_json("find E1\u{1f}2021-02");
     assert_paid_amount(&network, 23);
 }
 
@@ -84,6 +85,7 @@ fn refuses_an_edited_copy_without_references_in_any_directory() {
     pay_rows(&network, "a/payroll.csv", rows).assert_result(3, "");
     for (path, rows) in [
         ("b/payroll.csv", rows),
+        ("b/payroll.csv --check", rows),
         ("a/extended.csv", &format!("0,700,8,,January,|{rows}")),
         ("a/corrected.csv", &rows.replace("999999", "9")),
         ("a/part.csv", "0,700,2,,January,"),
@@ -97,7 +99,11 @@ fn refuses_an_edited_copy_without_references_in_any_directory() {
         &rows.replace("January", "February"),
     )
     .assert_result(3, "");
-    assert_paid_amount(&network, 14);
+    let rows = "1,700,999999,,,|1,700,999998,,,|1,700,16,,,";
+    for (path, expected) in [("a/unfunded.csv", 3), ("b/unfunded.csv", 1)] {
+        pay_rows(&network, path, rows).assert_result(expected, "");
+    }
+    assert_paid_amount(&network, 30);
 }
 
 #[test]

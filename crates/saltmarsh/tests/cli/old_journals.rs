@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use saltmarsh_client::{BatchId, generate_batch_id};
+use saltmarsh_client::{BatchId, Participant, generate_batch_id};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, Encode, Transfer};
+use saltmarsh_types::{Batch, Encode, ProtocolVersion, Transfer};
 use serde_json::json;
 
+use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
 use crate::support::{Network, STATE_DIRECTORY, wait_until};
@@ -19,6 +20,38 @@ fn format_file(column_name: &str, rows: &[(usize, &str)]) -> String {
     let format_row =
         |(index, value): &(usize, &str)| format!("{index},700,0.0{},{value}\n", index + 1);
     format!("payer,payee,amount,{column_name}\n") + &rows.iter().map(format_row).collect::<String>()
+}
+
+pub fn format_signed_record(batch: &Batch) -> String {
+    let encoding: String = batch
+        .encoding()
+        .iter()
+        .map(|byte| format!("{byte:02x}"))
+        .collect();
+
+    json!({ "signed": { "batch_index": 0, "batch_id": batch.key().id, "encoding": encoding } })
+        .to_string()
+        + "\n"
+}
+
+/// Returns an earlier release's journal of `transfers` with one `record`.
+pub fn encode_journal(participant: &Participant, transfers: &[Transfer], record: &str) -> Vec<u8> {
+    let mut journal = b"SM1:PAYJ".to_vec();
+    participant
+        .client()
+        .genesis()
+        .network_id()
+        .encode(&mut journal);
+    participant.id().encode(&mut journal);
+    saltmarsh_crypto::hash_parts(&[
+        b"SM1:PAYF",
+        &Vec::from_iter(transfers.iter().flat_map(Encode::to_bytes)),
+    ])
+    .encode(&mut journal);
+    (record.len() as u64).encode(&mut journal);
+    crc32fast::hash(format!("SM1:PAYJ{record}").as_bytes()).encode(&mut journal);
+    journal.extend(record.bytes());
+    journal
 }
 
 /// Writes the files of a run that signed its first two rows without references and was then killed.
@@ -34,30 +67,7 @@ fn write_old_run<const ROW_COUNT: usize>(
     let batch = participant
         .sign_transfers(batch_id, &transfers[..2])
         .unwrap();
-    let encoding: String = batch
-        .encoding()
-        .iter()
-        .map(|byte| format!("{byte:02x}"))
-        .collect();
-    let record =
-        json!({ "signed": { "batch_index": 0, "batch_id": batch_id, "encoding": encoding } })
-            .to_string()
-            + "\n";
-    let mut journal = b"SM1:PAYJ".to_vec();
-    participant
-        .client()
-        .genesis()
-        .network_id()
-        .encode(&mut journal);
-    participant.id().encode(&mut journal);
-    saltmarsh_crypto::hash_parts(&[
-        b"SM1:PAYF",
-        &transfers.map(|transfer| transfer.to_bytes()).concat(),
-    ])
-    .encode(&mut journal);
-    (record.len() as u64).encode(&mut journal);
-    crc32fast::hash(format!("SM1:PAYJ{record}").as_bytes()).encode(&mut journal);
-    journal.extend(record.bytes());
+    let journal = encode_journal(&participant, &transfers, &format_signed_record(&batch));
     let rows = Vec::from_iter(values.into_iter().enumerate());
     let mut results = format!(
         "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,{column_name}\n"
@@ -376,4 +386,97 @@ async fn does_not_pay_an_unfinished_file_again_from_a_sorted_copy_or_a_restored_
         fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
     }
     assert_paid_amount(&network, 6);
+}
+
+#[tokio::test]
+async fn refuses_rows_that_can_be_old_transfers_on_a_host_without_their_journal() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]),
+    )
+    .await;
+    let pay_reference = |reference, arguments| {
+        let text = format_file("EndToEndId", &[(0, reference)]);
+        fs::write(network.get_path(&format!("{reference}.csv")), text).unwrap();
+        network.run_command(&format!("transfer --file {reference}.csv {arguments}"))
+    };
+    pay_reference("A", "").assert_result(1, "Run `saltmarsh import-journals` on this host");
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "");
+    pay_reference("A", "--accept-already-paid").assert_result(0, "sent nothing");
+    pay_reference("C", "").assert_result(0, "");
+    fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    for (reference, arguments, expected) in
+        [("D", "", 1), ("D", "--allow-duplicate", 0), ("E", "", 0)]
+    {
+        pay_reference(reference, arguments).assert_result(expected, "");
+    }
+    assert_paid_amount(&network, 6);
+}
+
+#[tokio::test]
+async fn refuses_a_single_transfer_whose_reference_an_old_run_ignored() {
+    let network = Network::start(1);
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "Payment ID", ["A", "B"]),
+    )
+    .await;
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "");
+    let command = "transfer --from 0 --to 700 --amount 1 --reference";
+    network
+        .run_command(&format!("{command} A"))
+        .assert_result(1, "in one of its columns");
+    network.get_json(&format!("{command} C"));
+    assert_paid_amount(&network, 4);
+}
+
+#[tokio::test]
+async fn reports_no_row_as_settled_after_its_block_is_reversed() {
+    let mut network = Network::start(1);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "note", ["a", "b"]),
+    )
+    .await;
+    fs::write(
+        network.get_path("new.csv"),
+        format_file("note", &[(3, "c")]),
+    )
+    .unwrap();
+    let commands = [COMMAND, "transfer --file new.csv"];
+    for command in commands {
+        network.get_json(command);
+    }
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    for command in commands {
+        network.run_command(command).assert_result(1, "reversed");
+    }
+    fs::remove_file(network.get_path("new.results.csv")).unwrap();
+    network.get_json(commands[1]);
+    assert_paid_amount(&network, 4);
+}
+
+/// Unlike a payment file, a single transfer is not compared with the old transfers on the chain.
+#[tokio::test]
+#[should_panic(expected = "the ignored reference was paid again")]
+async fn refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]),
+    )
+    .await;
+    let output = network.run_command("transfer --from 0 --to 700 --amount 1 --reference A --json");
+    assert!(
+        !output.stdout.contains(r#""already_paid": false"#),
+        "the ignored reference was paid again"
+    );
 }

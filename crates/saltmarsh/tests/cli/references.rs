@@ -117,6 +117,26 @@ fn does_not_pay_again_if_a_retry_with_a_batch_id_adds_a_reference() {
 }
 
 #[test]
+fn waits_for_an_earlier_attempt_that_an_unreachable_validator_can_have() {
+    let mut network = Network::start(4);
+    network.cluster.kill_validator(3);
+    let command = format!(
+        "transfer --from 0 --to 700 --amount 1 --batch-id {}",
+        saltmarsh_client::generate_batch_id()
+    );
+    std::thread::scope(|scope| {
+        let retry = scope.spawn(|| network.run_command(&format!("{command} --reference A")));
+        std::thread::sleep(Duration::from_secs(2));
+        network.get_json(&command);
+        retry
+            .join()
+            .unwrap()
+            .assert_result(1, "executed without reference");
+    });
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
 fn a_rejected_reference_can_be_paid_later() {
     let network = Network::start(1);
     let rows = [format!("0,700,1500.00,{}\n", format_reference(0))];

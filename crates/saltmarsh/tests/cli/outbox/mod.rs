@@ -6,7 +6,7 @@ pub mod omission;
 mod payments;
 mod records;
 mod rejections;
-mod reversals;
+pub mod reversals;
 mod stalls;
 mod suspension;
 
@@ -103,7 +103,7 @@ async fn pay_numbers(outbox: &Outbox, numbers: Range<u32>) -> Vec<PaymentReceipt
 }
 
 /// Returns all transfers, the rejected ones included.
-async fn read_feed(participant: &Participant) -> Vec<FeedEntry> {
+pub async fn read_feed(participant: &Participant) -> Vec<FeedEntry> {
     let client = participant.client();
     let mut end_height = client.min_height();
     for validator in client.list_validators() {

@@ -8,9 +8,9 @@ use super::*;
 use crate::payment_files::assert_paid_amount;
 use crate::support::STATE_DIRECTORY;
 
-const DATA_DIRECTORY: &str = "validators/0/data";
+pub const DATA_DIRECTORY: &str = "validators/0/data";
 
-fn copy_directory(network: &mut Network, source: &str, target: &str) {
+pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
     network.cluster.stop_all();
     let _ = fs::remove_dir_all(network.get_path(target));
     let mut command = Command::new("cp");

@@ -1,0 +1,453 @@
+//! Random sequences of what users do to payment files. Every reported status must match the chain,
+//! and no payment may settle twice. `FILE_SEQUENCE_SEEDS=START..END` selects other seeds.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use saltmarsh_client::{BatchId, generate_batch_id};
+use saltmarsh_types::Transfer;
+use saltmarsh_types::testing::build_transfer;
+use tokio::runtime::Runtime;
+
+use crate::old_journals::{encode_journal, format_signed_record};
+use crate::outbox::read_feed;
+use crate::sdk::load_participant;
+use crate::support::{INITIAL_BALANCE, Network, STATE_DIRECTORY, build_command};
+
+const STEP_COUNT: usize = 120;
+const DIRECTORIES: [&str; 2] = ["a", "b"];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum ReferenceKind {
+    Absent,
+    Uuid,
+    Text,
+    /// Has 18 digits, which a spreadsheet rounds.
+    Number,
+    /// Is the same in every month, by mistake.
+    Recurring,
+}
+
+/// What the user wants to be paid once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Payment {
+    number: u64,
+    month: u64,
+}
+
+impl Payment {
+    /// Is the same in every month. Every seventh one lacks funds.
+    fn build_transfer(self) -> Transfer {
+        let amount = self.number + INITIAL_BALANCE * u64::from(self.number.is_multiple_of(7));
+        build_transfer((self.number % 250) as u32, 700, amount)
+    }
+}
+
+#[derive(Debug, Clone)]
+struct File {
+    path: PathBuf,
+    payments: Vec<Payment>,
+    reference_kind: ReferenceKind,
+    has_dates: bool,
+    is_resaved: bool,
+}
+
+impl File {
+    /// Returns the fields under `EndToEndId,note,value date`.
+    fn format_details(&self, Payment { number, month }: Payment) -> String {
+        let reference = match self.reference_kind {
+            ReferenceKind::Absent => String::new(),
+            ReferenceKind::Uuid => format!("8a562c67-ca16-48ba-b074-{month:06}{number:06}"),
+            ReferenceKind::Text => format!("INV-{month:03}-{number}"),
+            ReferenceKind::Number => format!(
+                "9{month:07}{number:07}{:03}",
+                123 * u8::from(!self.is_resaved)
+            ),
+            ReferenceKind::Recurring => format!("EMP-{number}"),
+        };
+        let (year, month_of_year) = (2000 + month / 12, 1 + month % 12);
+        let date = match self.has_dates {
+            false => String::new(),
+            true if self.is_resaved => format!("03.{month_of_year:02}.{year}"),
+            true => format!("03/{month_of_year:02}/{year}"),
+        };
+        format!("{reference},Salary number {month},{date}")
+    }
+
+    fn write_input(&self) {
+        let mut text = String::from("payer,payee,amount_minor_units,EndToEndId,note,value date\n");
+        for &payment in &self.payments {
+            let Transfer { payer, amount, .. } = payment.build_transfer();
+            text += &format!(
+                "{payer},700,\"{amount}\",{}\n",
+                self.format_details(payment)
+            );
+        }
+        fs::write(
+            &self.path,
+            text.replace(',', if self.is_resaved { ";" } else { "," }),
+        )
+        .unwrap();
+    }
+
+    fn list_transfers(&self) -> Vec<Transfer> {
+        self.payments
+            .iter()
+            .map(|payment| payment.build_transfer())
+            .collect()
+    }
+}
+
+/// A row of a results file that names a transfer.
+#[derive(Debug)]
+struct Report {
+    payment: Payment,
+    status: String,
+    position: (BatchId, u16),
+}
+
+struct Scenario {
+    network: Network,
+    runtime: Runtime,
+    random: StdRng,
+    files: Vec<File>,
+    /// The last number of a payment or file.
+    last_number: u64,
+    /// The copies of an instruction protect against the loss of either, but not of both.
+    loses_state: bool,
+    journal_backups: Vec<(PathBuf, Vec<u8>)>,
+    /// The payments of the runs that did not state that they sent nothing.
+    submitted_payments: HashSet<Payment>,
+    reports: Vec<Report>,
+}
+
+impl Scenario {
+    fn allocate_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn allocate_path(&mut self) -> PathBuf {
+        let (number, directory) = (
+            self.allocate_number(),
+            DIRECTORIES.choose(&mut self.random).unwrap(),
+        );
+        self.network.get_path(&format!("{directory}/{number}.csv"))
+    }
+
+    fn generate_file(&mut self) -> File {
+        use ReferenceKind::*;
+        let payments = (0..self.random.random_range(1..5)).map(|_| Payment {
+            number: self.allocate_number(),
+            month: 0,
+        });
+        File {
+            payments: payments.collect(),
+            path: self.allocate_path(),
+            reference_kind: *[Absent, Uuid, Text, Number, Recurring]
+                .choose(&mut self.random)
+                .unwrap(),
+            has_dates: self.random.random(),
+            is_resaved: false,
+        }
+    }
+
+    fn spawn_run(&self, file: &File) -> Child {
+        let mut command = build_command(self.network.directory.path(), "transfer --file");
+        command
+            .arg(&file.path)
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    }
+
+    /// Records what the run reports, and returns its exit code unless it was killed.
+    fn finish_run(&mut self, file: &File, run: Child) -> Option<i32> {
+        let output = run.wait_with_output().unwrap();
+        let exit_code = output.status.code();
+        println!(
+            "{file:?}: {exit_code:?} {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        if exit_code != Some(1) {
+            self.submitted_payments.extend(&file.payments);
+        }
+        if exit_code? != 1 {
+            let results = fs::read_to_string(file.path.with_extension("results.csv")).unwrap();
+            assert_eq!(results.lines().count(), 1 + file.payments.len());
+            let mut expected_code = 0;
+            for (line, &payment) in results.lines().skip(1).zip(&file.payments) {
+                let fields: Vec<_> = line.split([',', ';']).collect();
+                expected_code = expected_code.max(match fields[1] {
+                    "settled" => 0,
+                    "rejected" => 3,
+                    _ => 8,
+                });
+                let position = (fields[7].parse().unwrap(), fields[8].parse().unwrap());
+                self.reports.push(Report {
+                    payment,
+                    status: fields[1].into(),
+                    position,
+                });
+            }
+            assert_eq!(exit_code, Some(expected_code));
+        }
+        exit_code
+    }
+
+    fn run_file(&mut self, file: &File) -> i32 {
+        self.finish_run(file, self.spawn_run(file)).unwrap()
+    }
+
+    /// The kill can precede the journal or follow the last result, depending on the machine.
+    fn kill_run(&mut self, file: &File) {
+        let mut run = self.spawn_run(file);
+        std::thread::sleep(Duration::from_millis(self.random.random_range(0..100)));
+        run.kill().unwrap();
+        self.finish_run(file, run);
+    }
+
+    /// The import of a directory fails once the results of an old run are missing.
+    fn import_journals(&self) {
+        for directory in DIRECTORIES {
+            self.network
+                .run_command(&format!("import-journals {directory}"));
+        }
+    }
+
+    /// Leaves the files of a run of release 0.2.0 that was killed after its first batch.
+    fn emulate_release_0_2_0(&mut self, file: &File) {
+        let mut results = String::from(
+            "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,EndToEndId,note,value date\n",
+        );
+        for &payment in &file.payments {
+            let Transfer { payer, amount, .. } = payment.build_transfer();
+            results += &format!(
+                "2,unknown,,{payer},700,{amount},,,,,,{}\n",
+                file.format_details(payment)
+            );
+        }
+        fs::write(file.path.with_extension("results.csv"), results).unwrap();
+        let (transfers, sent_count) = (
+            file.list_transfers(),
+            self.random.random_range(1..=file.payments.len()),
+        );
+        self.submitted_payments.extend(&file.payments);
+        self.runtime.block_on(async {
+            let participant = load_participant(&self.network, 0);
+            let batch = participant
+                .sign_transfers(generate_batch_id(), &transfers[..sent_count])
+                .unwrap();
+            let journal = encode_journal(&participant, &transfers, &format_signed_record(&batch));
+            fs::write(get_journal_path(&file.path), journal).unwrap();
+            participant.client().submit_batch(&batch).await.unwrap();
+        });
+    }
+
+    /// Pays `file`, and removes what release 0.3.0 did not store.
+    fn emulate_release_0_3_0(&mut self, file: &File) {
+        self.run_file(file);
+        let journal_path = get_journal_path(&file.path);
+        let journal = fs::read(&journal_path).unwrap();
+        let mut records = serde_json::Deserializer::from_slice(&journal[88..]).into_iter();
+        let mut record: serde_json::Value = records.next().unwrap().unwrap();
+        let instruction = record["instruction"].as_object_mut().unwrap();
+        instruction.remove("records_batches").unwrap();
+        let participant = load_participant(&self.network, 0);
+        let (network_id, id) = (
+            participant.client().genesis().network_id(),
+            instruction["first_reference"].as_str().unwrap(),
+        );
+        fs::remove_file(self.network.get_path(&format!(
+            "{STATE_DIRECTORY}/{network_id}/participant-0.files/{id}.journal"
+        )))
+        .unwrap();
+        fs::write(
+            journal_path,
+            encode_journal(&participant, &file.list_transfers(), &format!("{record}\n")),
+        )
+        .unwrap();
+    }
+
+    /// Pays a new file, which nothing may refuse or leave unconfirmed.
+    fn add_file(&mut self) {
+        let file = self.generate_file();
+        file.write_input();
+        let choice = self.random.random_range(0..6);
+        match choice {
+            0 => self.emulate_release_0_2_0(&file),
+            1 => self.emulate_release_0_3_0(&file),
+            _ => self.kill_run(&file),
+        }
+        if choice <= 1 {
+            self.import_journals();
+        }
+        if self.random.random() {
+            assert!(matches!(self.run_file(&file), 0 | 3));
+        }
+        self.files.push(file);
+    }
+
+    /// Returns an earlier file after random edits, under its name or as a copy.
+    fn edit_file(&mut self, mut file: File, is_copy: bool) -> File {
+        if is_copy {
+            file.path = self.allocate_path();
+        }
+        let month = file.payments[0].month;
+        for _ in 0..self.random.random_range(0..3) {
+            match self.random.random_range(0..4) {
+                0 => file.is_resaved = true,
+                1 => file.payments.shuffle(&mut self.random),
+                2 => file.payments.push(Payment {
+                    number: self.allocate_number(),
+                    month,
+                }),
+                _ => file
+                    .payments
+                    .iter_mut()
+                    .for_each(|payment| payment.month = month + 1),
+            }
+        }
+        file.write_input();
+        self.files.retain(|other| other.path != file.path);
+        self.files.push(file.clone());
+        file
+    }
+
+    fn damage_files(&mut self, file: &File) {
+        let journal_path = get_journal_path(&file.path);
+        match self.random.random_range(0..8) {
+            0 => drop(fs::remove_file(file.path.with_extension("results.csv"))),
+            1 if self.loses_state => {
+                fs::remove_dir_all(self.network.get_path(STATE_DIRECTORY)).unwrap();
+                self.import_journals();
+            }
+            1 => {
+                if let Some((path, contents)) = self.journal_backups.choose(&mut self.random) {
+                    fs::write(path, contents).unwrap();
+                }
+            }
+            _ => self
+                .journal_backups
+                .extend(fs::read(&journal_path).map(|contents| (journal_path, contents))),
+        }
+    }
+
+    fn run_step(&mut self) {
+        let file = self.files.choose(&mut self.random).cloned();
+        let Some(file) = file.filter(|_| self.random.random_ratio(4, 5)) else {
+            return self.add_file();
+        };
+        self.damage_files(&file);
+        let is_copy = self.random.random();
+        let file = self.edit_file(file, is_copy);
+        match self.random.random_range(0..5) {
+            0 => self.kill_run(&file),
+            choice @ (1 | 2) => {
+                let other = if choice == 1 {
+                    file.clone()
+                } else {
+                    self.edit_file(file.clone(), true)
+                };
+                let mut runs = [&file, &other].map(|file| (file, self.spawn_run(file)));
+                for (_, run) in &mut runs {
+                    run.wait().unwrap();
+                }
+                for (file, run) in runs {
+                    self.finish_run(file, run);
+                }
+            }
+            _ => drop(self.run_file(&file)),
+        }
+    }
+
+    fn check_reports(&self) {
+        self.network.get_json("transfer --from 0 --to 0 --amount 0");
+        let mut entries = self
+            .runtime
+            .block_on(async { read_feed(&load_participant(&self.network, 0)).await });
+        entries.retain(|entry| entry.amount > 0);
+        let (mut positions, mut payments) = (HashMap::new(), HashMap::new());
+        for report @ &Report {
+            payment,
+            ref status,
+            position,
+        } in &self.reports
+        {
+            let entry = entries
+                .iter()
+                .find(|entry| (entry.batch_id, entry.transfer_index) == position)
+                .unwrap();
+            assert_eq!(entry.amount, payment.build_transfer().amount, "{report:?}");
+            assert_eq!(
+                entry.outcome.is_settled(),
+                status != "rejected",
+                "{report:?}"
+            );
+            if status == "settled" {
+                assert_eq!(
+                    *positions.entry(payment).or_insert(position),
+                    position,
+                    "paid twice: {report:?}"
+                );
+                assert_eq!(
+                    *payments.entry(position).or_insert(payment),
+                    payment,
+                    "not paid: {report:?}"
+                );
+            }
+        }
+        let mut unpaid: Vec<_> = self
+            .submitted_payments
+            .iter()
+            .map(|payment| payment.build_transfer().amount)
+            .collect();
+        for entry in entries.iter().filter(|entry| entry.outcome.is_settled()) {
+            let index = unpaid.iter().position(|&amount| amount == entry.amount);
+            unpaid.swap_remove(index.unwrap_or_else(|| panic!("paid twice: {entry:?}")));
+        }
+        assert!(
+            positions.len() >= STEP_COUNT / 4,
+            "{} payments settled",
+            positions.len()
+        );
+    }
+}
+
+fn get_journal_path(input_path: &Path) -> PathBuf {
+    input_path.with_added_extension("journal")
+}
+
+#[test]
+fn reports_what_the_chain_has_and_pays_nothing_twice() {
+    let seeds = std::env::var("FILE_SEQUENCE_SEEDS").unwrap_or("0..2".into());
+    let (start_seed, end_seed) = seeds.split_once("..").unwrap();
+    for seed in start_seed.parse().unwrap()..end_seed.parse::<u64>().unwrap() {
+        println!("seed {seed}");
+        let mut scenario = Scenario {
+            network: Network::start(1),
+            runtime: Runtime::new().unwrap(),
+            random: StdRng::seed_from_u64(seed),
+            files: Vec::new(),
+            last_number: 0,
+            loses_state: seed % 2 == 0,
+            journal_backups: Vec::new(),
+            submitted_payments: HashSet::new(),
+            reports: Vec::new(),
+        };
+        for directory in DIRECTORIES {
+            fs::create_dir(scenario.network.get_path(directory)).unwrap();
+        }
+        for _ in 0..STEP_COUNT {
+            scenario.run_step();
+        }
+        scenario.check_reports();
+    }
+}
