@@ -1,8 +1,10 @@
 //! Backs up the history of a data directory while its validator runs.
 //!
 //! A flush writes the commit last, so everything that a commit names already exists. The commit
-//! files are therefore copied first, and the result is like the directory after a crash.
+//! files are therefore copied first, and the result is like the directory after a crash. Pruning
+//! meanwhile does not affect it, because the oldest segments are already open.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
@@ -13,15 +15,19 @@ use std::sync::Arc;
 use saltmarsh_types::{Genesis, Height};
 
 use crate::block_store::archive::CATALOG_DIRECTORY;
-use crate::block_store::{COMMIT_PATHS, IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY};
+use crate::block_store::{
+    COMMIT_PATHS, IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY, SEGMENT_DIRECTORY,
+};
 use crate::error::check_argument;
 use crate::file_system::{IoContext, copy_sparse_file, sync_path};
 use crate::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, Result, evidence_store,
-    snapshot_store,
+    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, Result, SnapshotStore,
+    evidence_store, snapshot_store,
 };
 
 const OPERATION: &str = "back up the history";
+/// Fits the usual limit of 1,024 open files.
+const MAX_OPEN_SEGMENTS: usize = 256;
 
 /// The sizes of the files in a backup.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,17 +37,32 @@ pub struct BackupSize {
     pub linked_bytes: u64,
 }
 
+/// What a backup contains.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BackupSummary {
+    pub size: BackupSize,
+    /// The heights whose blocks are in the backup.
+    pub local_heights: Vec<RangeInclusive<Height>>,
+    /// The same, together with those that the validator has moved to its archive.
+    pub heights: Vec<RangeInclusive<Height>>,
+    /// Whether `heights` covers the chain, and no validator set or epoch finalization is missing.
+    pub is_complete: bool,
+}
+
 /// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
 /// which appears only when it is complete. Files that are unchanged since the backup in
 /// `previous_directory` are hard-linked to it, and so are the segments pruned since then.
+/// `has_archive` is that of the validator's [`BlockStoreConfig`].
 ///
-/// Returns the sizes, and the ranges of heights whose blocks are in the backup or in the archive.
+/// # Errors
+/// Fails, and leaves no directory, if the backup would lack an intact block of the previous one.
 pub fn back_up_history(
     genesis: &Genesis,
     data_directory: &Path,
+    has_archive: bool,
     backup_directory: &Path,
     previous_directory: Option<&Path>,
-) -> Result<(BackupSize, Vec<RangeInclusive<Height>>)> {
+) -> Result<BackupSummary> {
     let source = DiskFileSystem::open_read_only(data_directory)?;
     for directory in [data_directory].into_iter().chain(previous_directory) {
         check_argument!(
@@ -60,82 +81,179 @@ pub fn back_up_history(
             directory.display()
         );
     }
-    let mut builder = fs::DirBuilder::new();
-    builder.recursive(true).mode(0o700);
-
-    let mut size = BackupSize::default();
-    // A snapshot is written after the commit of its block, so snapshots precede the commit files.
-    let first_directories = [
-        snapshot_store::DIRECTORY,
-        MUTABLE_DIRECTORY,
-        evidence_store::DIRECTORY,
-    ];
-    let directories = first_directories.into_iter().chain(IMMUTABLE_DIRECTORIES);
-    // A catalog is written before its segments are pruned.
-    for directory in directories.chain([CATALOG_DIRECTORY]) {
-        let destination_directory = partial_directory.join(directory);
-        builder
-            .create(&destination_directory)
-            .add_context("create", &destination_directory)?;
-        let is_mutable = directory == MUTABLE_DIRECTORY;
-        if is_mutable {
-            size.copied_bytes += copy_commit_files(&source, &partial_directory)?;
-        }
-        // Pruning removes the oldest segments, so in this order the copied ones are consecutive.
-        for name in source.list_directory(directory)?.iter().rev() {
-            let path = format!("{directory}/{name}");
-            if name.ends_with(".tmp") || COMMIT_PATHS.contains(&path.as_str()) {
-                continue;
-            }
-            let source_path = data_directory.join(&path);
-            let file = match fs::File::open(&source_path) {
-                // The validator has pruned it.
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                result => result.add_context("open", &source_path)?,
-            };
-            let previous_path = previous_directory
-                .filter(|_| !is_mutable)
-                .map(|directory| directory.join(&path));
-            let destination_path = partial_directory.join(&path);
-            copy_file(file, &destination_path, previous_path.as_deref(), &mut size)
-                .add_context("copy to", &destination_path)?;
-        }
-        sync_path(&destination_directory)?;
-    }
-    let heights = complete_history(genesis, &partial_directory, previous_directory, &mut size)?;
+    let mut writer = BackupWriter {
+        source,
+        data_directory,
+        directory: &partial_directory,
+        previous_directory,
+        size: BackupSize::default(),
+    };
+    let summary = writer
+        .copy_files()
+        .and_then(|()| writer.complete_history(genesis, has_archive))
+        .inspect_err(|_| drop(fs::remove_dir_all(&partial_directory)))?;
     sync_path(&partial_directory)?;
     fs::rename(&partial_directory, backup_directory).add_context("rename", &partial_directory)?;
     sync_path(&backup_directory.join(".."))?;
-    Ok((size, heights))
+    Ok(summary)
 }
 
-/// Adds the blocks that only `previous_directory` has, and returns the available heights.
-fn complete_history(
-    genesis: &Genesis,
-    directory: &Path,
-    previous_directory: Option<&Path>,
-    size: &mut BackupSize,
-) -> Result<Vec<RangeInclusive<Height>>> {
-    let config = BlockStoreConfig {
-        has_archive: true,
-        ..BlockStoreConfig::default()
-    };
-    let open_store = |file_system| BlockStore::open(Arc::new(file_system), genesis, config);
-    let store = open_store(DiskFileSystem::open(directory)?)?;
-    store.prune_removed_segments()?;
-    if let Some(previous_directory) = previous_directory {
-        let previous = open_store(DiskFileSystem::open_read_only(previous_directory)?)?;
-        store.merge_history(&previous, |path| {
-            let (previous_path, path) = (previous_directory.join(path), directory.join(path));
-            // The validator may have been about to delete its own copy.
-            let _ = fs::remove_file(&path);
-            fs::File::open(&previous_path)
-                .and_then(|file| copy_file(file, &path, Some(&previous_path), size))
-                .add_context("copy to", &path)?;
-            sync_path(&path.with_file_name("."))
-        })?;
+struct BackupWriter<'a> {
+    source: DiskFileSystem,
+    data_directory: &'a Path,
+    directory: &'a Path,
+    previous_directory: Option<&'a Path>,
+    size: BackupSize,
+}
+
+impl BackupWriter<'_> {
+    fn copy_files(&mut self) -> Result<()> {
+        let mut builder = fs::DirBuilder::new();
+        builder.recursive(true).mode(0o700);
+        // A catalog is written before its segments are pruned, and removed after the slot in
+        // `MUTABLE_DIRECTORY` that replaces it is written. Finalizations are removed with it.
+        let mut directories = Vec::from(IMMUTABLE_DIRECTORIES);
+        directories.retain(|&directory| directory != SEGMENT_DIRECTORY);
+        directories.extend([
+            CATALOG_DIRECTORY,
+            MUTABLE_DIRECTORY,
+            evidence_store::DIRECTORY,
+        ]);
+        let destinations = Vec::from_iter(
+            (directories
+                .iter()
+                .chain(&[snapshot_store::DIRECTORY, SEGMENT_DIRECTORY]))
+            .map(|directory| self.directory.join(directory)),
+        );
+        for destination in &destinations {
+            builder
+                .create(destination)
+                .add_context("create", destination)?;
+        }
+
+        // A snapshot is written after the commit of its block, so snapshots precede the commit files.
+        self.copy_directory(snapshot_store::DIRECTORY)?;
+        let mut segment_paths = self.list_paths(SEGMENT_DIRECTORY)?;
+        let mut open_segments = BTreeMap::new();
+        for path in segment_paths.iter().take(MAX_OPEN_SEGMENTS) {
+            open_segments.extend(self.open_file(path)?.map(|file| (path.clone(), file)));
+        }
+        self.size.copied_bytes += copy_commit_files(&self.source, self.directory)?;
+        segment_paths = self.list_paths(SEGMENT_DIRECTORY)?;
+        segment_paths.extend(open_segments.keys().cloned());
+        for directory in directories {
+            self.copy_directory(directory)?;
+        }
+        for path in segment_paths {
+            let file = match open_segments.remove(&path) {
+                None => self.open_file(&path)?,
+                file => file,
+            };
+            check_argument!(
+                file.is_some(),
+                OPERATION,
+                "the validator pruned {path} before it was copied; repeat the backup"
+            );
+            file.map_or(Ok(()), |file| self.add_file(file, &path))?;
+        }
+        destinations.iter().try_for_each(|path| sync_path(path))
     }
-    Ok(store.list_stored_ranges(true))
+
+    fn list_paths(&self, directory: &str) -> Result<BTreeSet<String>> {
+        let names = self.source.list_directory(directory)?.into_iter();
+        Ok(names
+            .map(|name| format!("{directory}/{name}"))
+            .filter(|path| !path.ends_with(".tmp") && !COMMIT_PATHS.contains(&path.as_str()))
+            .collect())
+    }
+
+    /// Returns `None` if the validator has removed the file.
+    fn open_file(&self, path: &str) -> Result<Option<fs::File>> {
+        let path = self.data_directory.join(path);
+        match fs::File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).add_context("open", &path),
+        }
+    }
+
+    /// Copies in reverse order of names.
+    fn copy_directory(&mut self, directory: &str) -> Result<()> {
+        for path in self.list_paths(directory)?.iter().rev() {
+            if let Some(file) = self.open_file(path)? {
+                self.add_file(file, path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_file(&mut self, file: fs::File, path: &str) -> Result<()> {
+        let previous_path = (self.previous_directory)
+            .filter(|_| !Path::new(path).starts_with(MUTABLE_DIRECTORY))
+            .map(|directory| directory.join(path));
+        let path = self.directory.join(path);
+        copy_file(file, &path, previous_path.as_deref(), &mut self.size)
+            .add_context("copy to", &path)
+    }
+
+    /// Adds what only the previous backup has, and checks the result.
+    fn complete_history(&mut self, genesis: &Genesis, has_archive: bool) -> Result<BackupSummary> {
+        // The catalogs are kept even if the validator has no archive now.
+        let config = BlockStoreConfig {
+            has_archive: true,
+            ..BlockStoreConfig::default()
+        };
+        let file_system = Arc::new(DiskFileSystem::open(self.directory)?);
+        let store = BlockStore::open(file_system.clone(), genesis, config)?;
+        store.prune_removed_segments()?;
+        if let Some(previous_directory) = self.previous_directory {
+            let previous_files = Arc::new(DiskFileSystem::open_read_only(previous_directory)?);
+            let previous = BlockStore::open(previous_files, genesis, config)?;
+            store.merge_history(&previous, has_archive, |path| {
+                let (previous_path, own_path) =
+                    (previous_directory.join(path), self.directory.join(path));
+                // The validator may have been about to delete its own copy.
+                let _ = fs::remove_file(&own_path);
+                let file = fs::File::open(&previous_path).add_context("open", &previous_path)?;
+                self.add_file(file, path)?;
+                sync_path(&own_path.with_file_name("."))
+            })?;
+        }
+        let (heights, tip_height) = (
+            store.list_stored_ranges(has_archive),
+            store.get_tip().height,
+        );
+        let summary = BackupSummary {
+            size: self.size,
+            local_heights: store.list_stored_ranges(false),
+            is_complete: heights == [Height(0)..=tip_height]
+                && store.list_missing_ranges().is_empty(),
+            heights,
+        };
+        if store.list_missing_ranges().is_empty()
+            && !self.list_paths(snapshot_store::DIRECTORY)?.is_empty()
+        {
+            let last_range = summary
+                .local_heights
+                .last()
+                .filter(|range| *range.end() == tip_height);
+            let min_height = last_range.map_or(tip_height, |range| range.start().previous());
+            let snapshots = SnapshotStore::open(file_system, *genesis.network_id())?;
+            check_argument!(
+                min_height == Height(0) || has_intact_snapshot(&snapshots, min_height),
+                OPERATION,
+                "the blocks up to height {min_height} are pruned, and every later snapshot is damaged or was replaced during the copy; repeat the backup after the next checkpoint"
+            );
+        }
+        Ok(summary)
+    }
+}
+
+fn has_intact_snapshot(snapshots: &SnapshotStore, min_height: Height) -> bool {
+    let heights = snapshots.list_heights().into_iter();
+    heights
+        .filter(|&height| height >= min_height)
+        .filter_map(|height| snapshots.pin_snapshot(height))
+        .any(|snapshot| (0..snapshot.chunk_count()).all(|index| snapshot.read_chunk(index).is_ok()))
 }
 
 /// Returns the copied size. The files are overwritten in place, so they are read until two reads agree.

@@ -142,6 +142,15 @@ impl BlockStore {
         convert_ranges(unavailable.gaps(&(0..chain.tip.height.next().0)), Height)
     }
 
+    /// Returns the ascending ranges of pruned payloads that the archive, if there is any, lacks.
+    pub fn list_pruned_ranges(&self) -> Vec<RangeInclusive<Height>> {
+        let mut heights = self.0.state.lock().chain.pruned_payloads.clone();
+        for range in self.list_stored_ranges(true) {
+            heights.remove(range.start().0..range.end().next().0);
+        }
+        convert_ranges(heights, Height)
+    }
+
     /// Stores the parts of the consecutive, verified `blocks` that the store lacks.
     pub fn backfill_blocks(&self, blocks: &[Arc<ExecutedBlock>]) -> Result<()> {
         let headers: Vec<_> = blocks
@@ -250,8 +259,11 @@ impl BlockStore {
                 .for_each(|(_, digest)| layer.add_history_leaf(&mut frontier, digest));
         }
         self.run_write(|writer| {
+            let payload_count = blocks.map_or(0, <[_]>::len) as u64;
+            let windows = self.reopen_windows(first.height.0..first.height.0 + payload_count)?;
             self.publish_backfill(layer, headers, blocks);
-            self.flush_layers(writer).map(drop)
+            self.flush_layers(writer)?;
+            self.erase_window_slots(windows)
         })
     }
 
@@ -277,8 +289,7 @@ impl BlockStore {
                 added_headers.insert(get_unit_range(height));
             }
             let Some(blocks) = blocks else { continue };
-            if height < chain.prune_height
-                || pruned_headers.contains(&height)
+            if pruned_headers.contains(&height)
                 || !(chain.missing_payloads.contains(&height)
                     || chain.pruned_payloads.contains(&height))
             {
@@ -293,8 +304,15 @@ impl BlockStore {
         }
 
         let state = &mut *self.0.state.lock();
-        state.frozen_layers.push(Arc::new(layer));
         let chain = &mut state.chain;
+        if let Some(range) = added_payloads.first()
+            && layer.blocks.values().any(|block| !block.payload.is_empty())
+        {
+            let pruned_ranges = chain.pruned_payloads.overlapping(0..range.start);
+            let pruned_end = pruned_ranges.last().map_or(0, |pruned| pruned.end);
+            chain.prune_height = chain.prune_height.min(pruned_end).min(range.start);
+        }
+        state.frozen_layers.push(Arc::new(layer));
         for range in added_headers {
             chain.missing_headers.remove(range.clone());
             chain.corrupt_heights.remove(range);

@@ -60,6 +60,7 @@ use crate::error::check_argument;
 
 /// Holds the files that are modified in place.
 pub(crate) const MUTABLE_DIRECTORY: &str = "blocks";
+pub(crate) const SEGMENT_DIRECTORY: &str = segment::DIRECTORY;
 /// Hold files that are replaced or removed, but never modified after the store is closed.
 pub(crate) const IMMUTABLE_DIRECTORIES: [&str; 3] = [
     segment::DIRECTORY,

@@ -165,6 +165,12 @@ impl BlockStore {
         find_first(0..self.get_tip().height.next().0, may_satisfy).map(Height)
     }
 
+    /// Returns a lower bound of [`Self::find_height_by_time`], without a request to the archive.
+    pub fn find_min_height_by_time(&self, timestamp_ms: u64) -> Result<Lookup<Height>> {
+        let heights = self.find_candidates_by_time(timestamp_ms);
+        convert_to_lookup(heights.map(|heights| Height(*heights.start())))
+    }
+
     /// Like [`Self::find_batch`] for the blocks with a timestamp in `validity_ms`, which has every
     /// time at which `key` can execute. Returns [`Lookup::AboveTip`] unless the tip is later.
     pub fn find_batch_by_time(

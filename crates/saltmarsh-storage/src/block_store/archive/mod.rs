@@ -12,6 +12,7 @@ mod index_file;
 mod metadata;
 mod pruned_windows;
 mod read;
+mod reopen;
 mod snapshot;
 mod window;
 mod write;

@@ -3,13 +3,14 @@
 use std::ops::RangeInclusive;
 
 use rangemap::RangeSet;
-use saltmarsh_types::Height;
+use saltmarsh_types::{Epoch, Height};
 
 use super::super::commit::get_unit_range;
 use super::super::{BlockStore, Lookup, segment};
 use crate::Result;
 use crate::error::check_argument;
 
+const OPERATION: &str = "back up the history";
 /// Bounds the memory of one backfill step.
 const MAX_STEP_BYTES: usize = 64 << 20;
 const MAX_STEP_BLOCKS: usize = 4096;
@@ -17,20 +18,32 @@ const MAX_STEP_BLOCKS: usize = 4096;
 impl BlockStore {
     /// Makes each block of `previous` available in this store. `add_file` places a file of
     /// `previous` at the same relative path here; blocks whose segment ID is taken are copied.
+    ///
+    /// # Errors
+    /// Fails unless each intact block of `previous` is then local or, with `has_archive`, archived.
     pub(crate) fn merge_history(
         &self,
         previous: &Self,
+        has_archive: bool,
         mut add_file: impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
-        let height = self.get_tip().height.min(previous.get_tip().height);
-        let [own, other] =
-            [self.get_header(height)?, previous.get_header(height)?].map(Lookup::into_option);
+        let (tip_height, previous_height) = (self.get_tip().height, previous.get_tip().height);
         check_argument!(
-            own.zip(other).is_none_or(|(own, other)| own == other),
-            "back up the history",
-            "the previous backup has another block at height {height}"
+            previous_height <= tip_height,
+            OPERATION,
+            "the previous backup reaches height {previous_height}, but the validator only {tip_height}; keep that backup, and repeat this one when the validator has caught up, or without it if a restart has reversed those blocks"
         );
         self.restore_pruned_windows(previous, &mut add_file)?;
+        let is_same_chain = self.confirm_block(previous, previous_height)?;
+        if !is_same_chain && let Some(range) = self.list_gained_heights(previous).last() {
+            let height = Height(range.end - 1);
+            check_argument!(
+                self.confirm_block(previous, height)?,
+                OPERATION,
+                "{}",
+                describe_unlinked_block(height)
+            );
+        }
         self.adopt_segments(previous, add_file)?;
         for range in self.list_gained_heights(previous) {
             let (mut blocks, mut size_bytes) = (Vec::new(), 0);
@@ -45,6 +58,68 @@ impl BlockStore {
                 }
             }
             self.backfill_blocks(&blocks)?;
+        }
+        if is_same_chain {
+            self.merge_transitions(previous)?;
+        }
+        let stored_heights = convert_ranges(self.list_stored_ranges(has_archive));
+        for range in convert_ranges(previous.list_available_ranges()) {
+            let gap = stored_heights.gaps(&range).next().unwrap_or_default();
+            check_argument!(
+                gap.is_empty(),
+                OPERATION,
+                "{}",
+                describe_unlinked_block(Height(gap.start))
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether a stored header shows that the block of `previous` at `height` is in this
+    /// chain, and fails if one shows that it is not.
+    fn confirm_block(&self, previous: &Self, mut height: Height) -> Result<bool> {
+        let gap = self
+            .0
+            .state
+            .lock()
+            .chain
+            .missing_headers
+            .get(&height.0)
+            .cloned();
+        let own_digest = match gap {
+            None => self.get_block_digest(height)?.into_option(),
+            Some(gap) => {
+                height = Height(gap.end - 1);
+                self.get_header(height.next())?
+                    .into_option()
+                    .map(|child| child.parent)
+            }
+        };
+        let digests = own_digest.zip(previous.get_block_digest(height)?.into_option());
+        check_argument!(
+            digests.is_none_or(|(own, other)| own == other),
+            OPERATION,
+            "the previous backup has another block at height {height}"
+        );
+        Ok(digests.is_some())
+    }
+
+    fn merge_transitions(&self, previous: &Self) -> Result<()> {
+        let list_epochs = |ranges: Vec<RangeInclusive<Epoch>>| {
+            ranges
+                .into_iter()
+                .flat_map(|range| (range.start().0..=range.end().0).map(Epoch))
+        };
+        let missing = self.list_missing_ranges();
+        for epoch in list_epochs(missing.validator_sets) {
+            if let Lookup::Available(validators) = previous.get_validator_set(epoch)? {
+                self.backfill_validator_set(validators)?;
+            }
+        }
+        for epoch in list_epochs(missing.epoch_finalizations) {
+            if let Lookup::Available(finalization) = previous.get_epoch_finalization(epoch)? {
+                self.backfill_finalization(finalization)?;
+            }
         }
         Ok(())
     }
@@ -76,10 +151,12 @@ impl BlockStore {
             let first_id = writer.segments.start.segment_id;
             // These blocks are in segments whose IDs this store uses.
             let mut unadoptable = RangeSet::new();
+            let mut unlocated = adopted.clone();
             for segment_id in previous_start.segment_id..previous_end.segment_id {
                 let mut locations = segment::scan_segment(&previous.0.directory, segment_id)?;
                 locations.retain(|height, _| adopted.contains(height));
                 let heights = locations.keys().copied().map(get_unit_range);
+                heights.clone().for_each(|range| unlocated.remove(range));
                 if segment_id >= first_id {
                     unadoptable.extend(heights);
                 } else if !locations.is_empty() {
@@ -89,6 +166,12 @@ impl BlockStore {
                 }
             }
             self.0.locations.sync()?;
+            for height in unlocated.into_iter().flatten() {
+                let header = self.get_header(Height(height))?.into_option();
+                if header.is_none_or(|header| header.payload_size > 0) {
+                    unadoptable.insert(get_unit_range(height));
+                }
+            }
             unadoptable
                 .into_iter()
                 .for_each(|range| adopted.remove(range));
@@ -103,21 +186,28 @@ impl BlockStore {
         })
     }
 
-    /// Returns the heights up to this store's tip that only `previous` has.
+    /// Returns the heights that only `previous` has, outside the pruned windows.
     fn list_gained_heights(&self, previous: &Self) -> RangeSet<u64> {
-        let convert_range = |range: RangeInclusive<Height>| range.start().0..range.end().0 + 1;
-        let mut heights: RangeSet<_> = previous
-            .list_available_ranges()
-            .into_iter()
-            .map(convert_range)
-            .collect();
-        heights.remove(self.get_tip().height.0 + 1..u64::MAX);
-        for range in self.list_available_ranges() {
-            heights.remove(convert_range(range));
+        let mut heights = convert_ranges(previous.list_available_ranges());
+        for range in convert_ranges(self.list_available_ranges()) {
+            heights.remove(range);
         }
         for range in self.0.state.lock().archive.pruned_headers.iter() {
             heights.remove(range.clone());
         }
         heights
     }
+}
+
+fn convert_ranges(ranges: Vec<RangeInclusive<Height>>) -> RangeSet<u64> {
+    let ranges = ranges.into_iter();
+    ranges
+        .map(|range| range.start().0..range.end().0 + 1)
+        .collect()
+}
+
+fn describe_unlinked_block(height: Height) -> String {
+    format!(
+        "the validator lacks the headers that link block {height} of the previous backup to its chain; keep that backup, and repeat this one when backfill has ended"
+    )
 }

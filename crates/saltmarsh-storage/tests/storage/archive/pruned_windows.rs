@@ -1,5 +1,7 @@
 //! Windows whose headers, history nodes and finalizations are only in the archive.
 
+mod backups;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -205,6 +207,7 @@ impl DiskFixture {
         back_up_history(
             &self.genesis,
             &get_path("data"),
+            true,
             &path,
             previous_path.as_deref(),
         )

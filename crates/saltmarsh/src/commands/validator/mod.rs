@@ -7,6 +7,7 @@ mod request;
 mod sign;
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,7 @@ use saltmarsh_crypto::Scheme;
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
 use saltmarsh_storage::back_up_history;
 use saltmarsh_types::json::parse_scheme;
-use saltmarsh_types::{Validator, ValidatorSet};
+use saltmarsh_types::{Height, Validator, ValidatorSet};
 
 use crate::files::{create_directory, write_file};
 
@@ -90,32 +91,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Action::Backup {
             output_directory,
             previous,
-        } => {
-            let config = NodeConfig::load(config_file)?;
-            let genesis = read_json(&config.genesis_file)?;
-            let (size, heights) = back_up_history(
-                &genesis,
-                &config.data_directory,
-                &output_directory,
-                previous.as_deref(),
-            )?;
-            let ranges: Vec<_> = heights
-                .iter()
-                .map(|range| format!("{} to {}", range.start(), range.end()))
-                .collect();
-            if heights.len() != 1 || heights[0].start().0 > 0 {
-                print_diagnostic!(
-                    "warning: the backup lacks blocks that the validator has pruned or not yet downloaded; pass the last backup as --previous, and back up more often than the validator prunes"
-                );
-            }
-            print_line!(
-                "Wrote {} with blocks {}: {} bytes copied, {} bytes linked",
-                output_directory.display(),
-                ranges.join(", "),
-                size.copied_bytes,
-                size.linked_bytes
-            )
-        }
+        } => write_backup(
+            &NodeConfig::load(config_file)?,
+            &output_directory,
+            previous.as_deref(),
+        ),
         Action::Recover(step) => recover::run_step(step, &NodeConfig::load(config_file)?),
         Action::Sign(signing) => sign::sign_request(signing),
         Action::RetireKeys { validators } => {
@@ -130,6 +110,42 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             )
         }
     }
+}
+
+fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
+    let (genesis, has_archive) = (read_json(&config.genesis_file)?, config.archive.is_some());
+    let summary = back_up_history(
+        &genesis,
+        &config.data_directory,
+        has_archive,
+        directory,
+        previous,
+    )?;
+    let format_ranges = |ranges: &[RangeInclusive<Height>]| {
+        let ranges = ranges
+            .iter()
+            .map(|range| format!("{} to {}", range.start(), range.end()));
+        Vec::from_iter(ranges).join(", ")
+    };
+    if !summary.is_complete {
+        print_diagnostic!(
+            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded; pass the last backup as --previous, and back up more often than the validator prunes"
+        );
+    }
+    print_line!(
+        "Wrote {} with blocks {}: {} bytes copied, {} bytes linked",
+        directory.display(),
+        format_ranges(&summary.heights),
+        summary.size.copied_bytes,
+        summary.size.linked_bytes
+    )?;
+    if summary.local_heights != summary.heights {
+        let ranges = format_ranges(&summary.local_heights);
+        print_line!(
+            "It has copies of {ranges}, and needs the validator's archive for the others."
+        )?;
+    }
+    Ok(())
 }
 
 /// Writes a configuration to `path` unless one exists.

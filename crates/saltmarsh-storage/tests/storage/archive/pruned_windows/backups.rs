@@ -1,0 +1,171 @@
+//! Backups of a store that is behind, is being pruned, or lacks the archive of its pruned windows.
+
+use std::process::Command;
+
+use super::*;
+
+impl DiskFixture {
+    fn get_path(&self, name: &str) -> std::path::PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Backs up `source_name` to `next`.
+    fn try_backup(
+        &self,
+        source_name: &str,
+        has_archive: bool,
+        previous_name: Option<&str>,
+    ) -> Result<BackupSummary> {
+        let previous_path = previous_name.map(|name| self.get_path(name));
+        let (source_path, path) = (self.get_path(source_name), self.get_path("next"));
+        back_up_history(
+            &self.genesis,
+            &source_path,
+            has_archive,
+            &path,
+            previous_path.as_deref(),
+        )
+    }
+
+    #[track_caller]
+    fn assert_backup_fails(&self, source_name: &str, previous_name: &str, expected_text: &str) {
+        let error = self
+            .try_backup(source_name, false, Some(previous_name))
+            .unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+        assert!(!self.get_path("next").exists() && !self.get_path("next.partial").exists());
+    }
+
+    fn open_without_archive(&self, name: &str) -> BlockStore {
+        let file_system = Arc::new(DiskFileSystem::open(&self.get_path(name)).unwrap());
+        BlockStore::open(file_system, &self.genesis, BlockStoreConfig::default()).unwrap()
+    }
+}
+
+#[test]
+fn backup_fails_below_the_previous_one() {
+    let mut fixture = DiskFixture::create();
+    for name in ["reverted", "previous"] {
+        fixture.append_window();
+        drop(fixture.back_up(name, None));
+    }
+    fixture.assert_backup_fails(
+        "reverted",
+        "previous",
+        "reaches height 2048, but the validator only 1024",
+    );
+}
+
+#[test]
+fn backup_fails_until_a_header_links_the_previous_one() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(fixture.back_up("previous", None));
+    let blocks = fixture.append_window();
+    let store = fixture.open_without_archive("replaced");
+    let validators = fixture.genesis.validator_set().clone();
+    store
+        .install_base(
+            &fixture.store.get_tip(),
+            fixture.frontier.clone(),
+            validators,
+        )
+        .unwrap();
+    fixture.assert_backup_fails("replaced", "previous", "link block 1024");
+    store.backfill_blocks(&blocks).unwrap();
+    assert!(
+        fixture
+            .try_backup("replaced", false, Some("previous"))
+            .unwrap()
+            .is_complete
+    );
+}
+
+#[test]
+fn backup_does_not_count_blocks_that_the_previous_one_has_lost() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(fixture.back_up("previous", None));
+    drop(fixture.back_up("pruning", None));
+    let store = fixture.open_without_archive("pruning");
+    assert!(store.prune_payloads(POLICY, Height(1024)).unwrap() > Height(1));
+    for entry in fs::read_dir(fixture.get_path("previous/segments")).unwrap() {
+        fs::write(entry.unwrap().path(), []).unwrap();
+    }
+    assert!(
+        !fixture
+            .try_backup("pruning", false, Some("previous"))
+            .unwrap()
+            .is_complete
+    );
+}
+
+#[test]
+fn backup_keeps_the_windows_that_are_pruned_while_it_runs() {
+    let mut fixture = DiskFixture::create();
+    let blocks = [(); 3].map(|()| fixture.append_window()).concat();
+    // The backup blocks at each pipe, after the headers and before the segments.
+    fs::create_dir(fixture.get_path("data/evidence")).unwrap();
+    let pipes = ["data/evidence/2", "data/evidence/1"].map(|name| fixture.get_path(name));
+    assert!(
+        Command::new("mkfifo")
+            .args(&pipes)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let summary = std::thread::scope(|scope| {
+        let backup = scope.spawn(|| fixture.try_backup("data", true, None));
+        fs::write(&pipes[0], []).unwrap();
+        fixture.index_and_prune();
+        // Unlike a write-only one, this open does not block if the backup has failed.
+        let _pipe = fs::File::options()
+            .read(true)
+            .write(true)
+            .open(&pipes[1])
+            .unwrap();
+        backup.join().unwrap().unwrap()
+    });
+    assert!(fixture.store.is_header_pruned(Height(1)));
+    assert_eq!(summary.local_heights, [Height(0)..=Height(3072)]);
+    let backup = fixture.open_without_archive("next");
+    for block in blocks {
+        assert!(backup.get_block(block.header.height).unwrap() == Lookup::Available(block));
+    }
+}
+
+#[test]
+fn store_without_the_archive_regains_the_pruned_windows_of_a_restored_backup() {
+    let mut fixture = DiskFixture::create();
+    let mut blocks = vec![Arc::new(fixture.genesis.build_block())];
+    blocks.extend(fixture.append_window());
+    drop(fixture.back_up("previous", None));
+    blocks.extend([(); 3].map(|()| fixture.append_window()).concat());
+    fixture.index_and_prune();
+    assert!(
+        fixture
+            .back_up("restored", None)
+            .is_header_pruned(Height(2047))
+    );
+    fixture.assert_backup_fails("restored", "previous", "link block 1024");
+    assert!(
+        !fixture
+            .try_backup("restored", false, None)
+            .unwrap()
+            .is_complete
+    );
+
+    for part in blocks.chunks(700) {
+        fixture
+            .open_without_archive("restored")
+            .backfill_blocks(part)
+            .unwrap();
+    }
+    let store = fixture.open_without_archive("restored");
+    assert_eq!(store.list_available_ranges(), [Height(0)..=Height(4096)]);
+    assert_eq!(store.get_prune_height(), Height(0));
+    for block in &blocks[1..4096] {
+        assert_header(&store, &block.header, &store.get_tip());
+        assert!(store.get_block(block.header.height).unwrap() == Lookup::Available(block.clone()));
+    }
+}
