@@ -98,6 +98,10 @@ impl Driver {
         &self.components
     }
 
+    pub fn components_mut(&mut self) -> &mut Components {
+        &mut self.components
+    }
+
     pub fn handle_event(
         &mut self,
         now: Now,

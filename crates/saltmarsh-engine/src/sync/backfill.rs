@@ -3,6 +3,8 @@
 //! Payloads are recorded as pruned only below the oldest local snapshot, so a restart never needs
 //! them.
 
+mod pruned;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use saltmarsh_storage::{BlockStore, Lookup, Result};
 use saltmarsh_types::{Decode, Header, Height, RateLimit, TokenBucket};
 
+use self::pruned::PrunedRetry;
 use super::block_window::build_range_task;
 use super::message::Request;
 use super::requester::{PeerRecord, Purpose, Requester, Task};
@@ -39,7 +42,8 @@ pub(super) struct Backfill {
     /// The oldest missing height, if peers have refused it. Backfill then continues after it.
     refused_height: Option<Height>,
     next_warning_at: Duration,
-    pruned_retry_at: Duration,
+    pruned_retry: PrunedRetry,
+    pub is_disk_space_low: bool,
     /// The checkpoint intervals with an index in `1..interval_end` are yet to be checked for a
     /// permanent finalization.
     interval_end: u64,
@@ -57,7 +61,8 @@ impl Backfill {
             retained_height: None,
             refused_height: None,
             next_warning_at: Duration::ZERO,
-            pruned_retry_at: Duration::ZERO,
+            pruned_retry: PrunedRetry::default(),
+            is_disk_space_low: false,
             interval_end: 0,
             checkpoint_request_count: 0,
             checkpoint_check_at: Duration::ZERO,
@@ -75,6 +80,7 @@ impl Backfill {
         &mut self,
         now: Now,
         services: &Services,
+        purpose: Purpose,
         verified: Verified,
     ) -> Result<()> {
         let block_store = &services.block_store;
@@ -83,7 +89,9 @@ impl Backfill {
                 store_finalization(services, finalization, next_validators)
             }
             Verified::Blocks(blocks) => {
-                self.pruned_retry_at = now.monotonic;
+                if purpose == Purpose::BackfillPrunedBlocks {
+                    self.record_regained_blocks(now.monotonic, &blocks);
+                }
                 block_store.backfill_blocks(&blocks)?;
                 probe_following_blocks(block_store, blocks[blocks.len() - 1].header.height)
             }
@@ -116,27 +124,34 @@ impl Backfill {
         unix_ms: u64,
         services: &Services,
     ) -> impl Fn(&Header) -> bool + use<> {
-        let ArchiverConfig {
-            max_payload_age,
-            max_payload_bytes,
-            ..
-        } = self.archiver;
-        let (tip, prune_height) = (
-            services.block_store.get_tip(),
-            services.block_store.get_prune_height(),
-        );
+        let max_payload_bytes = self.archiver.max_payload_bytes;
+        let tip = services.block_store.get_tip();
+        let min_timestamp_ms = self.get_min_timestamp_ms(unix_ms, &tip);
         let max_prunable_height = match services.block_store.has_archive() {
             true => None,
             false => Some(get_max_prunable_height(services)),
         };
         move |header| {
-            let age = Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms));
-            let is_selected = max_payload_age.is_some_and(|max_age| age > max_age)
+            let is_selected = header.timestamp_ms < min_timestamp_ms
                 || max_payload_bytes
                     .is_some_and(|max_bytes| estimate_payload_bytes(header, &tip) > max_bytes);
-            header.height < prune_height
-                || (is_selected && Some(header.height) <= max_prunable_height)
+            is_selected && Some(header.height) <= max_prunable_height
         }
+    }
+
+    /// Returns the timestamp below which the prune policy excludes payloads. The chain's time
+    /// bounds it, because the local clock may be ahead.
+    fn get_min_timestamp_ms(&self, unix_ms: u64, tip: &Header) -> u64 {
+        self.archiver.max_payload_age.map_or(0, |age| {
+            unix_ms
+                .min(tip.timestamp_ms)
+                .saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))
+        })
+    }
+
+    /// Includes the pruned blocks while peers supply some.
+    pub fn count_missing_blocks(&self, step: &Step) -> u64 {
+        count_blocks(&step.missing.heights).max(self.pruned_retry.count_expected_blocks(step.now))
     }
 
     pub fn step(
@@ -167,6 +182,9 @@ impl Backfill {
         {
             self.request_range(step, requester, Purpose::BackfillHeaders, gap)?;
         }
+        if self.is_disk_space_low {
+            return Ok(());
+        }
         // The newest gap has its own request, so that an unobtainable gap cannot block a repair.
         if let [_, .., newest] = &step.missing.heights[..]
             && self.refused_height.is_none()
@@ -177,9 +195,13 @@ impl Backfill {
             let purpose = self.select_purpose(step, requester, &heights)?;
             self.request_range(step, requester, purpose, heights.clone())?;
             self.update_refused_height(step, requester, purpose, &heights);
-            return self.skip_refused_payloads(step, requester);
+            let Some(refused_height) = self.refused_height else {
+                return Ok(());
+            };
+            self.skip_refused_blocks(step, requester, refused_height)?;
+        } else {
+            self.refused_height = None;
         }
-        self.refused_height = None;
         self.retry_pruned_payloads(step, requester)?;
         if step.missing.is_empty() {
             self.request_checkpoint_finalization(step, requester)?;
@@ -222,15 +244,14 @@ impl Backfill {
     ) {
         let height = *gap.start();
         let (mut eligible_count, mut failed_count) = (0, 0);
-        for record in list_eligible_records(step, requester, gap) {
+        for record in list_eligible_records(step, requester, purpose, gap) {
             eligible_count += 1;
             failed_count += usize::from(record.is_some_and(|record| {
                 record.absent_heights.contains(&height)
                     || record.failure_count >= MAX_PAYLOAD_FAILURES
             }));
         }
-        let is_refused = purpose == Purpose::BackfillBlocks
-            && failed_count >= eligible_count.clamp(1, step.validators.max_faulty() + 1);
+        let is_refused = failed_count >= eligible_count.clamp(1, step.validators.max_faulty() + 1);
         self.refused_height = is_refused.then_some(height);
         if is_refused && failed_count == eligible_count && step.now >= self.next_warning_at {
             self.next_warning_at = step.now + WARNING_INTERVAL;
@@ -241,29 +262,50 @@ impl Backfill {
         }
     }
 
-    /// Requests the headers of refused payloads and the blocks after them, so that a payload that
-    /// exists nowhere does not block the rest of the history. That payload stays missing.
-    ///
-    /// A peer's claim to lack blocks decides only what that peer is asked for next.
-    fn skip_refused_payloads(&self, step: &mut Step, requester: &mut Requester) -> Result<()> {
-        let Some(refused_height) = self.refused_height else {
-            return Ok(());
-        };
-        if let Some(gap) = step.missing.headers.first().cloned() {
-            self.request_range(step, requester, Purpose::BackfillHeaders, gap)?;
+    /// Requests the missing headers, and the blocks after `refused_height`, so that data that exists
+    /// nowhere does not block the rest of the history. That data stays missing.
+    fn skip_refused_blocks(
+        &self,
+        step: &mut Step,
+        requester: &mut Requester,
+        refused_height: Height,
+    ) -> Result<()> {
+        let (headers, mut blocks) = (step.missing.headers.clone(), step.missing.heights.clone());
+        blocks[0] = refused_height.next()..=*blocks[0].end();
+        for (purpose, gaps) in [
+            (Purpose::BackfillLaterHeaders, headers),
+            (Purpose::BackfillLaterBlocks, blocks),
+        ] {
+            let interval = self.config.pruned_retry_interval;
+            self.request_from_any_holder(step, requester, purpose, &gaps, interval)?;
         }
-        let purpose = Purpose::BackfillLaterBlocks;
-        // A peer that has refused all gaps may have obtained some of the blocks since.
-        requester.forget_claims(purpose, |record| {
-            step.now >= record.refused_at + self.config.pruned_retry_interval
-                && find_gap_from(step, record.absent_heights.end).is_none()
+        Ok(())
+    }
+
+    /// Asks one peer for the first part of `gaps` that it has not answered. A peer's claim to lack
+    /// blocks thus decides only what that peer is asked for next.
+    ///
+    /// A peer may obtain blocks later, so it starts over after a disconnection, and `retry_interval`
+    /// after its answer for the last gap.
+    fn request_from_any_holder(
+        &self,
+        step: &mut Step,
+        requester: &mut Requester,
+        purpose: Purpose,
+        gaps: &[RangeInclusive<Height>],
+        retry_interval: Duration,
+    ) -> Result<()> {
+        requester.forget_claims(purpose, |peer, record| {
+            !step.claims.contains_key(&peer)
+                || (step.now >= record.answered_at + retry_interval
+                    && find_gap_from(gaps, record.resume_height).is_none())
         });
         let mut tasks_by_height = BTreeMap::new();
         let mut tasks = BTreeMap::new();
         for &peer in step.claims.keys() {
             let record = requester.get_record(peer, purpose);
-            let min_height = record.map_or(refused_height, |record| record.absent_heights.end);
-            let Some(gap) = find_gap_from(step, min_height.max(refused_height.next())) else {
+            let min_height = record.map_or(Height(0), |record| record.resume_height);
+            let Some(gap) = find_gap_from(gaps, min_height) else {
                 continue;
             };
             let task = match tasks_by_height.entry(*gap.start()) {
@@ -298,10 +340,12 @@ impl Backfill {
         heights: RangeInclusive<Height>,
     ) -> Result<Option<Task>> {
         let (first_height, last_height) = heights.into_inner();
-        let block_store = &step.services.block_store;
-        let anchor_height = block_store.skip_pruned_headers(last_height.next());
-        let anchor_height = anchor_height.min(block_store.get_tip().height);
-        let anchor = block_store.get_header(anchor_height)?.into_option();
+        let anchor_height = get_anchor_height(step, last_height);
+        let anchor = step
+            .services
+            .block_store
+            .get_header(anchor_height)?
+            .into_option();
         Ok(anchor.map(|anchor| {
             build_range_task(
                 &self.config,
@@ -311,29 +355,6 @@ impl Backfill {
                 Arc::new(anchor),
             )
         }))
-    }
-
-    /// Unless pruning would discard them, keeps asking the peers that have not denied holding
-    /// pruned payloads.
-    fn retry_pruned_payloads(&mut self, step: &mut Step, requester: &mut Requester) -> Result<()> {
-        let has_policy =
-            self.archiver.max_payload_age.is_some() || self.archiver.max_payload_bytes.is_some();
-        if step.now < self.pruned_retry_at
-            || (has_policy && !step.services.block_store.has_archive())
-        {
-            return Ok(());
-        }
-        self.pruned_retry_at = step.now + self.config.pruned_retry_interval;
-        let mut first_height = step.services.block_store.get_prune_height();
-        for available in step.services.block_store.list_stored_ranges(true) {
-            first_height = step.services.block_store.skip_pruned_headers(first_height);
-            if first_height < *available.start() {
-                let heights = first_height..=available.start().previous();
-                return self.request_range(step, requester, Purpose::BackfillBlocks, heights);
-            }
-            first_height = first_height.max(available.end().next());
-        }
-        Ok(())
     }
 
     /// Checks one checkpoint interval per `poll_interval`, newest first.
@@ -416,21 +437,53 @@ fn get_max_prunable_height(services: &Services) -> Height {
         .unwrap_or_default()
 }
 
-/// Returns the first consecutive missing heights from `min_height` on.
-fn find_gap_from(step: &Step, min_height: Height) -> Option<RangeInclusive<Height>> {
-    let mut gaps = step.missing.heights.iter();
-    let gap = gaps.find(|gap| *gap.end() >= min_height)?;
-    Some(min_height.max(*gap.start())..=*gap.end())
+/// Returns the height of the local header that authenticates the blocks up to `last_height`.
+fn get_anchor_height(step: &Step, last_height: Height) -> Height {
+    let mut height = last_height.next();
+    loop {
+        height = step.services.block_store.skip_pruned_headers(height);
+        match step
+            .missing
+            .headers
+            .iter()
+            .find(|gap| gap.contains(&height))
+        {
+            Some(gap) => height = gap.end().next(),
+            None => return height.min(step.services.block_store.get_tip().height),
+        }
+    }
+}
+
+fn count_blocks(gaps: &[RangeInclusive<Height>]) -> u64 {
+    gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
+}
+
+/// Returns the first consecutive heights of `gaps` from `min_height` on.
+fn find_gap_from(
+    gaps: &[RangeInclusive<Height>],
+    min_height: Height,
+) -> Option<RangeInclusive<Height>> {
+    let mut parts = gaps
+        .iter()
+        .map(|gap| min_height.max(*gap.start())..=*gap.end());
+    parts.find(|part| !part.is_empty())
 }
 
 /// Returns the record of each connected peer that is far enough ahead to be asked for `gap`.
 fn list_eligible_records<'a>(
     step: &'a Step,
     requester: &'a Requester,
-    gap: &'a RangeInclusive<Height>,
+    purpose: Purpose,
+    gap: &RangeInclusive<Height>,
 ) -> impl Iterator<Item = Option<&'a PeerRecord>> {
-    let eligible_peers = step.claims.iter().filter(|claim| claim.1 >= gap.end());
-    eligible_peers.map(|(&peer, _)| requester.get_record(peer, Purpose::BackfillBlocks))
+    let min_height = get_anchor_height(step, *gap.end())
+        .previous()
+        .max(*gap.end());
+    let eligible_peers = step
+        .claims
+        .iter()
+        .filter(move |claim| *claim.1 >= min_height);
+    eligible_peers.map(move |(&peer, _)| requester.get_record(peer, purpose))
 }
 
 /// Returns the first heights of `gap` that more than f peers claim to have pruned, if every other
@@ -442,11 +495,13 @@ fn find_pruned_heights(
 ) -> Option<RangeInclusive<Height>> {
     let height = *gap.start();
     let pruned_claims = requester.list_pruned_claims(Purpose::BackfillBlocks, height);
-    let have_all_failed = list_eligible_records(step, requester, gap).all(|record| {
-        record.is_some_and(|record| {
-            record.pruned_heights.contains(&height) || record.failure_count >= MAX_PAYLOAD_FAILURES
-        })
-    });
+    let have_all_failed =
+        list_eligible_records(step, requester, Purpose::BackfillBlocks, gap).all(|record| {
+            record.is_some_and(|record| {
+                record.pruned_heights.contains(&height)
+                    || record.failure_count >= MAX_PAYLOAD_FAILURES
+            })
+        });
     // A peer that keeps extending its claim by a few blocks must not determine the pace.
     let shortest_claim = pruned_claims.iter().min_by_key(|record| {
         (

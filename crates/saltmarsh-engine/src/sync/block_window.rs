@@ -47,7 +47,10 @@ pub(super) fn build_range_task(
             max_bytes: config.max_range_bytes,
             has_payloads: !matches!(
                 purpose,
-                Purpose::BackfillHeaders | Purpose::Ancestor | Purpose::ForkProbe
+                Purpose::BackfillHeaders
+                    | Purpose::BackfillLaterHeaders
+                    | Purpose::Ancestor
+                    | Purpose::ForkProbe
             ),
         }),
         min_peer_height: anchor.height.previous().max(last_height),

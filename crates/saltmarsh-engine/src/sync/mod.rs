@@ -235,7 +235,7 @@ impl Synchronizer {
                         .received_bytes
                         .consume_tokens(size_bytes, now.monotonic);
                     self.backfill
-                        .handle_verified(now, &self.services, verified)?;
+                        .handle_verified(now, &self.services, purpose, verified)?;
                 } else {
                     self.catch_up
                         .received_bytes
@@ -275,6 +275,13 @@ impl Synchronizer {
         self.server.retired_peers = peers;
     }
 
+    /// While `is_low` holds, backfill downloads only the payloads that the ledger needs.
+    pub fn set_low_disk_space(&mut self, is_low: bool) {
+        if !mem::replace(&mut self.backfill.is_disk_space_low, is_low) && is_low {
+            tracing::warn!("backfill pauses until the disk has more free space");
+        }
+    }
+
     pub fn step(&mut self, now: Now) -> Result<SyncOutput, EngineError> {
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
@@ -297,12 +304,7 @@ impl Synchronizer {
         } else {
             SyncPhase::Backfill
         };
-        self.progress.missing_block_count = step
-            .missing
-            .heights
-            .iter()
-            .map(|gap| gap.end().0 - gap.start().0 + 1)
-            .sum();
+        self.progress.missing_block_count = self.backfill.count_missing_blocks(&step);
         self.catch_up.report_progress(&mut self.progress);
         step.output.read_grants = self.requester.take_read_grants();
         Ok(step.output)

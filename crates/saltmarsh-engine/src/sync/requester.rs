@@ -10,9 +10,12 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
+use saltmarsh_storage::IndexWindow;
 use saltmarsh_types::{Height, ValidatorId};
 
-use super::message::{MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, Request, Response, SyncMessage};
+use super::message::{
+    MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
+};
 use super::verify::{Anchor, Verified, Violation, verify_response};
 use super::{Step, SyncConfig};
 
@@ -21,6 +24,8 @@ const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
 const MAX_TARGET_FANOUT: usize = 16;
+/// After this time without a success, each `Busy` answer to backfill counts as a failure.
+const MAX_BUSY_DURATION: Duration = Duration::from_secs(30);
 /// Covers a finalization's header and signer bitmap, and the framing.
 const FINALIZATION_OVERHEAD_BYTES: usize = 1 << 10;
 
@@ -36,6 +41,9 @@ pub(super) enum Purpose {
     BackfillBlocks,
     /// The blocks after one that peers have refused. Each peer is asked for those that it may have.
     BackfillLaterBlocks,
+    BackfillLaterHeaders,
+    /// Blocks that are recorded as pruned, although the local policy retains them.
+    BackfillPrunedBlocks,
     BackfillHeaders,
     BackfillFinalization,
 }
@@ -43,6 +51,14 @@ pub(super) enum Purpose {
 impl Purpose {
     pub fn is_backfill(self) -> bool {
         self >= Self::BackfillBlocks
+    }
+
+    /// Whether each peer is asked from its own [`PeerRecord::resume_height`].
+    fn is_peer_specific(self) -> bool {
+        matches!(
+            self,
+            Self::BackfillLaterBlocks | Self::BackfillLaterHeaders | Self::BackfillPrunedBlocks
+        )
     }
 }
 
@@ -60,7 +76,7 @@ impl Task {
     fn is_equivalent(&self, other: &Self) -> bool {
         self.purpose == other.purpose
             && match (self.request, other.request) {
-                _ if self.purpose == Purpose::BackfillLaterBlocks => true,
+                _ if self.purpose.is_peer_specific() => true,
                 (Request::Range(left), Request::Range(right)) => {
                     left.first_height == right.first_height
                 }
@@ -91,9 +107,13 @@ pub(super) struct PeerRecord {
     pub failure_count: u32,
     /// The heights whose payloads the peer last claimed to have pruned.
     pub pruned_heights: Range<Height>,
-    /// The heights that the peer last claimed to lack, pruned or not, and the time of that claim.
+    /// The heights that the peer last claimed to lack, pruned or not.
     pub absent_heights: Range<Height>,
-    pub refused_at: Duration,
+    /// The height after those that the peer last supplied or refused, and the time of that answer.
+    pub resume_height: Height,
+    pub answered_at: Duration,
+    /// The time of the first `Busy` since the last success.
+    busy_since: Option<Duration>,
     retry_at: Duration,
 }
 
@@ -122,6 +142,22 @@ fn get_expected_bytes(step: &Step, request: Request) -> usize {
             validators.quorum() * validators.scheme().signature_size() + FINALIZATION_OVERHEAD_BYTES
         }
         _ => MAX_ITEM_BYTES,
+    }
+}
+
+/// Returns the height after those of `range` that `response` supplies or refuses.
+fn get_resume_height(range: RangeRequest, response: &Response) -> Option<Height> {
+    match response {
+        Response::Range { items, .. } => Some(Height(range.first_height.0 + items.len() as u64)),
+        Response::Pruned { end_height } | Response::Missing { end_height } => {
+            Some(range.first_height.next().max(*end_height))
+        }
+        // This names no height. One damaged object in an archive affects at most its window.
+        Response::Unavailable => {
+            let window = IndexWindow::from_height(range.first_height);
+            Some(window.heights().end.min(range.last_height.next()))
+        }
+        _ => None,
     }
 }
 
@@ -170,9 +206,14 @@ impl Requester {
     }
 
     /// Forgets the claims for `purpose` that `should_forget` selects.
-    pub fn forget_claims(&mut self, purpose: Purpose, should_forget: impl Fn(&PeerRecord) -> bool) {
+    pub fn forget_claims(
+        &mut self,
+        purpose: Purpose,
+        should_forget: impl Fn(ValidatorId, &PeerRecord) -> bool,
+    ) {
         for (key, record) in &mut self.records {
-            if key.1 == purpose && should_forget(record) {
+            if key.1 == purpose && should_forget(key.0, record) {
+                record.resume_height = Height(0);
                 record.pruned_heights = Range::default();
                 record.absent_heights = Range::default();
             }
@@ -256,10 +297,8 @@ impl Requester {
         if task.purpose == Purpose::Target {
             self.target_source = Some(peer);
         }
-        self.records
-            .entry((peer, task.purpose))
-            .or_default()
-            .failure_count = 0;
+        let record = self.records.entry((peer, task.purpose)).or_default();
+        (record.failure_count, record.busy_since) = (0, None);
         self.response_times.insert(peer, response_time);
         self.recent_response_times.push_front(response_time);
         self.recent_response_times
@@ -309,8 +348,16 @@ impl Requester {
             .remove_request(peer)
             .expect("the request is outstanding");
         let record = self.records.entry((peer, task.purpose)).or_default();
+        if let Request::Range(range) = task.request
+            && let Some(height) = get_resume_height(range, &response)
+        {
+            (record.resume_height, record.answered_at) = (height, now);
+        }
         let is_truncated = match (task.request, &response) {
             (_, Response::Busy) => {
+                let is_failure = task.purpose.is_backfill()
+                    && now >= *record.busy_since.get_or_insert(now) + MAX_BUSY_DURATION;
+                record.failure_count = record.failure_count.saturating_add(is_failure.into());
                 record.retry_at = now + self.config.retry_delay * (1 << MAX_BACKOFF_EXPONENT);
                 self.response_times.remove(&peer);
                 return Ok(None);
@@ -321,7 +368,6 @@ impl Requester {
             ) => {
                 record.absent_heights =
                     range.first_height..end_height.max(range.first_height.next());
-                record.refused_at = now;
                 if matches!(response, Response::Pruned { .. }) {
                     record.pruned_heights = range.first_height..end_height;
                 }
