@@ -189,7 +189,12 @@ impl BackupWriter<'_> {
     fn add_file(&mut self, file: fs::File, path: &str) -> Result<()> {
         let previous_path = (self.previous_directory)
             .filter(|_| !Path::new(path).starts_with(MUTABLE_DIRECTORY))
-            .map(|directory| directory.join(path));
+            .map(|directory| directory.join(path))
+            // Segments are verified afterwards, by their checksums.
+            .filter(|previous_path| {
+                Path::new(path).starts_with(SEGMENT_DIRECTORY)
+                    || fs::read(previous_path).ok() == fs::read(self.data_directory.join(path)).ok()
+            });
         let path = self.directory.join(path);
         copy_file(file, &path, previous_path.as_deref(), &mut self.size)
             .add_context("copy to", &path)
@@ -205,10 +210,17 @@ impl BackupWriter<'_> {
         let file_system = Arc::new(DiskFileSystem::open(self.directory)?);
         let store = BlockStore::open(file_system.clone(), genesis, config)?;
         store.prune_removed_segments()?;
-        if let Some(previous_directory) = self.previous_directory {
-            let previous_files = Arc::new(DiskFileSystem::open_read_only(previous_directory)?);
-            let previous = BlockStore::open(previous_files, genesis, config)?;
-            store.merge_history(&previous, has_archive, |path| {
+        let open_source = |directory| {
+            BlockStore::open(
+                Arc::new(DiskFileSystem::open_read_only(directory)?),
+                genesis,
+                config,
+            )
+        };
+        let previous = self.previous_directory.map(open_source).transpose()?;
+        if let Some((previous, previous_directory)) = previous.as_ref().zip(self.previous_directory)
+        {
+            store.merge_history(previous, has_archive, |path| {
                 let (previous_path, own_path) =
                     (previous_directory.join(path), self.directory.join(path));
                 // The validator may have been about to delete its own copy.
@@ -218,6 +230,8 @@ impl BackupWriter<'_> {
                 sync_path(&own_path.with_file_name("."))
             })?;
         }
+        let original = open_source(self.data_directory)?;
+        store.verify_history(&Vec::from_iter(previous.iter().chain([&original])))?;
         let (heights, tip_height) = (
             store.list_stored_ranges(has_archive),
             store.get_tip().height,

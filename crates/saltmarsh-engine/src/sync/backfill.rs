@@ -431,9 +431,7 @@ fn request_transition(step: &mut Step, requester: &mut Requester) -> Result<()> 
 fn get_max_prunable_height(services: &Services) -> Height {
     services
         .snapshots
-        .list_heights()
-        .first()
-        .copied()
+        .get_oldest_retained_height()
         .unwrap_or_default()
 }
 

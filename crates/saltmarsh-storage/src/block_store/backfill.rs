@@ -8,7 +8,7 @@ use std::sync::Arc;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::{Digest, Epoch, ExecutedBlock, Finalization, Header, Height, ValidatorSet};
 
-use super::commit::get_unit_range;
+use super::commit::{get_unit_range, subtract_ranges};
 use super::epochs::FinalizationKey;
 use super::{BlockStore, Layer, Lookup, history};
 use crate::Result;
@@ -132,7 +132,11 @@ impl BlockStore {
     pub fn list_stored_ranges(&self, include_archived: bool) -> Vec<RangeInclusive<Height>> {
         let (mut chain, archived_heights) = {
             let state = self.0.state.lock();
-            (state.chain.clone(), state.archive.heights.clone())
+            let archive = &state.archive;
+            (
+                state.chain.clone(),
+                subtract_ranges(&archive.heights, &archive.lost_heights),
+            )
         };
         for range in archived_heights.into_iter().filter(|_| include_archived) {
             chain.pruned_payloads.remove(range);
@@ -308,8 +312,8 @@ impl BlockStore {
         if let Some(range) = added_payloads.first()
             && layer.blocks.values().any(|block| !block.payload.is_empty())
         {
-            let pruned_ranges = chain.pruned_payloads.overlapping(0..range.start);
-            let pruned_end = pruned_ranges.last().map_or(0, |pruned| pruned.end);
+            let mut pruned_ranges = chain.pruned_payloads.overlapping(0..range.start);
+            let pruned_end = pruned_ranges.next_back().map_or(0, |pruned| pruned.end);
             chain.prune_height = chain.prune_height.min(pruned_end).min(range.start);
         }
         state.frozen_layers.push(Arc::new(layer));

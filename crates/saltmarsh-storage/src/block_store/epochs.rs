@@ -116,7 +116,7 @@ impl BlockStore {
             let indexes =
                 self.get_interval_index(height)..=self.get_interval_index(self.get_tip().height);
             for index in indexes.take(MAX_SEARCHED_INTERVALS) {
-                match self.read_finalization(FinalizationKey::Checkpoint(index))? {
+                match self.read_checkpoint_of_chain(index)? {
                     Some(finalization) if finalization.header.epoch > header.epoch => break,
                     Some(finalization) if finalization.header.height >= height => {
                         return Ok(finalization);
@@ -126,6 +126,51 @@ impl BlockStore {
             }
             self.read_epoch_finalization(header.epoch.0)
         }))
+    }
+
+    /// Returns the finalization of checkpoint interval `index` if it is of the stored header. One of
+    /// another header is from a reversed chain, and is removed.
+    fn read_checkpoint_of_chain(&self, index: u64) -> Result<Option<Arc<Finalization>>> {
+        let key = FinalizationKey::Checkpoint(index);
+        let Some(finalization) = self.read_finalization(key)? else {
+            return Ok(None);
+        };
+        let file_system = &self.0.directory.file_system;
+        match convert_to_lookup(self.read_local_header(finalization.header.height.0))? {
+            Lookup::Available(header) if header == finalization.header => Ok(Some(finalization)),
+            Lookup::Available(_) if !file_system.is_read_only() => {
+                file_system.remove_file(&key.get_path()).map(|()| None)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Removes the finalizations above the tip that no commit covers. A crash or a backup of a
+    /// running validator leaves them, and a restart with data loss can reverse their blocks.
+    pub(super) fn remove_uncommitted_finalizations(&self, chain: &ChainState) -> Result<()> {
+        let directory = &self.0.directory;
+        let indexes = directory
+            .list_numbers(FINALIZATION_DIRECTORY, CHECKPOINT_SUFFIX)?
+            .into_iter();
+        let indexes = indexes.filter(|&index| index >= self.get_interval_index(chain.tip.height));
+        let epochs = directory
+            .list_numbers(FINALIZATION_DIRECTORY, EPOCH_SUFFIX)?
+            .into_iter();
+        let epochs = epochs.filter(|epoch| !chain.finalization_epochs.contains(epoch));
+        for key in
+            (indexes.map(FinalizationKey::Checkpoint)).chain(epochs.map(FinalizationKey::Epoch))
+        {
+            let finalization = self.read_finalization(key)?;
+            if finalization
+                .is_some_and(|finalization| finalization.header.height > chain.tip.height)
+            {
+                directory.file_system.remove_file(&key.get_path())?;
+                directory
+                    .file_system
+                    .sync_directory(FINALIZATION_DIRECTORY)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the permanent finalization of the checkpoint interval that contains `height`.

@@ -1,5 +1,5 @@
-//! Opens a block store. Unless a file is damaged, only the slots of pruned windows make the work
-//! depend on the chain's length.
+//! Opens a block store. Unless a file is damaged, only the slots of pruned windows and the listing
+//! of the finalizations make the work depend on the chain's length.
 
 use std::sync::Arc;
 
@@ -100,6 +100,10 @@ impl BlockStore {
                 writer
                     .commit_files
                     .replace_files(&shared.directory, &commit)?;
+                // After damage to the commits, those files may be the only evidence of final blocks.
+                if !commit.chain.is_tip_lowered {
+                    self.remove_uncommitted_finalizations(&commit.chain)?;
+                }
                 self.resume_pruning(commit.segments_start.segment_id)?;
             }
             writer.segments.start = commit.segments_start;

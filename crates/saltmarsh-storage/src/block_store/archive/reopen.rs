@@ -38,6 +38,7 @@ impl BlockStore {
                 (get_window_heights(height), &mut *self.0.state.lock());
             state.archive.pruned_headers.remove(start..end);
             state.archive.heights.remove(start..end);
+            state.archive.lost_heights.remove(start..end);
             state.chain.missing_headers.insert(start.max(1)..end);
             indexes.push(index);
         }

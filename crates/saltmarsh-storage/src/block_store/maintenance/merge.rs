@@ -45,20 +45,7 @@ impl BlockStore {
             );
         }
         self.adopt_segments(previous, add_file)?;
-        for range in self.list_gained_heights(previous) {
-            let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-            for height in range {
-                let block = previous.get_uncached_block(Height(height))?.into_option();
-                let is_damaged = block.is_none();
-                size_bytes += block.as_ref().map_or(0, |block| block.payload.len());
-                blocks.extend(block);
-                if is_damaged || size_bytes >= MAX_STEP_BYTES || blocks.len() >= MAX_STEP_BLOCKS {
-                    self.backfill_blocks(&std::mem::take(&mut blocks))?;
-                    size_bytes = 0;
-                }
-            }
-            self.backfill_blocks(&blocks)?;
-        }
+        self.copy_gained_blocks(previous)?;
         if is_same_chain {
             self.merge_transitions(previous)?;
         }
@@ -71,6 +58,43 @@ impl BlockStore {
                 "{}",
                 describe_unlinked_block(Height(gap.start))
             );
+        }
+        Ok(())
+    }
+
+    /// Reads everything that the store has, and copies what is damaged from `sources`.
+    pub(crate) fn verify_history(&self, sources: &[&Self]) -> Result<()> {
+        self.0.state.lock().chain.scrubbed_height = 0;
+        // One pass records a limited number of damaged ranges.
+        loop {
+            self.scrub(u64::MAX)?;
+            let missing = self.list_missing_ranges();
+            for source in sources.iter().filter(|_| !missing.is_empty()) {
+                if self.confirm_block(source, self.get_tip().height.min(source.get_tip().height))? {
+                    self.copy_gained_blocks(source)?;
+                    self.merge_transitions(source)?;
+                }
+            }
+            if self.list_missing_ranges() == missing {
+                return self.flush().map(drop);
+            }
+        }
+    }
+
+    fn copy_gained_blocks(&self, source: &Self) -> Result<()> {
+        for range in self.list_gained_heights(source) {
+            let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+            for height in range {
+                let block = source.get_uncached_block(Height(height))?.into_option();
+                let is_damaged = block.is_none();
+                size_bytes += block.as_ref().map_or(0, |block| block.payload.len());
+                blocks.extend(block);
+                if is_damaged || size_bytes >= MAX_STEP_BYTES || blocks.len() >= MAX_STEP_BLOCKS {
+                    self.backfill_blocks(&std::mem::take(&mut blocks))?;
+                    size_bytes = 0;
+                }
+            }
+            self.backfill_blocks(&blocks)?;
         }
         Ok(())
     }
@@ -186,9 +210,10 @@ impl BlockStore {
         })
     }
 
-    /// Returns the heights that only `previous` has, outside the pruned windows.
+    /// Returns the heights up to this store's tip that only `previous` has, outside the pruned windows.
     fn list_gained_heights(&self, previous: &Self) -> RangeSet<u64> {
         let mut heights = convert_ranges(previous.list_available_ranges());
+        heights.remove(self.get_tip().height.next().0..u64::MAX);
         for range in convert_ranges(self.list_available_ranges()) {
             heights.remove(range);
         }

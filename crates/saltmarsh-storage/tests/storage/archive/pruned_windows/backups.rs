@@ -37,7 +37,7 @@ impl DiskFixture {
     }
 
     fn open_without_archive(&self, name: &str) -> BlockStore {
-        let file_system = Arc::new(DiskFileSystem::open(&self.get_path(name)).unwrap());
+        let file_system = Arc::new(DiskFileSystem::open(self.get_path(name)).unwrap());
         BlockStore::open(file_system, &self.genesis, BlockStoreConfig::default()).unwrap()
     }
 }
@@ -167,5 +167,65 @@ fn store_without_the_archive_regains_the_pruned_windows_of_a_restored_backup() {
     for block in &blocks[1..4096] {
         assert_header(&store, &block.header, &store.get_tip());
         assert!(store.get_block(block.header.height).unwrap() == Lookup::Available(block.clone()));
+    }
+}
+
+#[test]
+fn backup_takes_each_block_from_an_intact_copy() {
+    for name in ["previous", "data"] {
+        let mut fixture = DiskFixture::create();
+        let blocks = fixture.append_window();
+        drop(fixture.back_up("previous", None));
+        let directory = fixture.get_path(name).join("segments");
+        let path = fs::read_dir(directory)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
+        let modified_at = path.metadata().unwrap().modified().unwrap();
+        fs::write(&path, flip_bit(&fs::read(&path).unwrap(), 200)).unwrap();
+        if name == "previous" {
+            fs::File::open(&path)
+                .unwrap()
+                .set_modified(modified_at)
+                .unwrap();
+        }
+        let backup = fixture.back_up("next", Some("previous"));
+        for block in blocks {
+            assert!(backup.get_block(block.header.height).unwrap() == Lookup::Available(block));
+        }
+    }
+}
+
+#[test]
+fn finalization_of_a_reversed_chain_is_not_kept() {
+    const PATH: &str = "data/finalizations/0000000001.checkpoint";
+    let mut reversed = DiskFixture::create();
+    reversed.append_window();
+    // The file is above the tip when the store opens, or an earlier release has passed its height.
+    for is_above_tip in [true, false] {
+        let fixture = DiskFixture::create();
+        drop(fixture.open_without_archive("restored/data"));
+        let path = fixture.get_path("restored").join(PATH);
+        let add_file = || fs::copy(reversed.get_path(PATH), &path).unwrap();
+        is_above_tip.then(add_file);
+        let (store, mut frontier) = (
+            fixture.open_without_archive("restored/data"),
+            Frontier::default(),
+        );
+        assert!(!path.exists());
+        for _ in 0..1025 {
+            let block = build_child_block(&store.get_tip(), &mut frontier, Vec::new());
+            store.append_blocks(&[block], None).unwrap();
+        }
+        (!is_above_tip).then(add_file);
+        assert!(
+            !store
+                .find_permanent_finalization(Height(1))
+                .unwrap()
+                .is_available()
+        );
+        assert!(!path.exists());
     }
 }
