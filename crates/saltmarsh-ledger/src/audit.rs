@@ -5,9 +5,9 @@ use saltmarsh_types::{Batch, ExecutedBlock, ValidatorSet};
 use crate::admission::{resolve_signing_key, verify_possession_proof, verify_signatures};
 use crate::builder::{complete_header, start_header};
 use crate::ledger::compare_headers;
-use crate::{BatchError, FinalizedState, InvalidBlock};
+use crate::{BatchError, FinalizedMetadata, InvalidBlock};
 
-impl FinalizedState {
+impl FinalizedMetadata {
     /// Checks the header and the batch signatures of `block`, whose replay on this state succeeded
     /// and produced `next_validator_set`. Replay and this check together equal validation.
     /// `uses_batch_verifier` replaces [`Self::verify_signature`] with the validators' verifier.

@@ -1,5 +1,6 @@
 //! Lock-free access to the finalized state from any thread.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
@@ -47,14 +48,39 @@ pub struct BatchLookup {
 
 /// The immutable state after one finalized block.
 ///
-/// It retains up to 128 KB for each block finalized later, so hold it for one request only.
+/// It retains up to 128 KB for each block finalized later. A job that waits or yields must hold a
+/// clone of its [`FinalizedMetadata`] instead.
 pub struct FinalizedState {
-    pub(crate) genesis: Arc<Genesis>,
-    pub(crate) state: Arc<BlockState>,
+    pub(crate) metadata: FinalizedMetadata,
     pub(crate) balances: Balances,
 }
 
+impl Deref for FinalizedState {
+    type Target = FinalizedMetadata;
+
+    fn deref(&self) -> &FinalizedMetadata {
+        &self.metadata
+    }
+}
+
 impl FinalizedState {
+    pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
+        Some(AccountState {
+            owner: self.get_owner(account)?,
+            balance: self.balances.get_balance(account),
+            height: self.height(),
+        })
+    }
+}
+
+/// A [`FinalizedState`] without its balances. Later blocks do not increase its size.
+#[derive(Clone)]
+pub struct FinalizedMetadata {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) state: Arc<BlockState>,
+}
+
+impl FinalizedMetadata {
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
@@ -124,14 +150,6 @@ impl FinalizedState {
     /// Returns the owner of `account`, which never changes.
     pub fn get_owner(&self, account: AccountId) -> Option<ParticipantId> {
         Some(self.state.registry.ownership.find_range(account)?.owner)
-    }
-
-    pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
-        Some(AccountState {
-            owner: self.get_owner(account)?,
-            balance: self.balances.get_balance(account),
-            height: self.height(),
-        })
     }
 
     pub fn find_batch(&self, key: &BatchKey) -> BatchLookup {

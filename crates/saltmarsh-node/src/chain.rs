@@ -51,7 +51,7 @@ impl FinalizationWindow {
 pub(crate) struct ChainSnapshot {
     pub state: Arc<FinalizedState>,
     /// Ends with the finalization of `state`, and is empty at genesis.
-    pub finalizations: FinalizationWindow,
+    pub finalizations: Arc<FinalizationWindow>,
 }
 
 impl ChainSnapshot {

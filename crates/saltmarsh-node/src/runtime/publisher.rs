@@ -143,7 +143,7 @@ impl<'a> Publisher<'a> {
         self.node.snapshot.send_replace(height.map(|_| {
             Arc::new(ChainSnapshot {
                 state: services.ledger.get_state(),
-                finalizations: self.finalizations.clone(),
+                finalizations: Arc::new(self.finalizations.clone()),
             })
         }));
     }

@@ -252,6 +252,19 @@ async fn feed_is_limited_to_the_token_and_ends_when_it_is_revoked() {
 }
 
 #[tokio::test]
+async fn batch_long_poll_ends_when_its_token_is_revoked() {
+    let cluster =
+        TestCluster::start(1, |spec| spec.node_config.api.read_timeout_ms = 3_600_000).await;
+    let request = (cluster.get_endpoint(0))
+        .build_batch_get(paths::BATCH, &cluster.sign_batch(&[(0, 1, 5)]))
+        .query(&[("wait_ms", 50_000)]);
+    let response = request.send().await.unwrap();
+    fs::remove_file(cluster.load_config(0).get_token_file()).unwrap();
+    let body = tokio::time::timeout(std::time::Duration::from_secs(8), response.bytes());
+    body.await.expect("the long poll continues").unwrap_err();
+}
+
+#[tokio::test]
 async fn feed_cursor_does_not_reveal_the_blocks_of_a_foreign_account() {
     use crate::feed::build_query;
 

@@ -6,6 +6,7 @@ mod connections;
 mod epochs;
 mod feed;
 mod limits;
+mod memory;
 mod monitoring;
 mod peers;
 mod proofs;

@@ -61,7 +61,11 @@ pub(super) async fn submit_batch(
             JSON_CONTENT_TYPE => MAX_INLINE_JSON_BYTES,
             _ => MAX_INLINE_BINARY_BYTES,
         };
-    let decode = move || Ok((decode_batch(content_type, &body)?, body.into_permit()));
+    let decode = move || {
+        let batch = decode_batch(content_type, &body)?;
+        let permit = body.into_permit(batch.compute_memory_bytes())?;
+        Ok((batch, permit))
+    };
     let (batch, body_permit) = context.run_task(is_large, decode).await?;
     context.authorize_participant(batch.key().participant)?;
     let request = StatusRequest {
@@ -268,8 +272,8 @@ async fn get_repeated_batch_status(
     request: StatusRequest,
     batch: &Batch,
 ) -> ApiResult<EncodedStatus> {
-    let state = context.node().services.ledger.get_state();
-    let min_height = match state.find_batch(&request.key).status {
+    let ledger = &context.node().services.ledger;
+    let min_height = match ledger.find_batch(&request.key).status {
         ExecutionStatus::Executed(height) => Some(height),
         _ => None,
     };
@@ -281,7 +285,10 @@ async fn get_repeated_batch_status(
         BatchStatus::Final(_) | BatchStatus::HistoryPruned | BatchStatus::HistoryUnavailable
     );
     if !may_have_executed {
-        state.verify_signature(batch).map_err(convert_batch_error)?;
+        ledger
+            .get_state()
+            .verify_signature(batch)
+            .map_err(convert_batch_error)?;
     }
     Ok(response)
 }

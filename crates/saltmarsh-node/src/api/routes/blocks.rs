@@ -91,9 +91,12 @@ pub(super) async fn get_finalization(
     context.is_submission = true;
     let reader = context.wait_for_height(query.min_height).await?;
     let height = reader.resolve_height(selector)?;
-    let needs_disk = reader.snapshot.finalizations.starts_above(height);
-    let finalization = context
-        .run_task(needs_disk, move || reader.find_finalization(height))
-        .await?;
+    let finalization = if reader.finalizations.starts_above(height) {
+        drop(reader);
+        let read = move |reader: &ChainReader| reader.find_finalization(height);
+        Box::pin(context.read_history(Some(height), read)).await?
+    } else {
+        reader.find_finalization(height)?
+    };
     context.build_binary_response(&*finalization)
 }

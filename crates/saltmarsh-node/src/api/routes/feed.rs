@@ -24,7 +24,7 @@ use super::streaming::{build_streamed_response, insert_keepalives};
 use crate::access::AccessScope;
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, authorize_signer, read_account};
+use crate::api::services::history::{ChainReader, authorize_account, authorize_signer};
 use crate::api::services::prover::{CLAIM_MEMORY_BYTES, Prover};
 use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
 use crate::api::state::capacity::Permit;
@@ -228,7 +228,7 @@ fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
         .filter(|&account| account != AccountId::ISSUANCE);
     match (query.participant, account) {
         (Some(participant), _) => authorize_signer(reader, participant),
-        (None, Some(account)) => read_account(reader, account).map(drop),
+        (None, Some(account)) => authorize_account(reader, account).map(drop),
         (None, None) => reader.context.authorize_operator().map_err(|_| {
             let message =
                 "with a participant's access token, set the filter participant or account";
@@ -248,7 +248,7 @@ async fn scan_page(
     let filter = Filter::new(reader, query);
     // The duration and the end of a page would reveal which blocks name a foreign account.
     let account = query.account.filter(|&account| {
-        reader.context.authorize_operator().is_ok() || read_account(reader, account).is_ok()
+        reader.context.authorize_operator().is_ok() || authorize_account(reader, account).is_ok()
     });
     let mut scan = BlockScan::new(reader, account, cursor.height..reader.height().next())
         .with_reference(query.reference);

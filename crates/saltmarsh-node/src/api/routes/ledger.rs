@@ -12,7 +12,7 @@ use saltmarsh_types::{AccountId, ParticipantId};
 use super::extract::{Path, Query};
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, authorize_signer, read_account, require_account};
+use crate::api::services::history::{ChainReader, authorize_signer, require_account};
 
 /// Returns an account's owner and balance.
 #[utoipa::path(get, path = paths::ACCOUNT, params(("account" = u64, Path), ReadQuery),
@@ -22,7 +22,8 @@ pub(super) async fn get_account(
     Path(account): Path<AccountId>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<AccountResponse>> {
-    let state = read_account(&context.wait_for_height(query.min_height).await?, account)?;
+    context.wait_for_height(query.min_height).await?;
+    let (_, state) = context.read_account(account)?;
     Ok(Json(AccountResponse {
         account,
         owner: state.owner,

@@ -17,7 +17,7 @@ use super::streaming::build_streamed_response;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::services::balance_history::{find_balance, list_settled_entries};
 use crate::api::services::context::RequestContext;
-use crate::api::services::history::{ChainReader, read_account};
+use crate::api::services::history::{ChainReader, authorize_account};
 use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit};
 use crate::api::state::balance_cache::KnownBalance;
 use crate::api::state::capacity::Permit;
@@ -38,11 +38,12 @@ pub(super) async fn get_statement(
         .min_height
         .max(query.to_height)
         .max(query.from_height.map(Height::previous));
-    read_account(&context.wait_for_height(min_height).await?, account)?;
+    authorize_account(&context.wait_for_height(min_height).await?, account)?;
     let permit = context.reserve_units(&context.api.scans, 1)?;
     let scan = context.run_scan(Height(0), move |reader| async move {
+        let (reader, latest) = reader.context.read_account(account)?;
         let heights = resolve_range(&reader, &query)?;
-        let page = scan_page(&reader, account, heights.clone(), limit).await?;
+        let page = scan_page(&reader, account, latest.balance, heights.clone(), limit).await?;
         match query.format {
             None | Some(StatementFormat::Json) => reader.context.build_json_response(&page),
             Some(StatementFormat::Csv) => CsvExport {
@@ -119,9 +120,11 @@ fn find_height(reader: &ChainReader, parameter_name: &str, time_ms: u64) -> ApiR
     )
 }
 
+/// `latest_balance` is that of `account` at the height of `reader`.
 async fn scan_page(
     reader: &ChainReader,
     account: AccountId,
+    latest_balance: u64,
     heights: Range<Height>,
     limit: usize,
 ) -> ApiResult<StatementResponse> {
@@ -130,7 +133,7 @@ async fn scan_page(
             "the statement of account {account} does not reconcile at height {height}"
         ))
     };
-    let opening_balance = find_balance(reader, account, heights.start).await?;
+    let opening_balance = find_balance(reader, account, latest_balance, heights.start).await?;
     let (mut balance, mut total_debits, mut total_credits) = (opening_balance, 0, 0);
     let mut entries = Vec::new();
     let mut scan = BlockScan::new(reader, Some(account), heights.clone());
@@ -149,7 +152,7 @@ async fn scan_page(
         }
     }
     let height = scan.get_next_height();
-    if height > reader.height() && balance != read_account(reader, account)?.balance {
+    if height > reader.height() && balance != latest_balance {
         return Err(build_mismatch_error(reader.height()));
     }
     reader
@@ -216,7 +219,15 @@ impl CsvExport {
                 height,
                 balance,
             });
-            let page = scan_page(&reader, account, height..self.end_height, self.limit).await?;
+            let (reader, latest) = reader.context.read_account(account)?;
+            let page = scan_page(
+                &reader,
+                account,
+                latest.balance,
+                height..self.end_height,
+                self.limit,
+            )
+            .await?;
             self.statement.append_page(page);
             Ok(Some((self.drain_entries(String::new())?, self)))
         });

@@ -106,7 +106,9 @@ impl CredentialLoader {
                 Some(_) => AccessTokens::load(&path),
                 None => AccessTokens::load_operator_token(&path),
             };
-            self.api.authenticator.replace_tokens(tokens)
+            let result = self.api.authenticator.replace_tokens(tokens);
+            self.api.batch_waiters.wake_all_waiters();
+            result
         })
     }
 

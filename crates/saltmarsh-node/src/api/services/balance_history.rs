@@ -2,7 +2,7 @@
 //! archived snapshot or an earlier result. Whole index windows cost one lookup each; the rest is read
 //! from blocks.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use saltmarsh_api::{ErrorCode, FeedEntry};
 use saltmarsh_ledger::SnapshotManifest;
@@ -21,12 +21,14 @@ const MAX_SEARCH_BYTES: u64 = 512 << 20;
 const MIN_SNAPSHOT_DISTANCE_BLOCKS: u64 = IndexWindow::BLOCK_COUNT;
 
 /// Returns the balance of `account` before `height`, which is at most 1 above that of `reader`.
+/// `latest_balance` is that at the height of `reader`.
 pub async fn find_balance(
     reader: &ChainReader,
     account: AccountId,
+    latest_balance: u64,
     height: Height,
 ) -> ApiResult<u64> {
-    let mut known = find_nearest_balance(reader, account, height);
+    let mut known = find_nearest_balance(reader, account, latest_balance, height);
     let mut scanned_bytes = 0;
     while known.height != height && scanned_bytes < MAX_SEARCH_BYTES {
         if known.height < height {
@@ -59,29 +61,41 @@ pub async fn find_balance(
     Ok(known.balance)
 }
 
-/// Prefers a balance that no pruned or missing block separates from `height`.
-fn find_nearest_balance(reader: &ChainReader, account: AccountId, height: Height) -> KnownBalance {
+/// Prefers a balance that no pruned or missing block separates from `height`, and among those one
+/// that needs no archive.
+fn find_nearest_balance(
+    reader: &ChainReader,
+    account: AccountId,
+    latest_balance: u64,
+    height: Height,
+) -> KnownBalance {
     let state = reader.state();
     let latest = KnownBalance {
         account,
         height: state.height().next(),
-        balance: state.get_account(account).map_or(0, |state| state.balance),
+        balance: latest_balance,
     };
     let genesis = KnownBalance {
         account,
         height: Height(0),
         balance: get_genesis_balance(state.genesis(), account),
     };
-    let available_ranges = reader.block_store().list_available_ranges().into_iter();
-    let reachable_heights = available_ranges
-        .map(|range| *range.start()..=range.end().next())
-        .find(|range| range.contains(&height))
-        .unwrap_or(height..=height);
+    let find_heights = |ranges: Vec<RangeInclusive<Height>>| {
+        let mut ranges = ranges
+            .iter()
+            .map(|range| *range.start()..=range.end().next());
+        ranges
+            .find(|range| range.contains(&height))
+            .unwrap_or(height..=height)
+    };
+    let reachable_heights = find_heights(reader.block_store().list_available_ranges());
+    let local_heights = find_heights(reader.block_store().list_stored_ranges(false));
     let cache = reader.context.api.balance_cache.list_balances(account);
     let cached = cache.iter().filter(|known| known.height <= latest.height);
     let get_cost = |known_height: Height| {
         (
             !reachable_heights.contains(&known_height),
+            !local_heights.contains(&known_height),
             known_height.0.abs_diff(height.0),
         )
     };
@@ -92,7 +106,7 @@ fn find_nearest_balance(reader: &ChainReader, account: AccountId, height: Height
         .expect("there are at least two candidates");
     let archive = reader.context.api.archive.as_ref().filter(|_| {
         reader.block_store().is_only_archived(height)
-            && get_cost(nearest.height) > (false, MIN_SNAPSHOT_DISTANCE_BLOCKS)
+            && get_cost(nearest.height) > (false, true, MIN_SNAPSHOT_DISTANCE_BLOCKS)
     });
     let archived = archive.and_then(|archive| {
         let is_useful = |height| get_cost(height) < get_cost(nearest.height);

@@ -64,7 +64,7 @@ impl EncodedStatus {
 }
 
 impl StatusRequest {
-    /// Returns the status at the height of `reader`.
+    /// Returns the status at the height of `reader`, or at a later one if it needs a worker.
     pub async fn get_status(self, reader: ChainReader) -> ApiResult<EncodedStatus> {
         let needs_disk = match reader.state().find_batch(&self.key).status {
             ExecutionStatus::NotExecuted => false,
@@ -77,19 +77,29 @@ impl StatusRequest {
         let search = (!needs_disk).then(|| reader.find_batch(self.key));
         let is_large = matches!(&search, Some(Ok(BatchSearch::Executed(found)))
             if found.block.batches[found.batch_index].transfers().len() > self.transfer_count + MAX_EXTRA_INLINE_OUTCOMES);
-        let context = reader.context.clone();
-        let encode_status = move || {
-            let search = search.unwrap_or_else(|| reader.find_batch(self.key));
-            let (response, finalization) = self.build_response(&reader, search)?;
-            Ok(EncodedStatus {
-                json: reader.context.encode_json(&response)?,
-                status: response.status,
-                finalization,
-            })
-        };
-        context
-            .run_task(needs_disk || is_large, encode_status)
-            .await
+        if let Some(search) = search.filter(|_| !is_large) {
+            return self.encode_status(&reader, search);
+        }
+        // A queued job retains neither the reader nor the block.
+        let (context, height) = (reader.context.clone(), reader.height());
+        drop(reader);
+        let read =
+            move |reader: &ChainReader| self.encode_status(reader, reader.find_batch(self.key));
+        // The box keeps the futures of the frequent, fast requests small.
+        Box::pin(context.read_history(Some(height), read)).await
+    }
+
+    fn encode_status(
+        self,
+        reader: &ChainReader,
+        search: ApiResult<BatchSearch>,
+    ) -> ApiResult<EncodedStatus> {
+        let (response, finalization) = self.build_response(reader, search)?;
+        Ok(EncodedStatus {
+            json: reader.context.encode_json(&response)?,
+            status: response.status,
+            finalization,
+        })
     }
 
     /// Returns the first terminal status, or else the status after `timeout`, at shutdown, or when
@@ -118,8 +128,9 @@ impl StatusRequest {
                 }
                 _ => {}
             }
+            context.revalidate_credential()?;
             if is_complete || has_timed_out || context.node().is_stopping() {
-                return context.revalidate_credential().and(result);
+                return result;
             }
             has_timed_out = timeout_at(wait_deadline, waiter.wait_for_change())
                 .await

@@ -32,9 +32,11 @@ impl AsRef<[u8]> for ReservedBytes {
 }
 
 impl ReservedBytes {
-    /// Keeps the reservation for the decoded form of the bytes.
-    pub fn into_permit(self) -> Permit {
+    /// Extends the reservation to the `decoded_bytes` of the decoded form, and keeps it for that.
+    pub fn into_permit(mut self, decoded_bytes: usize) -> ApiResult<Permit> {
         self.permit
+            .add_units(decoded_bytes.saturating_sub(self.bytes.capacity()))?;
+        Ok(self.permit)
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> ApiResult<T> {

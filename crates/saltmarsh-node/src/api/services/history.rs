@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{BlockSelector, ErrorCode, MIN_HEIGHT_WAIT_MS};
-use saltmarsh_ledger::{AccountState, ExecutionStatus, FinalizedState};
+use saltmarsh_ledger::{AccountState, ExecutionStatus, FinalizedMetadata};
 use saltmarsh_storage::{BlockStore, FoundBatch, Lookup, StorageError};
 use saltmarsh_types::{
     AccountId, BatchKey, Epoch, Finalization, Header, Height, ParticipantId, Transition,
@@ -17,7 +17,7 @@ use saltmarsh_types::{
 
 use super::context::RequestContext;
 use crate::api::error::{ApiError, ApiResult};
-use crate::chain::ChainSnapshot;
+use crate::chain::{ChainSnapshot, FinalizationWindow};
 
 /// What the finalized blocks show about a batch key.
 pub enum BatchSearch {
@@ -28,18 +28,20 @@ pub enum BatchSearch {
     NotExecuted,
 }
 
+/// A [`ChainSnapshot`] without its balances, which would retain memory for each later block.
 pub struct ChainReader {
     pub context: RequestContext,
-    pub snapshot: Arc<ChainSnapshot>,
+    state: FinalizedMetadata,
+    pub finalizations: Arc<FinalizationWindow>,
 }
 
 impl ChainReader {
     pub fn height(&self) -> Height {
-        self.snapshot.height()
+        self.state.height()
     }
 
-    pub fn state(&self) -> &FinalizedState {
-        &self.snapshot.state
+    pub fn state(&self) -> &FinalizedMetadata {
+        &self.state
     }
 
     pub fn block_store(&self) -> &BlockStore {
@@ -103,7 +105,7 @@ impl ChainReader {
 
     /// Returns the retained finalization with the lowest height at or above the final `height`.
     pub fn find_finalization(&self, height: Height) -> ApiResult<Arc<Finalization>> {
-        let window = &self.snapshot.finalizations;
+        let window = &self.finalizations;
         let recent = window.find_lowest(height).ok_or_else(|| {
             ApiError::new(
                 ErrorCode::HeightNotReached,
@@ -195,16 +197,16 @@ pub fn authorize_signer(reader: &ChainReader, signer: ParticipantId) -> ApiResul
     }
 }
 
-/// Returns `account` if it exists and the access token includes its owner.
-pub fn read_account(reader: &ChainReader, account: AccountId) -> ApiResult<AccountState> {
-    let state = require_account(reader, account)?;
-    reader.context.authorize_participant(state.owner)?;
-    Ok(state)
+/// Fails unless `account` exists and the access token includes its owner.
+pub fn authorize_account(reader: &ChainReader, account: AccountId) -> ApiResult<()> {
+    reader
+        .context
+        .authorize_participant(require_account(reader, account)?)
 }
 
-/// Returns `account` if it exists, whatever the access token.
-pub fn require_account(reader: &ChainReader, account: AccountId) -> ApiResult<AccountState> {
-    reader.state().get_account(account).ok_or_else(|| {
+/// Returns the owner of `account` if it exists, whatever the access token.
+pub fn require_account(reader: &ChainReader, account: AccountId) -> ApiResult<ParticipantId> {
+    reader.state().get_owner(account).ok_or_else(|| {
         ApiError::new(
             ErrorCode::AccountNotFound,
             format!("account {account} does not exist"),
@@ -215,15 +217,30 @@ pub fn require_account(reader: &ChainReader, account: AccountId) -> ApiResult<Ac
 impl RequestContext {
     /// Returns a reader of the latest snapshot, or `not_ready` during recovery.
     pub fn get_reader(&self) -> ApiResult<ChainReader> {
+        Ok(self.open_snapshot()?.0)
+    }
+
+    /// Like [`Self::get_reader`], with the state of `account` at that reader's height. Fails unless
+    /// the access token includes the account's owner.
+    pub fn read_account(&self, account: AccountId) -> ApiResult<(ChainReader, AccountState)> {
+        let (reader, snapshot) = self.open_snapshot()?;
+        authorize_account(&reader, account)?;
+        let state = snapshot.state.get_account(account);
+        Ok((reader, state.expect("an account with an owner exists")))
+    }
+
+    fn open_snapshot(&self) -> ApiResult<(ChainReader, Arc<ChainSnapshot>)> {
         let node = self.node();
         let snapshot = node
             .get_snapshot()
             .ok_or_else(|| ApiError::new(ErrorCode::NotReady, node.describe_recovery().1))?;
         *self.read_height.lock() = Some(snapshot.height());
-        Ok(ChainReader {
+        let reader = ChainReader {
             context: self.clone(),
-            snapshot,
-        })
+            state: FinalizedMetadata::clone(&snapshot.state),
+            finalizations: snapshot.finalizations.clone(),
+        };
+        Ok((reader, snapshot))
     }
 
     /// Like [`Self::get_reader`], after waiting at most [`MIN_HEIGHT_WAIT_MS`] for `min_height`.
@@ -271,7 +288,7 @@ impl RequestContext {
         read: impl FnOnce(ChainReader) -> F + Send + 'static,
     ) -> ApiResult<T> {
         self.wait_for_height(min_height).await?;
-        // A queued job holds no snapshot, because a snapshot retains memory for each later block.
+        // A queued job holds no reader, because each can retain the state of another block.
         let context = self.clone();
         self.run_job(is_long, async move { read(context.get_reader()?).await })
             .await

@@ -9,7 +9,7 @@ use saltmarsh_types::{
     AccountId, BatchKey, Claims, ClaimsBuilder, Digest, ExecutedBlock, Header, Height,
 };
 
-use super::history::{BatchSearch, ChainReader, read_account};
+use super::history::{BatchSearch, ChainReader, authorize_account};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::state::proof_cache::ProofCache;
 
@@ -17,14 +17,16 @@ use crate::api::state::proof_cache::ProofCache;
 const MAX_CLAIMED_BATCH_BYTES: usize = 32 << 20;
 /// The memory of a claim's Merkle paths and header while its proof is built and encoded.
 pub const CLAIM_MEMORY_BYTES: usize = 2 << 10;
-/// The copies of a claimed batch during that time.
-const BATCH_COPY_COUNT: usize = 3;
+/// The further copies of a claimed batch's encoding during that time.
+const BATCH_COPY_COUNT: usize = 2;
 
 pub struct Prover<'a> {
     reader: &'a ChainReader,
     certified: &'a Header,
     builder: ClaimsBuilder,
     claimed_batch_bytes: usize,
+    /// The memory of the batches that were claimed since the last reservation.
+    unreserved_bytes: usize,
     /// Consecutive claims usually share their batch and block, and both lookups may read the disk.
     last_batch: Option<(BatchKey, Arc<FoundBatch>)>,
     last_history_path: Option<(Height, Vec<Digest>)>,
@@ -39,6 +41,7 @@ impl<'a> Prover<'a> {
             certified,
             builder: ClaimsBuilder::new(certified),
             claimed_batch_bytes: 0,
+            unreserved_bytes: 0,
             last_batch: None,
             last_history_path: None,
             last_chunk: None,
@@ -61,10 +64,8 @@ impl<'a> Prover<'a> {
         });
         let mut permit = self.reader.context.reserve_memory(0)?;
         for claim in claims {
-            let previous_batch_bytes = self.claimed_batch_bytes;
             self.add_claim(claim)?;
-            let batch_bytes = self.claimed_batch_bytes - previous_batch_bytes;
-            permit.add_units(CLAIM_MEMORY_BYTES + BATCH_COPY_COUNT * batch_bytes)?;
+            permit.add_units(CLAIM_MEMORY_BYTES + std::mem::take(&mut self.unreserved_bytes))?;
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -100,6 +101,8 @@ impl<'a> Prover<'a> {
     pub fn add_batch(&mut self, found: &FoundBatch) -> ApiResult<()> {
         let (block, batch) = (&found.block, &found.block.batches[found.batch_index]);
         self.claimed_batch_bytes += batch.encoding().len();
+        self.unreserved_bytes +=
+            batch.compute_memory_bytes() + BATCH_COPY_COUNT * batch.encoding().len();
         if self.claimed_batch_bytes > MAX_CLAIMED_BATCH_BYTES {
             let message = format!(
                 "the claimed batches exceed {MAX_CLAIMED_BATCH_BYTES} bytes; split the bundle"
@@ -154,11 +157,11 @@ impl<'a> Prover<'a> {
         let mut accounts = transfer
             .into_iter()
             .flat_map(|transfer| [transfer.payer, transfer.payee]);
-        accounts.any(|account| read_account(self.reader, account).is_ok())
+        accounts.any(|account| authorize_account(self.reader, account).is_ok())
     }
 
     fn add_balance(&mut self, account: AccountId) -> ApiResult<()> {
-        read_account(self.reader, account)?;
+        authorize_account(self.reader, account)?;
         let snapshot = self.pin_certified_snapshot()?;
         let manifest = self.get_cache().get_manifest(&snapshot)?;
         let chunk_index = manifest.find_account_chunk(account);

@@ -56,6 +56,13 @@ impl BatchWaiters {
         yield_now().await;
     }
 
+    /// Makes every waiter check its access token again.
+    pub fn wake_all_waiters(&self) {
+        for (_, change) in self.entries.lock().values() {
+            change.notify_one();
+        }
+    }
+
     /// Wakes a waiter when its batch has executed or expired, and all of them when the validator
     /// stops, or loses or regains its connected quorum. It never returns.
     pub async fn notify_waiters(&self, node: &NodeState) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use lru::LruCache;
 use parking_lot::Mutex;
 use saltmarsh_crypto::merkle::MerkleTree;
-use saltmarsh_ledger::{FinalizedState, SnapshotManifest};
+use saltmarsh_ledger::{FinalizedMetadata, SnapshotManifest};
 use saltmarsh_storage::PinnedSnapshot;
 use saltmarsh_types::{Decode, ExecutedBlock, Height};
 
@@ -31,7 +31,7 @@ impl ProofCache {
     /// Concurrent calls for one block build its tree once, unless `state` holds it.
     pub fn get_receipts_tree(
         &self,
-        state: &FinalizedState,
+        state: &FinalizedMetadata,
         block: &ExecutedBlock,
     ) -> Arc<MerkleTree> {
         let cell = self

@@ -24,6 +24,9 @@ use super::owner::Owner;
 const MAX_BLOCKED_STEPS: usize = 64;
 /// The same for one queue.
 const MAX_BLOCKED_STEPS_PER_QUEUE: usize = 16;
+/// The jobs of a queue at that limit wait this long for one of its blocked steps to end. They then
+/// run, and those that call [`run_blocking`] fail, so that an outage does not delay the others.
+const BLOCKED_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
 thread_local! {
     static CURRENT_STEP: RefCell<Option<Step>> = const { RefCell::new(None) };
@@ -32,8 +35,8 @@ thread_local! {
 struct Step {
     pool: Arc<WorkerPool>,
     key: QueueKey,
-    /// Whether another thread has replaced this one.
-    is_replaced: bool,
+    /// When another thread replaced this one.
+    replaced_at: Option<Instant>,
     blocked_time: Duration,
 }
 
@@ -61,8 +64,8 @@ struct Schedule {
     queues: BTreeMap<QueueKey, Queue>,
     /// The start time of the latest step. An idle queue earns no credit before it.
     virtual_time: Duration,
-    /// The queue of each step whose thread was replaced.
-    blocked_keys: Vec<QueueKey>,
+    /// The queue of each step whose thread was replaced, and the time of that, in ascending order.
+    blocked_steps: Vec<(QueueKey, Instant)>,
     is_closed: bool,
 }
 
@@ -74,12 +77,13 @@ impl Schedule {
     }
 
     /// The jobs of a queue with many blocked steps wait, so that they leave room for other owners.
-    fn take_job(&mut self) -> Option<(QueueKey, Job)> {
+    fn take_job(&mut self, now: Instant) -> Option<(QueueKey, Job)> {
         self.queues
             .retain(|_, queue| !queue.jobs.is_empty() || queue.start_time > self.virtual_time);
         let backlog = self.queues.iter_mut().filter(|(key, queue)| {
-            let blocked_keys = self.blocked_keys.iter().filter(|blocked| blocked == key);
-            !queue.jobs.is_empty() && blocked_keys.count() < MAX_BLOCKED_STEPS_PER_QUEUE
+            !queue.jobs.is_empty()
+                && find_block_deadline(&self.blocked_steps, **key)
+                    .is_none_or(|deadline| deadline <= now)
         });
         let Some((&key, queue)) = backlog.min_by_key(|(_, queue)| queue.start_time) else {
             self.queues.retain(|_, queue| !queue.jobs.is_empty());
@@ -88,6 +92,12 @@ impl Schedule {
         self.virtual_time = self.virtual_time.max(queue.start_time);
         Some((key, queue.jobs.pop_front()?))
     }
+}
+
+/// Returns the time until which the jobs of `key` wait, if it has the maximum of `blocked_steps`.
+fn find_block_deadline(blocked_steps: &[(QueueKey, Instant)], key: QueueKey) -> Option<Instant> {
+    let mut steps = blocked_steps.iter().filter(|step| step.0 == key);
+    Some(steps.nth(MAX_BLOCKED_STEPS_PER_QUEUE - 1)?.1 + BLOCKED_QUEUE_TIMEOUT)
 }
 
 #[derive(Default)]
@@ -126,7 +136,7 @@ impl WorkerPool {
             CURRENT_STEP.set(Some(Step {
                 pool: self.clone(),
                 key,
-                is_replaced: false,
+                replaced_at: None,
                 blocked_time: Duration::ZERO,
             }));
             let started_at = Instant::now();
@@ -143,11 +153,10 @@ impl WorkerPool {
                     queue.jobs.push_front(job);
                 }
             }
-            if step.is_replaced {
-                let index = schedule.blocked_keys.iter().position(|&other| other == key);
-                schedule
-                    .blocked_keys
-                    .swap_remove(index.expect("the step is blocked"));
+            if let Some(replaced_at) = step.replaced_at {
+                let steps = &mut schedule.blocked_steps;
+                let index = steps.iter().position(|&other| other == (key, replaced_at));
+                steps.remove(index.expect("the step is blocked"));
                 self.has_changed.notify_all();
                 return;
             }
@@ -155,23 +164,32 @@ impl WorkerPool {
     }
 
     /// Starts a thread that replaces this one, whose name and priority it inherits.
-    fn replace_worker(self: &Arc<Self>, key: QueueKey) -> bool {
+    fn replace_worker(self: &Arc<Self>, key: QueueKey) -> Option<Instant> {
         let mut schedule = self.schedule.lock();
         let name = std::thread::current().name().unwrap_or_default().to_owned();
         let (builder, pool) = (std::thread::Builder::new().name(name), self.clone());
-        let is_replaced = schedule.blocked_keys.len() < MAX_BLOCKED_STEPS
+        let is_replaced = schedule.blocked_steps.len() < MAX_BLOCKED_STEPS
+            && find_block_deadline(&schedule.blocked_steps, key)
+                .is_none_or(|deadline| deadline > Instant::now())
             && builder.spawn(move || pool.run_worker()).is_ok();
-        schedule.blocked_keys.extend(is_replaced.then_some(key));
-        is_replaced
+        let replaced_at = is_replaced.then(Instant::now)?;
+        schedule.blocked_steps.push((key, replaced_at));
+        Some(replaced_at)
     }
 
     fn wait_for_job(&self) -> Option<(QueueKey, Job)> {
         let mut schedule = self.schedule.lock();
         while !schedule.is_closed {
-            if let Some(entry) = schedule.take_job() {
+            let now = Instant::now();
+            if let Some(entry) = schedule.take_job(now) {
                 return Some(entry);
             }
-            self.has_changed.wait(&mut schedule);
+            let deadlines = (schedule.queues.keys())
+                .filter_map(|&key| find_block_deadline(&schedule.blocked_steps, key));
+            match deadlines.filter(|&deadline| deadline > now).min() {
+                Some(deadline) => drop(self.has_changed.wait_until(&mut schedule, deadline)),
+                None => self.has_changed.wait(&mut schedule),
+            }
         }
         None
     }
@@ -186,13 +204,15 @@ impl WorkerPool {
 }
 
 /// Calls `wait` without delaying the pool's other jobs. Returns `None`, without calling it, outside
-/// a job or if [`MAX_BLOCKED_STEPS`] are waiting.
+/// a job, if [`MAX_BLOCKED_STEPS`] are waiting, or after [`BLOCKED_QUEUE_TIMEOUT`].
 pub fn run_blocking<T>(wait: impl FnOnce() -> T) -> Option<T> {
     CURRENT_STEP.with_borrow_mut(|step| {
         let step = step.as_mut()?;
-        step.is_replaced = step.is_replaced || step.pool.replace_worker(step.key);
+        step.replaced_at = step
+            .replaced_at
+            .or_else(|| step.pool.replace_worker(step.key));
         let started_at = Instant::now();
-        let output = step.is_replaced.then(wait);
+        let output = step.replaced_at.map(|_| wait());
         step.blocked_time += started_at.elapsed();
         output
     })
@@ -219,7 +239,7 @@ mod tests {
         let blocked_jobs: Vec<_> = (0..2 * MAX_BLOCKED_STEPS).map(spawn_blocking_job).collect();
         std::thread::scope(|scope| {
             scope.spawn(|| pool.run_worker());
-            while pool.schedule.lock().blocked_keys.len() < MAX_BLOCKED_STEPS_PER_QUEUE {
+            while pool.schedule.lock().blocked_steps.len() < MAX_BLOCKED_STEPS_PER_QUEUE {
                 std::thread::yield_now();
             }
             for key in [
@@ -236,6 +256,29 @@ mod tests {
             pool.close();
         });
         assert_eq!(run_blocking(|| 9), None);
+    }
+
+    #[test]
+    fn blocked_jobs_do_not_stop_their_own_queue() {
+        let (pool, owner) = (Arc::new(WorkerPool::default()), Owner::Anonymous);
+        let lock = Arc::new(Mutex::new(7));
+        let guard = lock.lock();
+        let spawn_blocking_job = |_| {
+            let lock = lock.clone();
+            pool.spawn_job(owner, JobClass::Short, async move {
+                run_blocking(|| *lock.lock())
+            })
+        };
+        let _blocked_jobs: Vec<_> = (0..MAX_BLOCKED_STEPS).map(spawn_blocking_job).collect();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let _local_job = pool.spawn_job(owner, JobClass::Short, async move { sender.send(8) });
+        std::thread::scope(|scope| {
+            scope.spawn(|| pool.run_worker());
+            let result = receiver.recv_timeout(Duration::from_secs(20));
+            drop(guard);
+            pool.close();
+            assert_eq!(result, Ok(8));
+        });
     }
 
     #[test]
