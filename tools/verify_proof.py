@@ -1390,10 +1390,26 @@ def parse_reference(text: str) -> uuid.UUID:
     return uuid.UUID(bytes=bytes(digest))
 
 
+class StoreOnce(argparse.Action):
+    """Refuses a repeated option, of which argparse would keep only the last value."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: object,
+        option_string: str | None = None,
+    ) -> None:
+        if getattr(namespace, self.dest) is not self.default:
+            parser.error(f"{option_string} cannot be repeated")
+        setattr(namespace, self.dest, values)
+
+
 def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    parser.register("action", None, StoreOnce)
     parser.add_argument("proof", type=Path, metavar="PROOF", help="a proof or evidence file")
     anchor = parser.add_mutually_exclusive_group(required=True)
     anchor.add_argument("--validators", type=Path, metavar="FILE", help="trusted validators.json")

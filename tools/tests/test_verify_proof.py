@@ -210,6 +210,13 @@ class ProcessTests(unittest.TestCase):
         self.assertIn("REJECTED", result.stdout)
         self.assertNotIn("SETTLED", result.stdout)
 
+    def test_refuses_a_repeated_option(self):
+        arguments = build_arguments(find_vector("bundle"))
+        for option, values in [("--pin", [f"1:{'0' * 64}"] * 2), ("--expect-payee", ["1", "19"])]:
+            options = [f"{option}={value}" for value in values]
+            result = self.run_without_site_packages([*arguments, *options])
+            self.assertEqual((result.returncode, result.stdout), (2, ""))
+
     def test_requires_a_trust_anchor(self):
         result = self.run_without_site_packages(build_arguments(find_vector("balance"))[:1])
         self.assertEqual((result.returncode, result.stdout), (2, ""))

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 use saltmarsh_client::SubmitError;
 use saltmarsh_client::outbox::OutboxError;
 
-use crate::output::OutputClosed;
+use crate::output::{OutputClosed, OutputIncomplete};
 
 /// A transfer or operation is final, but was rejected and changed nothing.
 pub const REJECTED: u8 = 3;
 /// A batch may have executed or may still execute.
 pub const UNRESOLVED: u8 = 4;
-/// A transfer settled, but its report or proof could not be written.
+/// A transfer or operation settled, but its report or proof could not be written.
 pub const OUTPUT_INCOMPLETE: u8 = 5;
 /// The batch did not execute, and never will.
 pub const EXPIRED: u8 = 6;
@@ -29,16 +29,20 @@ Exit codes:
   2  invalid arguments
   3  the transfer or operation is final, but was rejected
   4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
-  5  the transfer settled, but its report or proof could not be written
+  5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
   7  `saltmarsh find`: no final transfer has the reference
   8  `saltmarsh transfer --file`: earlier payments have the text references of some rows";
 
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
-    if error.is::<OutputClosed>() {
+    let has_settled = error.is::<OutputIncomplete>();
+    if error.is::<OutputClosed>() && !has_settled {
         return OUTPUT_CLOSED.into();
     }
     print_diagnostic!("error: {error:#}");
+    if has_settled {
+        return OUTPUT_INCOMPLETE.into();
+    }
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),
         Some(OutboxError::UnsignedRetry { .. } | OutboxError::OldBatch { .. }) => {

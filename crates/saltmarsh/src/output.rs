@@ -83,6 +83,26 @@ impl OutputArguments {
             print_text()
         }
     }
+
+    /// Like [`Self::print_result`], for an operation that has changed the ledger.
+    pub fn print_settlement(
+        self,
+        value: &impl Serialize,
+        print_text: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        self.print_result(value, print_text)
+            .map_err(|error| error.context(OutputIncomplete))
+    }
+}
+
+/// The context of an error after which repeating the command would repeat its operation.
+#[derive(Debug)]
+pub struct OutputIncomplete;
+
+impl std::fmt::Display for OutputIncomplete {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the operation settled, but the output is incomplete")
+    }
 }
 
 /// Formats minor units in the currency of `genesis`, such as `12.50 EUR`.

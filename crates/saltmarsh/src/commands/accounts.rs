@@ -36,7 +36,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "batch_id": receipt.batch_key.id,
         "height": height,
     });
-    arguments.output.print_result(&report, || {
+    arguments.output.print_settlement(&report, || {
         print_line!("Opened accounts {first_account} to {last_account} for participant {owner} at height {height}")
     })
 }

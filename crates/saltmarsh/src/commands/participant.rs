@@ -180,7 +180,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let height = receipt.cursor.height;
     let report =
         json!({ "participant": participant, "batch_id": receipt.batch_key.id, "height": height });
-    arguments.output.print_result(&report, || {
+    arguments.output.print_settlement(&report, || {
         print_line!(
             "{summary} {} at height {height}, in batch {}",
             format_signer(participant),

@@ -98,7 +98,7 @@ fn claim_balance(account: AccountId) -> ClaimRequest {
 
 fn parse_batch_key(text: &str) -> Result<BatchKey> {
     let (participant, batch_id) = text
-        .split_once(':')
+        .rsplit_once(':')
         .context("expected PARTICIPANT:BATCH_ID")?;
     Ok(BatchKey {
         participant: parse_signer(participant)?,

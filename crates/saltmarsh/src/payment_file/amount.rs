@@ -122,13 +122,24 @@ impl AmountFormat<'_> {
 
     /// Whether no digit can follow `text`, which is a valid amount, and change its value.
     pub fn is_complete(&self, text: &str) -> bool {
-        let decimal_count = text
-            .rsplit_once(['.', ','])
-            .map_or(0, |(_, last)| last.len());
+        let mut decimal_counts = self.list_decimal_counts(text).peekable();
         let has_all_decimals = self.unit != Some(AmountUnit::Minor)
             && self.currency_scale > 0
-            && decimal_count == usize::from(self.currency_scale);
+            && decimal_counts.peek().is_some()
+            && decimal_counts.all(|count| count == usize::from(self.currency_scale));
         has_all_decimals || !text.ends_with(|character: char| character.is_ascii_digit())
+    }
+
+    /// Returns the number of decimals in each interpretation of `text` as a number.
+    pub fn list_decimal_counts(&self, text: &str) -> impl Iterator<Item = usize> {
+        let number = self.strip_currency(text).unwrap_or(text);
+        SEPARATORS.into_iter().filter_map(move |separator| {
+            Some(
+                split_decimal(number, self.decimal_separator.unwrap_or(separator))?
+                    .1
+                    .len(),
+            )
+        })
     }
 
     /// Returns the rest of `text` if it starts or ends with the currency's code or symbol.

@@ -95,9 +95,10 @@ impl<'a> StructureChecker<'a> {
                 && quotings.get(amount_index) != Some(&Quoting::Closed)
                 && is_digits(amount)
                 && (table.delimiter != b',' || next_field.contains('.'))
-                && next_field.contains(['.', ','])
-                && self.format.is_complete(next_field)
-                && self.format.parse_amount(next_field).is_ok()
+                && self
+                    .format
+                    .list_decimal_counts(next_field)
+                    .any(|count| count >= 2 || count == 1 && self.format.is_complete(next_field))
                 && (table.delimiter == b',' || self.field_counts.can_have_split_text(table))),
             "the amount is ambiguous: it can be {amount}, or {next_field} if an earlier value contains {:?}; put it in quotes",
             char::from(table.delimiter)

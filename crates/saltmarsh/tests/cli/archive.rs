@@ -258,6 +258,38 @@ fn serves_and_audits_pruned_history_from_an_s3_server() {
 }
 
 #[test]
+fn a_statement_of_local_blocks_needs_no_archive() {
+    let directory = TempDir::new().unwrap();
+    let location = directory.path().join("archive");
+    fs::create_dir(&location).unwrap();
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.block_interval_ms = 2;
+        // An idle chain has ten blocks per term.
+        spec.parameters.term_duration_ms = 50;
+        spec.parameters.checkpoint_interval_blocks = 128;
+        spec.node_config.archive =
+            Some(toml::from_str(&format!("location = {location:?}")).unwrap());
+        spec.node_config.storage.max_payload_bytes = Some(0);
+    });
+    network.start_validators();
+    let payment = network.get_json("transfer --from 0 --to 700 --amount 5");
+    network.restart_validators();
+    network.wait_for_pruning(0, payment["height"].as_u64().unwrap());
+    wait_until(|| network.get_gauge(0, "header_prune_height") >= WINDOW_BLOCKS);
+    fs::rename(&location, location.with_extension("moved")).unwrap();
+    // This empties the caches of the archive.
+    network.restart_validators();
+    let height = network.get_gauge(0, "finalized_height");
+    // The genesis is now nearer to `height` than the latest state.
+    network.wait_for_height(2 * height + 10);
+    let statement = network.get_json(&format!("statement 700 --from-height {height}"));
+    assert_eq!(
+        statement["opening_balance"],
+        (INITIAL_BALANCE + 5).to_string()
+    );
+}
+
+#[test]
 fn refuses_a_configuration_that_loses_or_exposes_history() {
     let network = Network::generate(1, |_| {});
     write_secret_file(&network.get_path("keys.toml"), b"test-secret = 1").unwrap();

@@ -1,8 +1,8 @@
-//! Output paths that name an existing file.
+//! The files and reports that commands write.
 
 use std::fs;
 
-use crate::support::{INITIAL_BALANCE, Network};
+use crate::support::{INITIAL_BALANCE, Network, build_command, collect_output};
 
 #[test]
 fn an_output_replaces_only_an_empty_file_or_an_output_of_its_kind() {
@@ -56,4 +56,26 @@ fn an_output_replaces_only_an_empty_file_or_an_output_of_its_kind() {
     assert_preserved(commands[5].0, "request.json");
     assert_preserved(commands[2].0, "proof.bin");
     assert_eq!(network.get_balance(700), INITIAL_BALANCE + 2);
+}
+
+#[test]
+fn an_operation_that_settled_exits_with_5_if_its_report_cannot_be_written() {
+    let network = Network::start(1);
+    for arguments in [
+        "open-accounts --owner 0 --config authority.toml",
+        "participant require-guards",
+    ] {
+        let mut command = build_command(network.directory.path(), arguments);
+        command.stdout(fs::File::create("/dev/full").unwrap());
+        collect_output(&mut command).assert_result(5, "the operation settled");
+    }
+}
+
+#[test]
+fn a_claim_can_name_an_offline_signer() {
+    let batch = "offline:0:00000000-0000-7000-8000-000000000000";
+    let output = Network::start(1).run_command(&format!(
+        "proof bundle --batch {batch} --transfer {batch}:0"
+    ));
+    output.assert_result(1, "no final batch has participant 2147483648");
 }

@@ -148,7 +148,7 @@ fn report_execution(
         return Err(SubmitError::OperationRejected { key, outcome }.into());
     }
     let report = json!({ "batch_id": key.id, "height": height, "was_final": was_final });
-    arguments.output.print_result(&report, || {
+    arguments.output.print_settlement(&report, || {
         let status = if was_final {
             "had already settled"
         } else {

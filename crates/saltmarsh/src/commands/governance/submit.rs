@@ -89,7 +89,7 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
     }
     let (epoch, count) = (validators.epoch(), validators.validator_count());
     let report = json!({ "height": height, "epoch": epoch, "validator_set": validators.digest(), "was_final": was_final });
-    arguments.output.print_result(&report, || {
+    arguments.output.print_settlement(&report, || {
         let status = if was_final { "was already final" } else { "is final" };
         print_line!("The change {status} at height {height}. Epoch {epoch} has {count} validators with {} votes.", validators.scheme())
     })

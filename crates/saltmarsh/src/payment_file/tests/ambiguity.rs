@@ -5,7 +5,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use saltmarsh_types::testing::build_transfer;
 
-use super::{assert_refused, parse_text, parse_with_mapping};
+use super::{
+    AmountFormat, FORMAT, assert_refused, parse_text, parse_with_format, parse_with_mapping,
+};
 
 #[test]
 fn refuses_a_row_whose_field_count_allows_another_payment() {
@@ -215,5 +217,28 @@ fn accepts_line_breaks_in_cells_and_concatenated_files() {
         "payer,name,payee,amount,note\n0,\"A\nB\",100,1.00,\"C\n0,Bob,101,2.00,D\"\n",
     ] {
         assert_refused(text, "a quoted field contains the following rows");
+    }
+}
+
+#[test]
+fn detects_cuts_and_shifted_amounts_with_any_number_of_decimals() {
+    for (currency_scale, amount) in [(0, "1,002,500"), (2, "1,002,500.75"), (3, "1,002,500.750")] {
+        let format = AmountFormat {
+            currency_scale,
+            ..FORMAT
+        };
+        for mapping in ["", "decimal_separator = 'point'"] {
+            for length in 1..amount.len() {
+                let text = format!("payer|payee|amount_EUR\n0|1|{}", &amount[..length]);
+                if let Ok(file) = parse_with_format(&text, mapping, format) {
+                    assert!(file.truncation.is_some(), "{currency_scale}: {text}");
+                }
+            }
+            for note in ["12.500", "1250.00"] {
+                let text = format!("payer,payee,amount_EUR,note\n0,1,234,{note}\n");
+                let message = parse_with_format(text, mapping, format).unwrap_err();
+                assert!(message.contains("the amount is ambiguous"), "{message}");
+            }
+        }
     }
 }

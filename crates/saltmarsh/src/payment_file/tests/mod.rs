@@ -30,10 +30,18 @@ fn parse_text(text: &str) -> Result<PaymentFile, String> {
     parse_with_mapping(text, "")
 }
 
-/// Returns the file, or all error messages.
 fn parse_with_mapping(
     contents: impl AsRef<[u8]>,
     mapping_text: &str,
+) -> Result<PaymentFile, String> {
+    parse_with_format(contents, mapping_text, FORMAT)
+}
+
+/// Returns the file, or all error messages.
+fn parse_with_format(
+    contents: impl AsRef<[u8]>,
+    mapping_text: &str,
+    format: AmountFormat<'_>,
 ) -> Result<PaymentFile, String> {
     let contents = contents.as_ref();
     let mut mapping = Mapping::default();
@@ -45,7 +53,7 @@ fn parse_with_mapping(
     let format = AmountFormat {
         unit: mapping.amount_unit,
         decimal_separator: mapping.decimal_separator,
-        ..FORMAT
+        ..format
     };
     let ledger = LedgerFacts {
         owned_accounts: std::iter::once(0..250).collect(),
