@@ -7,7 +7,7 @@ use saltmarsh_node::NodeConfig;
 use saltmarsh_types::get_max_proof_bytes;
 
 use crate::load::Load;
-use crate::network::wait_until;
+use crate::network::{Network, wait_until};
 use crate::{start_network, wait_until_auditable};
 
 #[test]
@@ -145,10 +145,8 @@ fn requires_a_quorum_of_approvals_for_the_same_proposal() {
     );
 }
 
-#[test]
-fn transfers_the_chain_to_a_set_without_any_previous_member() {
-    let mut network = start_network(16);
-    network.prove_new_transfer("old.bin");
+/// Makes validator 4 the only member.
+fn replace_all_members(network: &mut Network) {
     network.prepend_config(4, "validator_id = 4");
     network.cluster.start_validator(4).unwrap();
     let mut client_config = String::from_utf8(network.workspace.read_file("client.toml")).unwrap();
@@ -164,6 +162,13 @@ fn transfers_the_chain_to_a_set_without_any_previous_member() {
         "--remove 0 1 2 3 --add {}",
         network.sign_entry(4, "join")
     ));
+}
+
+#[test]
+fn transfers_the_chain_to_a_set_without_any_previous_member() {
+    let mut network = start_network(16);
+    network.prove_new_transfer("old.bin");
+    replace_all_members(&mut network);
     assert_eq!(network.prove_new_transfer("new.bin")["epoch"], 1);
     wait_until_auditable(&network, 4, 1);
 }
@@ -246,4 +251,57 @@ fn refuses_to_add_a_needed_validator_until_it_knows_a_current_transport_key() {
     network.cluster.restart_validator(4).unwrap();
     network.submit_change(&files);
     assert_eq!(network.prove_new_transfer("proof.bin")["epoch"], 5);
+}
+
+#[test]
+fn backfills_from_validators_that_were_removed_two_epochs_ago() {
+    let mut network = start_network(16);
+    network.prove_new_transfer("old.bin");
+    replace_all_members(&mut network);
+    network.change_membership("--parameter block_interval_ms=40");
+    let height = network.change_membership("--parameter block_interval_ms=30");
+    // A start then needs none of the payloads.
+    let data_directory = network.cluster.layout().get_data_directory(4);
+    wait_until("validator 4 has a snapshot of epoch 3", || {
+        let entries = std::fs::read_dir(data_directory.join("snapshots")).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        names
+            .filter_map(|name| name.strip_suffix(".manifest")?.parse().ok())
+            .max()
+            > Some(height)
+    });
+    network.cluster.stop_validators(&[4]);
+    let segments = std::fs::read_dir(data_directory.join("segments")).unwrap();
+    segments.for_each(|entry| std::fs::write(entry.unwrap().path(), []).unwrap());
+    network.cluster.start_validator(4).unwrap();
+    let old_height = &network.verify_proof("old.bin")["receipts"][0]["height"];
+    let batch_id = &network.verify_proof("old.bin")["receipts"][0]["batch_id"];
+    let mut command = std::process::Command::new(crate::workspace::PROGRAM);
+    let transfer = format!("0:{}:0", batch_id.as_str().unwrap());
+    command
+        .args([
+            "proof",
+            "bundle",
+            "--transfer",
+            &transfer,
+            "-o",
+            "renewed.bin",
+        ])
+        .current_dir(network.workspace.get_path(""));
+    wait_until(&format!("validator 4 has block {old_height} again"), || {
+        command.output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn refuses_a_descriptor_that_reinstates_a_retired_key() {
+    let network = start_network(16);
+    let descriptor = network.sign_request(3, "replace --name renamed");
+    let approvals = network.approve_proposal(&format!("--replace {descriptor}"));
+    std::fs::remove_file(network.workspace.get_path(&descriptor)).unwrap();
+    network.rotate_keys(3);
+    network.workspace.assert_failure(
+        &format!("governance submit proposal.json {}", approvals.join(" ")),
+        "a key that it retired after epoch 0",
+    );
 }

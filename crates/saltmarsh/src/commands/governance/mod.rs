@@ -207,6 +207,12 @@ fn print_proposal(
             "no current validator remains, so every client must be configured with the endpoint of an added one",
         )?;
     }
+    if remaining_count <= next.max_faulty() && !proposal.remove.is_empty() {
+        print_field(
+            "WARNING",
+            "the removed validators may have the only copies of the history; keep them running until saltmarsh_sync_missing_blocks is 0 on the added ones",
+        )?;
+    }
     if remaining_count < next.quorum() {
         let required_count = next.quorum() - remaining_count;
         print_field(

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Client;
 use saltmarsh_types::{
-    DescriptorContext, GovernanceError, Height, Transition, TransitionChain, ValidatorChange,
+    DescriptorContext, Epoch, GovernanceError, Height, Transition, TransitionChain, Validator,
+    ValidatorChange, ValidatorSet,
 };
 use serde_json::{Value, json};
 
@@ -65,6 +66,7 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
             .with_context(describe_failure)?;
         next.protocol_version().check_supported()?;
         check_timing_change(current.parameters(), next.parameters())?;
+        check_retired_keys(&chain, &next)?;
         check_account_limit(&client, current, &next).await?;
         if !arguments.allow_stall {
             check_measured_latency(&client, current, &next).await?;
@@ -93,6 +95,40 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
         let status = if was_final { "was already final" } else { "is final" };
         print_line!("The change {status} at height {height}. Epoch {epoch} has {count} validators with {} votes.", validators.scheme())
     })
+}
+
+/// Fails if `next` gives a member a key that it has replaced. The descriptor of a replacement stays
+/// valid across updates, so it can be older than a rotation.
+fn check_retired_keys(chain: &TransitionChain, next: &ValidatorSet) -> Result<()> {
+    fn list_keys(member: &Validator) -> [&[u8]; 3] {
+        [
+            member.administration_key.as_bytes(),
+            member.voting_key.as_bytes(),
+            &member.transport_key,
+        ]
+    }
+    let current = chain.latest_validator_set();
+    let sets = (0..current.epoch().0).filter_map(|epoch| chain.get_validator_set(Epoch(epoch)));
+    for member in next.members() {
+        let current_keys = current.find_member(member.id).map(list_keys);
+        for key in list_keys(member) {
+            let is_named = |set: &&ValidatorSet| {
+                set.find_member(member.id)
+                    .is_some_and(|entry| list_keys(entry).contains(&key))
+            };
+            if current_keys.is_some_and(|keys| !keys.contains(&key))
+                && let Some(set) = sets.clone().rfind(is_named)
+            {
+                bail!(
+                    "the change was not submitted, because it would give validator {} ({:?}) a key that it retired after epoch {}; it must sign a new descriptor",
+                    member.id,
+                    member.name,
+                    set.epoch()
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Waits while only the recent update of another validator keeps `change` out of the mempool.

@@ -150,6 +150,16 @@ impl EntryChange {
             .map(read_public_key)
             .transpose()?;
         let keys = if self.new_keys {
+            let voting_keys = directory.read_voting_keys().unwrap_or_default();
+            let mut earlier_keys = voting_keys.iter().rev().skip(1);
+            if context != DescriptorContext::for_membership(&validators)
+                && earlier_keys.any(|key| *key.public_key() == member.voting_key)
+            {
+                print_diagnostic!(
+                    "warning: {} has keys of an earlier request. If you signed that one as a replacement, an update does not revoke it; see \"A stolen voting or transport key\" in docs/incidents.md",
+                    directory.path().display()
+                );
+            }
             let keys = directory.generate_next_keys(new_scheme.unwrap_or(validators.scheme()))?;
             print_line!(
                 "Generated the next voting and transport keys in {}",
