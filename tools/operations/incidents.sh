@@ -97,16 +97,23 @@ check_participant_keys() {
     "${payment[@]}"
 }
 
+# Usage: retire_keys VALIDATOR_INDEX
+retire_keys() {
+    # Unlike a delay, a restart is certain to store the latest blocks.
+    run_block 'Rolling upgrades' 1 "$1"
+    BACKUP=backup-after-rotation run_block 'A stolen voting or transport key' 2 "$1"
+    [[ ! -e bank-$1/keys/voting-0.key ]]
+}
+
 check_validator_keys() {
     local old_token
     run_block 'A stolen voting or transport key' 1 1
     check_network
-    run_block 'A stolen voting or transport key' 2 1
-    [[ ! -e bank-1/keys/voting-0.key ]]
+    retire_keys 1
 
     execute_proposal 'A stolen administration key' 1 3
     check_network
-    run_block 'A stolen voting or transport key' 2 3
+    retire_keys 3
     grep --quiet --fixed-strings --file bank-3/new-administration.key.pub bank-3/validators.json
 
     old_token=$(< operator.token)

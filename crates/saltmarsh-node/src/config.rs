@@ -225,6 +225,23 @@ impl Default for LogConfig {
     }
 }
 
+/// Returns the absolute form of `path`, with the links of its existing part resolved.
+fn resolve_path(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path).add_file_context("resolve", path)?;
+    let resolve_from = |ancestor: &Path| {
+        Some(
+            ancestor
+                .canonicalize()
+                .ok()?
+                .join(path.strip_prefix(ancestor).ok()?),
+        )
+    };
+    Ok(path
+        .ancestors()
+        .find_map(resolve_from)
+        .unwrap_or(path.clone()))
+}
+
 impl NodeConfig {
     /// Reads and validates the file at `path`. Every path in the result is absolute.
     pub fn load(path: &Path) -> Result<Self> {
@@ -249,7 +266,29 @@ impl NodeConfig {
         if let Some(archive) = &mut config.archive {
             archive.resolve_paths(&base_directory);
         }
+        let archive = config.archive.as_ref().filter(|archive| !archive.has_url());
+        let archive_path = archive.map(|archive| ("archive.location", &archive.location));
+        for (name, directory) in archive_path
+            .into_iter()
+            .chain([("key_directory", &config.key_directory)])
+        {
+            config
+                .check_outside_data_directory(name, directory)
+                .map_err(|error| NodeError::from_invalid_file(path, error))?;
+        }
         Ok(config)
+    }
+
+    /// Fails if `path`, which need not exist, resolves to a location in `data_directory`.
+    pub fn check_outside_data_directory(&self, name: &str, path: &Path) -> Result<()> {
+        if resolve_path(path)?.starts_with(resolve_path(&self.data_directory)?) {
+            return Err(NodeError::Config(format!(
+                "{name} {} must be outside data_directory {}, which a restore empties",
+                path.display(),
+                self.data_directory.display()
+            )));
+        }
+        Ok(())
     }
 
     /// Writes the configuration to `path`, replacing any file there.

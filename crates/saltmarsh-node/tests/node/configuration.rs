@@ -35,6 +35,14 @@ fn invalid_configuration_names_the_file_and_the_key() {
             "key_directory = 'data/keys'",
             "must be outside data_directory",
         ),
+        (
+            "archive.location = './data/archive'",
+            "must be outside data_directory",
+        ),
+        (
+            "key_directory = './data/keys'",
+            "must be outside data_directory",
+        ),
         ("api.tls_key_file = 'key.pem'", "must be set together"),
         (
             "api.listen_address = '0.0.0.0:7401'",

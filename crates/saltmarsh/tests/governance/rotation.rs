@@ -28,17 +28,35 @@ fn rotates_every_key_under_load_without_a_restart() {
 #[test]
 fn restarts_after_the_retired_keys_are_deleted() {
     let mut network = start_network(16);
-    network.rotate_keys(0);
-    network.wait_until_voting(0, 1);
+    let command = select_validator(0);
     network
         .workspace
-        .run_command(&format!("{} retire-keys", select_validator(0)));
-    assert!(
-        !network
-            .workspace
-            .get_path("validators/0/keys/voting-0.key")
-            .exists()
+        .run_command(&format!("{command} backup old"));
+    network.rotate_keys(0);
+    network.wait_for_validator_height(
+        0,
+        &network.prove_new_transfer("first.bin")["certified_height"],
     );
+    network.cluster.stop_validators(&[0]);
+    let workspace = &network.workspace;
+    let has_key = |name| {
+        workspace
+            .get_path(&format!("validators/0/keys/{name}-0.key"))
+            .exists()
+    };
+    workspace.run_command(&format!("{command} retire-keys"));
+    assert!(has_key("voting") && !has_key("transport"));
+    workspace.assert_failure(&format!("{command} retire-keys --backup old"), "in epoch 0");
+    for arguments in [
+        "retire-keys --backup validators/0/data",
+        "backup validators/0/data/new",
+    ] {
+        workspace.assert_failure(&format!("{command} {arguments}"), "outside data_directory");
+    }
+    assert!(has_key("voting"));
+    workspace.run_command(&format!("{command} backup new"));
+    workspace.run_command(&format!("{command} retire-keys --backup new"));
+    assert!(!has_key("voting"));
     network.cluster.restart_validator(0).unwrap();
     network.wait_until_voting(0, 1);
     network.cluster.kill_validator(1);

@@ -1,21 +1,20 @@
 //! `saltmarsh validator`: one operator's keys and signed descriptors. No action uses the network,
 //! and only `sign` reads the administration key, so that key can stay on an offline machine.
 
+mod backup;
 pub mod descriptor;
 mod recover;
 mod request;
 mod sign;
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_crypto::Scheme;
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
-use saltmarsh_storage::back_up_history;
 use saltmarsh_types::json::parse_scheme;
-use saltmarsh_types::{Height, Validator, ValidatorSet};
+use saltmarsh_types::{Validator, ValidatorSet};
 
 use crate::files::{create_directory, write_file};
 
@@ -51,6 +50,9 @@ enum Action {
         /// The current set, from `saltmarsh export validators`
         #[arg(long, default_value = "validators.json", value_name = "FILE")]
         validators: PathBuf,
+        /// A history backup with a block of the current voting key. Without it, old voting keys are kept
+        #[arg(long, value_name = "DIR")]
+        backup: Option<PathBuf>,
     },
     /// Copy the history to a new directory, without keys and WAL. The validator may be running
     Backup {
@@ -91,60 +93,43 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Action::Backup {
             output_directory,
             previous,
-        } => write_backup(
+        } => backup::write_backup(
             &NodeConfig::load(config_file)?,
             &output_directory,
             previous.as_deref(),
         ),
         Action::Recover(step) => recover::run_step(step, &NodeConfig::load(config_file)?),
         Action::Sign(signing) => sign::sign_request(signing),
-        Action::RetireKeys { validators } => {
-            let (keys, validators) = (open_key_directory(config_file)?, read_json(&validators)?);
-            let removed_files = keys.remove_retired_keys(find_own_entry(&keys, &validators)?)?;
-            for path in &removed_files {
-                print_line!("Deleted {}", path.display())?;
-            }
-            print_line!(
-                "No key that was retired before epoch {} remains",
-                validators.epoch()
-            )
-        }
+        Action::RetireKeys { validators, backup } => retire_keys(
+            &NodeConfig::load(config_file)?,
+            &read_json(&validators)?,
+            backup.as_deref(),
+        ),
     }
 }
 
-fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
-    let (genesis, has_archive) = (read_json(&config.genesis_file)?, config.archive.is_some());
-    let summary = back_up_history(
-        &genesis,
-        &config.data_directory,
-        has_archive,
-        directory,
-        previous,
-    )?;
-    let format_ranges = |ranges: &[RangeInclusive<Height>]| {
-        let ranges = ranges
-            .iter()
-            .map(|range| format!("{} to {}", range.start(), range.end()));
-        Vec::from_iter(ranges).join(", ")
-    };
-    if !summary.is_complete {
-        print_diagnostic!(
-            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded; pass the last backup as --previous, and back up more often than the validator prunes"
+fn retire_keys(
+    config: &NodeConfig,
+    validators: &ValidatorSet,
+    backup: Option<&Path>,
+) -> Result<()> {
+    let keys = KeyDirectory::new(&config.key_directory);
+    let member = find_own_entry(&keys, validators)?;
+    if let Some(directory) = backup {
+        backup::check_voting_key(config, directory, member)?;
+    }
+    for path in keys.remove_retired_keys(member, backup.is_some())? {
+        print_line!("Deleted {}", path.display())?;
+    }
+    if *keys.read_voting_keys()?[0].public_key() == member.voting_key {
+        return print_line!(
+            "No key that was retired before epoch {} remains",
+            validators.epoch()
         );
     }
-    print_line!(
-        "Wrote {} with blocks {}: {} bytes copied, {} bytes linked",
-        directory.display(),
-        format_ranges(&summary.heights),
-        summary.size.copied_bytes,
-        summary.size.linked_bytes
-    )?;
-    if summary.local_heights != summary.heights {
-        let ranges = format_ranges(&summary.local_heights);
-        print_line!(
-            "It has copies of {ranges}, and needs the validator's archive for the others."
-        )?;
-    }
+    print_diagnostic!(
+        "warning: the retired voting keys remain, because a restart from an older history backup needs them; to delete them, pass a new one of `saltmarsh validator backup` as --backup"
+    );
     Ok(())
 }
 

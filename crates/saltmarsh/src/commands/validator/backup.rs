@@ -1,0 +1,71 @@
+//! `saltmarsh validator backup`, and the check of a backup that `retire-keys` needs.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use saltmarsh_node::{NodeConfig, read_json};
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, back_up_history};
+use saltmarsh_types::{Height, Validator};
+
+pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
+    config.check_outside_data_directory("the backup", directory)?;
+    let (genesis, has_archive) = (read_json(&config.genesis_file)?, config.archive.is_some());
+    let summary = back_up_history(
+        &genesis,
+        &config.data_directory,
+        has_archive,
+        directory,
+        previous,
+    )?;
+    let format_ranges = |ranges: &[RangeInclusive<Height>]| {
+        let ranges = ranges
+            .iter()
+            .map(|range| format!("{} to {}", range.start(), range.end()));
+        Vec::from_iter(ranges).join(", ")
+    };
+    if !summary.is_complete {
+        print_diagnostic!(
+            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded; pass the last backup as --previous, and back up more often than the validator prunes"
+        );
+    }
+    print_line!(
+        "Wrote {} with blocks {}: {} bytes copied, {} bytes linked",
+        directory.display(),
+        format_ranges(&summary.heights),
+        summary.size.copied_bytes,
+        summary.size.linked_bytes
+    )?;
+    if summary.local_heights != summary.heights {
+        let ranges = format_ranges(&summary.local_heights);
+        print_line!(
+            "It has copies of {ranges}, and needs the validator's archive for the others."
+        )?;
+    }
+    Ok(())
+}
+
+/// Fails unless a restart from the backup in `directory` needs no voting key older than that of `member`.
+pub fn check_voting_key(config: &NodeConfig, directory: &Path, member: &Validator) -> Result<()> {
+    config.check_outside_data_directory("the backup", directory)?;
+    let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
+    let store = BlockStore::open(
+        file_system,
+        &read_json(&config.genesis_file)?,
+        BlockStoreConfig::default(),
+    )?;
+    let tip = store.get_tip();
+    let validators = store.get_validator_set(tip.epoch)?.into_option();
+    let entry = validators
+        .as_ref()
+        .and_then(|set| set.find_member(member.id));
+    ensure!(
+        entry.is_some_and(|entry| entry.voting_key == member.voting_key),
+        "{} ends at height {}, in epoch {}, which does not have the voting key that --validators names; export the validators and take a backup again, at least 5 s after the rotation",
+        directory.display(),
+        tip.height,
+        tip.epoch
+    );
+    Ok(())
+}

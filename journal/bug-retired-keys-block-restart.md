@@ -1,0 +1,14 @@
+# After `retire-keys`, the latest backup could not restart the network
+
+**Found by** an independent test of the operator tools, by a model.
+
+**Symptom.** More than f validators rotated and deleted their old keys, and all data disks were lost before the next backup. No quorum could sign a restart block in the backup's epoch.
+
+**Cause.** `retire-keys` deleted a voting key without evidence that any backup could do without it.
+
+**Fix.** It deletes voting keys only with `--backup`, a directory outside `data/` whose last block is in an epoch of the current key. Without it, the command deletes
+the transport keys and warns.
+
+Letting a later key sign for an earlier epoch was rejected: no verifier could authenticate that key without the lost transition.
+
+**Test.** `restarts_after_the_retired_keys_are_deleted`, which now also covers the refusals.
