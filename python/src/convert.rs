@@ -79,7 +79,7 @@ pub fn extract_reference(value: &Bound<'_, PyAny>, name: &str) -> PyResult<Refer
         });
     };
     match text.to_str()?.trim() {
-        "" | "NOTPROVIDED" => Err(build_value_error(
+        text if saltmarsh_client::is_placeholder_reference(text) => Err(build_value_error(
             name,
             format_args!("{value:?} is a placeholder"),
         )),

@@ -46,7 +46,7 @@ pub use options::{ClientOptions, EndpointOptions, read_genesis};
 pub use owners::{Institution, OwnerDirectory};
 pub use participant::{Participant, TransferReceipt};
 pub use proofs::CheckedProof;
-pub use reference::{normalize_number, parse_reference};
+pub use reference::{is_placeholder_reference, normalize_number, parse_reference};
 pub use saltmarsh_api::{self as api, Cursor, Execution};
 pub use saltmarsh_crypto::{PublicKey, Scheme, SecretKey};
 pub use saltmarsh_types::{

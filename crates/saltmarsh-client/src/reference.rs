@@ -7,9 +7,20 @@ use uuid::{Builder, Uuid};
 /// Returns the reference that `normalize_number(text)` spells if it is a UUID. Any other text becomes
 /// the UUID of version 8 with the first 16 bytes of `SHA-256("SM1:TREF" || NFKC(normalize_number(text)))`.
 /// Surrounding white space, as in a fixed-width database column, is removed first.
+///
+/// Empty text and `NOTPROVIDED` identify no payment. They give the nil UUID, which an outbox refuses.
 pub fn parse_reference(text: &str) -> Reference {
-    let text = normalize_number(text.trim());
+    let text = text.trim();
+    if is_placeholder_reference(text) {
+        return Reference(Uuid::nil());
+    }
+    let text = normalize_number(text);
     Uuid::try_parse(text).map_or_else(|_| derive_reference(text), Reference)
+}
+
+/// Whether `text` stands for the absence of a reference, as in ISO 20022.
+pub fn is_placeholder_reference(text: &str) -> bool {
+    text.is_empty() || text.eq_ignore_ascii_case("NOTPROVIDED")
 }
 
 fn derive_reference(text: &str) -> Reference {

@@ -168,6 +168,10 @@ impl PendingSet {
         payments: &[Payment],
         height: Height,
     ) -> Result<Vec<PendingPayment>, OutboxError> {
+        // The tasks also end with their runtime.
+        if self.groups.is_closed() {
+            return Err(OutboxError::Closed);
+        }
         let permits = self.capacity.acquire_many(payments.len() as u32).await;
         permits.map_err(|_| OutboxError::Closed)?.forget();
         let (mut futures, mut unused_permits) =

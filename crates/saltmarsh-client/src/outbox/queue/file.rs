@@ -32,7 +32,7 @@ use crate::outbox::record::Owner;
 
 /// Only release 0.3.0 adds rows to `queue`.
 const SCHEMA: &str = "
-    PRAGMA synchronous = EXTRA;
+    PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = FAST;
     BEGIN IMMEDIATE;
@@ -307,7 +307,8 @@ impl Drop for QueueFile {
 /// Dropping the connection without a `COMMIT` rolls the transaction back.
 fn begin_transaction(lock: &DatabaseLock<'_>) -> Result<Connection> {
     let connection = lock.open_connection()?;
-    match connection.pragma_update(None, "journal_mode", "DELETE") {
+    // A journal that comes and goes would fail a copy of the directory.
+    match connection.pragma_update(None, "journal_mode", "TRUNCATE") {
         // The file stays in WAL mode while a process of release 0.3.0 has it open.
         Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {}
         result => result?,

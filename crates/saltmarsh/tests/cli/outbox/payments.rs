@@ -282,3 +282,18 @@ async fn a_receipt_from_the_record_raises_the_height_of_later_reads() {
     let receipt = pay_numbers(&outbox, 0..1).await[0].receipt;
     assert!(participant.client().min_height() >= receipt.cursor.height);
 }
+
+#[tokio::test]
+async fn refuses_the_reference_of_a_placeholder_text() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    for reference in ["", " ", "NOTPROVIDED", "NotProvided"].map(parse_reference) {
+        let result = outbox
+            .send_payment(Payment {
+                reference,
+                ..build_payment(0)
+            })
+            .await;
+        assert_eq!(result, Err(OutboxError::NilReference));
+    }
+}

@@ -122,3 +122,21 @@ async fn reports_a_refusal_to_the_payments_that_wait_for_a_batch() {
         assert!(timeout(TIMEOUT, are_pending).await.unwrap());
     }
 }
+
+#[test]
+fn an_outbox_whose_runtime_has_ended_is_closed() {
+    let network = Network::generate(1, |_| {});
+    let create_runtime = || tokio::runtime::Runtime::new().unwrap();
+    let outbox = create_runtime().block_on(open_outbox(&network, "host"));
+    let payment = async {
+        timeout(
+            Duration::from_secs(20),
+            outbox.send_payment(build_payment(0)),
+        )
+        .await
+    };
+    assert_eq!(
+        create_runtime().block_on(payment),
+        Ok(Err(OutboxError::Closed))
+    );
+}
