@@ -1,0 +1,19 @@
+# The outbox attributed rejections to the wrong payment
+
+**Found.** An independent test of the SDKs, by a model. A restored queue paid a rejected payment, after its reference had been rejected again with another payee. A funded payment
+got an older rejection and was never sent, both when it was resumed and when it was repeated on another host.
+
+**Cause.** A lookup returned only a reference's last rejection. That counted as the result if it was above the client's last known height, which is 0
+in a new process and seconds old in an idle one.
+
+**Fix.** A lookup returns all payments of the reference. The last 4 bytes of a batch ID are now a random tag of the outbox, which its queue rows store,
+so a payment recognizes its own rejection from any copy of the row. IDs keep 42 random bits per millisecond. Payments with one reference run in turn,
+so a call no longer shares the old rejection of a resumed row, and a second row is no longer a `Conflict`.
+
+Another host's rejection counts only if its block was proposed after the call. In an outage no height is known, so that is judged by the local clock, corrected by
+its offset from block time, which takes a second or four blocks to measure. Protocol versions 1 and 2 have no random IDs. There, a resumed payment has only
+this rule, which a step of the clock between storing and resuming can mislead, and each batch costs one more read, of the latest height.
+
+The first version applied that rule only to resumed payments. A running outbox then paid a pending payment although its repetition on another host had been rejected.
+
+**Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

@@ -1,0 +1,15 @@
+# The outbox paid an altered row of its queue
+
+**Found.** An independent test of the SDKs, by a model, flipped one bit of a stored payment. The next `open` paid 268,436,706 instead of 1,250.
+
+**Cause.** Queue rows had no checksum, and SQLite has none.
+
+**Fix.** Each row has a checksum that also covers the network, the signer and the row's ID. Each outbox stores the XOR of its rows'
+checksums, so a missing row shows too. `open` reports damage once and keeps the intact rows. The file has a rollback journal, because
+SQLite silently drops a WAL from its first damaged frame on. A write now takes several syncs instead of one; results do not wait for it.
+
+Of 9,144 single bit flips in the used parts of a file with three rows, 3,674 had no effect and 5,470 were reported. None altered or
+silently dropped a payment. Seven, in the file's write version, make every `open` fail until the file is moved.
+Rows that release 0.3.0 wrote cannot be checked, and a file that is truncated to nothing counts as lost.
+
+**Tests.** `reports_an_altered_row_once_and_resumes_the_others`, `reports_a_missing_row_and_the_queue_of_another_signer`.

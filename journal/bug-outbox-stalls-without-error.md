@@ -1,0 +1,14 @@
+# The outbox stopped paying or answering
+
+**Found.** An independent test of the SDKs, by a model. Calls got neither a result nor an error with a signer slower than 64 blocks, and beyond 391 payments of a suspended participant.
+After a `rotate_key` that timed out and then executed, every payment was refused.
+
+**Cause.** Stale guards were retried silently, only payments with a batch got errors, and the new key was discarded on any error.
+
+**Fix.** Batches that stay outdated for the submission timeout give `OutdatedBatches`. The failures of running batches are reported to the payments that wait behind them.
+After a rotation without a result, each refusal makes the outbox select the key that the chain has. An outbox whose runtime has ended is `Closed`.
+
+A host that needs more than 64 blocks to read the others' payments and to sign still cannot pay while they do. That window is a rule of the ledger, so only a new protocol
+version can change it. Beside a host that paid 10,000 references/s, a command with an empty record caught up with about 550,000 payments and paid in 5.6 s.
+
+**Tests.** `crates/saltmarsh/tests/cli/outbox/stalls.rs`.

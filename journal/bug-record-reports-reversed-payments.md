@@ -1,0 +1,20 @@
+# The payment record reported reversed payments as settled
+
+**Found.** An independent test of the operator's procedures and upgrades, by a model. After a restart with data loss, a reversed payment was "already paid", and no new reference could be paid.
+An independent test of the SDKs, by a model, also got a balance from before a receipt that the record had just returned.
+
+**Cause.** The record stored heights and counts, but nothing that identifies a chain, and answered without asking a validator or raising `min_height`.
+
+**Fix.** The record names blocks whose ancestors contain all that it knows. A write removes one only after it was proven, so a process that outlives
+a restart cannot cover old payments with a new block. If the chain lacks one, the outbox compares the record's blocks downwards, and removes the reversed payments.
+Discarding the whole record would have stopped every payer on a pruned network. A client that has itself verified a reversed block fails with `ChainReplaced`.
+
+A record of release 0.3.0 is compared by the heights and timestamps of its payments. In protocol versions 1 and 2, that cannot reveal a reversal before the upgrade that
+contained none of them, so such a record must be deleted.
+
+An answer from the record now needs a validator, and the archive if that has the header. Two tests required answers without a validator, which is this bug; they now
+use a proxy that refuses feeds and batches. A process downloads one proof at its start and one every 5 to 10 s. With all changes to the outbox, at 10,000 payments/s in the dev profile and at a load average of 45,
+p99 was 88, 99 and 82 ms, against 81, 91 and 83 ms in alternating runs.
+
+**Tests.** `crates/saltmarsh/tests/cli/outbox/reversals.rs`, `removes_a_reversed_payment_from_a_record_without_anchors`,
+`a_receipt_from_the_record_raises_the_height_of_later_reads`.
