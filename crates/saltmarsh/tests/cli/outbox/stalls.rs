@@ -65,8 +65,8 @@ async fn repeat_payment(outbox: &Outbox, number: u32, expected_cause: Option<&st
     timeout(TIMEOUT, repeat_call).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn reports_a_signer_that_is_slower_than_the_guard_window() {
+/// While the flag is set, another host pays in more blocks than a guard covers during each signature.
+async fn open_slow_outbox() -> (Network, Outbox, Arc<AtomicBool>) {
     let mut network = Network::generate(1, |spec| spec.parameters.block_interval_ms = 1);
     network.start_validators();
     let (other_host, is_slow) = (
@@ -89,6 +89,25 @@ async fn reports_a_signer_that_is_slower_than_the_guard_window() {
         }
     })
     .await;
+    (network, outbox, is_slow)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a slow host cannot pay while another one does")]
+async fn pays_with_a_signer_that_is_slower_than_the_guard_window() {
+    let (_network, outbox, is_slow) = open_slow_outbox().await;
+    let result = timeout(TIMEOUT, outbox.send_payment(build_payment(0))).await;
+    is_slow.store(false, Ordering::SeqCst);
+    repeat_payment(&outbox, 0, None).await;
+    assert!(
+        result.unwrap().is_ok(),
+        "a slow host cannot pay while another one does"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_signer_that_is_slower_than_the_guard_window() {
+    let (network, outbox, is_slow) = open_slow_outbox().await;
     repeat_payment(&outbox, 0, Some("outdated on arrival")).await;
     is_slow.store(false, Ordering::SeqCst);
     repeat_payment(&outbox, 0, None).await;
