@@ -225,7 +225,8 @@ class Client:
     ) -> Feed:
         """Return the transfers from `cursor` that match all the given filters.
 
-        `confirm_completeness` merges the feeds of f + 1 validators, so that none can omit an entry.
+        It merges the feeds of f + 1 validators, so that none can omit an entry. If fewer are
+        configured, it merges them all, or with `confirm_completeness` raises an error.
         """
         options = (participant, account, include_rejected, confirm_completeness)
         return Feed(cursor, self._native.open_feed(options, reference).read_page)

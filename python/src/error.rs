@@ -38,7 +38,7 @@ impl IntoException for ClientError {
             Self::InvalidResponse { .. } => "invalid_response",
             Self::UnknownValidator(_) => "unknown_validator",
             Self::Timeout { .. } => "timeout",
-            Self::Unconfirmed { .. } => "unconfirmed",
+            Self::Unconfirmed { .. } | Self::UnknownEpoch { .. } => "unconfirmed",
             Self::BlockTimeAhead { .. } => "block_time_ahead",
             Self::TooManyMatches(_) => "too_many_matches",
             Self::UnknownAccount(_) => {

@@ -3,6 +3,7 @@
 //! A certified timestamp is a lower bound of the time of every later block, so no validator can move
 //! it forward. Withholding recent certificates can hold it back, so several validators are asked.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::client::SharedState;
+use crate::confirmation::Demand;
 use crate::hedge::ReadPolicy;
 use crate::task::BackgroundTask;
 use crate::{Client, ClientError, Request, Response};
@@ -25,6 +27,8 @@ const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The first advance of the height can consist of blocks from before the stall.
 const REQUIRED_ADVANCE_COUNT: usize = 2;
+/// An ID that is forgotten counts as possibly submitted.
+const MAX_UNSENT_IDS: usize = 4096;
 
 /// Returns a new random batch ID with the time of the local clock, for signing without a network.
 /// If that clock is wrong, the batch expires or is not valid yet: prefer
@@ -87,6 +91,8 @@ pub(crate) struct ChainTime {
     /// Held during a refresh, so that concurrent callers share it.
     refresh_lock: tokio::sync::Mutex<()>,
     refresher: BackgroundTask,
+    /// The latest generated IDs that the client has not submitted.
+    unsent_ids: Mutex<BTreeSet<BatchId>>,
 }
 
 impl ChainTime {
@@ -95,6 +101,11 @@ impl ChainTime {
         self.estimate
             .lock()
             .record_timestamp(timestamp_ms, Instant::now());
+    }
+
+    /// Returns whether this client generated `id`, and has not submitted it before.
+    pub fn take_unsent_id(&self, id: BatchId) -> bool {
+        self.unsent_ids.lock().remove(&id)
     }
 
     fn get_lag(&self) -> Duration {
@@ -113,9 +124,13 @@ impl Client {
         let certified_ms = self.get_certified_time_ms().await?;
         let max_skew_ms = self.genesis().parameters().max_clock_skew_ms;
         let latest_ms = certified_ms.saturating_add(max_skew_ms);
-        Ok(build_random_id(
-            get_unix_time_ms().clamp(certified_ms, latest_ms),
-        ))
+        let id = build_random_id(get_unix_time_ms().clamp(certified_ms, latest_ms));
+        let mut unsent_ids = self.shared.chain_time.unsent_ids.lock();
+        unsent_ids.insert(id);
+        if unsent_ids.len() > MAX_UNSENT_IDS {
+            unsent_ids.pop_first();
+        }
+        Ok(id)
     }
 
     /// Returns the timestamp of a final block that is at most a third of `batch_ttl_ms` behind the
@@ -174,6 +189,10 @@ impl Client {
             .map_err(|_| self.shared.dispatch.pool.build_timeout_error(timeout, None))?;
         if chain_time.get_lag() > max_lag {
             Box::pin(self.unpin_validator().verify_latest_blocks()).await?;
+            if !self.has_recent_block() {
+                // All the sources may be faulty.
+                self.poll_validators().await;
+            }
             chain_time
                 .estimate
                 .lock()
@@ -191,12 +210,10 @@ impl Client {
             min_height: Some(min_height),
         };
         let request = Request::new(paths::NETWORK, &[], query);
-        let policy = ReadPolicy {
-            response_count: SOURCE_COUNT
-                .min(self.get_confirmation_count())
-                .min(self.shared.dispatch.pool.list_endpoints().len()),
-            ..ReadPolicy::default()
-        };
+        let source_count = SOURCE_COUNT
+            .min(self.get_confirmation_count())
+            .min(self.shared.dispatch.pool.list_endpoints().len());
+        let get_demand = |results: &[()], _| Demand::Required(source_count - results.len());
         let (first_answer, max_height) = (&Notify::new(), &Mutex::new(None));
         let check_response = |response: Response| async move {
             let height = response.parse_json::<NetworkResponse>()?.finalized_height;
@@ -211,8 +228,10 @@ impl Client {
             first_answer.notified().await;
             tokio::time::sleep(SOURCE_TIMEOUT).await;
         };
+        let policy = ReadPolicy::default();
+        let read = self.collect_on_demand(&request, policy, check_response, get_demand);
         let result = tokio::select! {
-            result = self.collect_responses(&request, policy, check_response) => result.map(drop),
+            result = read => result.map(drop),
             () = source_timeout => Ok(()),
         };
         let max_height = *max_height.lock();

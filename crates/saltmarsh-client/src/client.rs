@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::chain_time::ChainTime;
 use crate::dispatch::Dispatch;
+use crate::epoch::EpochTracker;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
 use crate::owners::OwnerDirectory;
@@ -30,6 +31,7 @@ pub(crate) struct SharedState {
     pub options: ClientOptions,
     pub dispatch: Arc<Dispatch>,
     pub finality: Finality,
+    pub epoch_tracker: EpochTracker,
     pub chain_time: ChainTime,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
@@ -45,6 +47,7 @@ impl Client {
         let shared = SharedState {
             dispatch: Dispatch::new(genesis.validator_set(), &options)?,
             finality: Finality::new(genesis.clone()),
+            epoch_tracker: EpochTracker::default(),
             chain_time: ChainTime::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),
             owner_update_lock: Default::default(),
@@ -146,13 +149,5 @@ impl Client {
         self.shared
             .min_height
             .fetch_max(height.0, Ordering::Relaxed);
-    }
-
-    /// Returns how many validators must agree on a result that has no proof.
-    pub fn get_confirmation_count(&self) -> usize {
-        self.shared
-            .options
-            .confirmation_count
-            .map_or_else(|| self.validator_set().max_faulty() + 1, usize::from)
     }
 }

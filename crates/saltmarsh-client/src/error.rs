@@ -71,6 +71,14 @@ pub enum ClientError {
     },
     #[error("{actual} validators can confirm the result, but confirmation_count is {required}")]
     Unconfirmed { actual: usize, required: usize },
+    /// Occurs as the `last_error` of a timeout.
+    #[error(
+        "{answer_count} of {endpoint_count} validators answer, which is too few to confirm the current validator set"
+    )]
+    UnknownEpoch {
+        answer_count: usize,
+        endpoint_count: usize,
+    },
     #[error(
         "block time is {lead_ms} ms ahead of this machine's clock, so the statement would omit the transfer at height {height}, which may have settled before the end time; end the statement at a height, or omit its end"
     )]
@@ -97,6 +105,11 @@ impl ClientError {
             _ => None,
         }
     }
+
+    /// Whether a validator answered with an error that it would repeat.
+    pub(crate) fn is_definitive(&self) -> bool {
+        self.code().is_some_and(|code| !code.is_retryable())
+    }
 }
 
 /// The reason why a batch is not acknowledged.
@@ -111,8 +124,9 @@ pub enum SubmitError {
     /// Terminal: other content executed under the batch's participant and ID.
     #[error("batch ID {} conflicts with a different batch that executed at height {}", key.id, execution.height)]
     Conflict { key: BatchKey, execution: Execution },
-    /// Enough validators refuse the batch in the current ledger state. A later change of the
-    /// signer's key can make it valid before it expires, so correct it under the same ID.
+    /// Enough validators refuse the batch in the current ledger state, and no attempt is unanswered.
+    /// A later change of the signer's key can make it valid before it expires, so correct it under
+    /// the same ID.
     #[error("batch {} was refused: {cause}", key.id)]
     Refused { key: BatchKey, cause: ClientError },
     /// The batch may have executed, or may execute later.

@@ -1,6 +1,7 @@
 //! The feed of finalized transfers. It resumes on any validator, and yields each entry once, in
 //! ledger order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use saltmarsh_api::{
 };
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{
-    AccountId, ClaimedReceipts, Height, ParticipantId, Reference, VerifiedReceipt,
+    AccountId, ClaimedReceipts, ParticipantId, Reference, ValidatorId, VerifiedReceipt,
 };
 
+use crate::confirmation::{Confirmation, Demand};
 use crate::hedge::ReadPolicy;
 use crate::participant_filter::ParticipantFilter;
 use crate::reads::MAX_BULK_RESPONSE_BYTES;
@@ -34,10 +36,10 @@ pub struct FeedOptions {
     pub account: Option<AccountId>,
     pub reference: Option<Reference>,
     pub include_rejected: bool,
-    /// Proofs exclude invented entries, but not omitted ones. This option merges the pages of
-    /// `confirmation_count` validators, so that one honest validator supplies every entry. It is
-    /// off because it multiplies the traffic by that count; turn it on when reading from
-    /// validators that you do not operate. See `journal/client-trust.md`.
+    /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
+    /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has
+    /// fewer endpoints, it merges them all, or with this option fails with
+    /// [`ClientError::Unconfirmed`]. See `journal/client-trust.md`.
     pub confirm_completeness: bool,
 }
 
@@ -48,8 +50,9 @@ pub struct Feed {
     options: FeedOptions,
     participant_filter: Option<ParticipantFilter>,
     buffer: VecDeque<FeedEntry>,
-    /// The highest one in the latest responses.
-    pub(crate) finalized_height: Height,
+    confirmation: Confirmation,
+    /// The source of the last page, if that was the only one and ended early.
+    short_page_source: Option<ValidatorId>,
 }
 
 impl Client {
@@ -61,12 +64,27 @@ impl Client {
                 .participant
                 .map(|participant| ParticipantFilter::new(self.genesis(), participant)),
             buffer: VecDeque::new(),
-            finalized_height: Height(0),
+            confirmation: match options.confirm_completeness {
+                true => Confirmation::Full,
+                false => Confirmation::Configured,
+            },
+            short_page_source: None,
         }
     }
 }
 
 impl Feed {
+    /// Reads each page from one validator, unless `confirm_completeness` is set. That divides the
+    /// traffic by `confirmation_count`, but a faulty validator can omit entries. Use it only if you
+    /// detect omissions in another way.
+    #[must_use]
+    pub fn allow_omissions(mut self) -> Self {
+        if !self.options.confirm_completeness {
+            self.confirmation = Confirmation::None;
+        }
+        self
+    }
+
     /// The position at which a new feed continues after the entries returned so far.
     pub fn cursor(&self) -> Cursor {
         self.buffer
@@ -115,23 +133,11 @@ impl Feed {
             .with_service_time(LONG_POLL_TIME);
         let verify_proofs = client.shared.options.verify_proofs;
         request.accepted_type = verify_proofs.then_some(BINARY_CONTENT_TYPE);
-        let response_count = if options.confirm_completeness {
-            client.get_confirmation_count()
-        } else {
-            1
-        };
-        let endpoint_count = client
-            .pinned_validator
-            .map_or_else(|| client.shared.dispatch.pool.list_endpoints().len(), |_| 1);
-        if endpoint_count < response_count {
-            return Err(ClientError::Unconfirmed {
-                actual: endpoint_count,
-                required: response_count,
-            });
-        }
         let policy = ReadPolicy {
-            response_count,
-            ..ReadPolicy::default()
+            preferred: self
+                .short_page_source
+                .and_then(|previous| self.select_next_source(previous)),
+            ..self.confirmation.into()
         };
         let check_response = |response: Response| async move {
             // A validator before release 0.3.0 answers in JSON, and a proxy may drop the header.
@@ -155,23 +161,38 @@ impl Feed {
                     .dispatch
                     .record_failure(response.validator, Failure::Slow);
             }
-            Ok(page)
+            Ok((response.validator, page))
         };
-        let pages = client
-            .collect_responses(&request, policy, check_response)
+        // A page that ends here has all the blocks that are known to be final.
+        let end_cursor = Cursor::from_height(query.min_height.unwrap_or_default().next());
+        let get_target = |pages: &[(ValidatorId, FeedPage)]| {
+            let cursors = pages.iter().map(|(_, page)| page.next_cursor);
+            cursors.max().unwrap_or_default().min(end_cursor)
+        };
+        let get_demand = |pages: &[(ValidatorId, FeedPage)], required_count: usize| {
+            if pages.len() < required_count {
+                return Demand::Required(required_count - pages.len());
+            }
+            let target = get_target(pages);
+            let sufficient = pages.iter().filter(|(_, page)| page.next_cursor >= target);
+            Demand::for_honest_majority(pages.len(), sufficient.count(), required_count)
+        };
+        let (mut pages, required_count) = client
+            .collect_on_demand(&request, policy, check_response, get_demand)
             .await?;
-        let next_cursor = pages
-            .iter()
-            .map(|page| page.next_cursor)
-            .min()
-            .unwrap_or(options.cursor);
+        pages.sort_by_key(|(_, page)| Reverse(page.next_cursor));
+        let (source, next_cursor) = pages
+            .get(required_count - 1)
+            .map(|(validator, page)| (*validator, page.next_cursor))
+            .expect("the demand includes required_count pages");
+        self.short_page_source = (pages.len() == 1 && next_cursor < end_cursor)
+            .then_some(source)
+            .filter(|_| pages[0].1.entries.len() < MAX_PAGE_ENTRIES as usize);
         if next_cursor == options.cursor {
             tokio::time::sleep(IDLE_DELAY).await;
         }
-        let heights = pages.iter().map(|page| page.finalized_height);
-        self.finalized_height = heights.max().unwrap_or_default();
         let mut entries = Vec::new();
-        for page in pages {
+        for (_, page) in pages {
             entries.extend(
                 page.entries
                     .iter()
@@ -183,6 +204,17 @@ impl Feed {
         self.buffer = entries.into();
         self.options.cursor = next_cursor;
         Ok(())
+    }
+
+    /// Returns the healthy validator that follows `previous`. A single page cannot be compared with
+    /// others, so validators take turns, and the honest ones ensure progress.
+    fn select_next_source(&self, previous: ValidatorId) -> Option<ValidatorId> {
+        let mut validators = self.client.list_confirming_validators();
+        validators.sort_by_key(|&validator| validator <= previous);
+        self.client.shared.dispatch.update(|dispatcher, now| {
+            let mut validators = validators.into_iter();
+            validators.find(|&validator| dispatcher.is_healthy(now, validator))
+        })
     }
 }
 
@@ -219,6 +251,12 @@ fn check_page(
     if !(min_cursor..=max_cursor).contains(&page.next_cursor) {
         return Err(format!(
             "next_cursor {} is outside the range {min_cursor} to {max_cursor}",
+            page.next_cursor
+        ));
+    }
+    if page.entries.is_empty() && page.next_cursor.index > 0 && page.next_cursor != options.cursor {
+        return Err(format!(
+            "next_cursor {} of an empty page is inside a block",
             page.next_cursor
         ));
     }

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use saltmarsh_api::{BlockSelector, ReadQuery, paths};
 use saltmarsh_types::{
-    Decode, Epoch, Finalization, Genesis, Height, ProofError, ProtocolVersion, Transition,
+    Decode, Epoch, Finalization, Genesis, Header, Height, ProofError, ProtocolVersion, Transition,
     TransitionChain, ValidatorSet, VerifiedFinalization,
 };
 
@@ -115,26 +115,42 @@ impl Finality {
 }
 
 impl Client {
-    /// Follows validator set changes up to the latest finalized block, and returns the verified chain.
+    /// Follows validator set changes up to the latest finalized block of the validators that answer,
+    /// and at least to [`Self::min_height`]. Returns the verified chain.
     pub async fn sync_transitions(&self) -> Result<TransitionChain, ClientError> {
-        if self.get_finalized_height().await? > Height(0) {
+        let height = self.get_finalized_height().await?;
+        if height > Height(0) {
             let query = ReadQuery {
-                min_height: self.get_read_height(),
+                min_height: Some(height),
             };
             let request = Request::new(paths::FINALIZATION, &[&BlockSelector::Latest], query)
                 .with_bulk_lane(MAX_FINALIZATION_BYTES);
             self.execute_read(&request, ReadPolicy::default(), |response| async move {
-                let finalization: Finalization = response.decode_body()?;
-                self.verify_finalization(&finalization, &response).await?;
-                if finalization.header.is_epoch_boundary() {
-                    self.follow_transitions(finalization.header.epoch.next(), &response)
-                        .await?;
-                }
-                Ok(())
+                let finalization = self
+                    .verify_encoding(response.body.clone(), height, &response)
+                    .await?;
+                self.enter_next_epoch(finalization.header(), &response)
+                    .await
             })
             .await?;
         }
+        if self.pinned_validator.is_none() {
+            self.poll_validators().await;
+        }
         Ok(self.shared.finality.chain.read().clone())
+    }
+
+    /// Follows the transition of the verified `header`, if that ends its epoch.
+    pub(crate) async fn enter_next_epoch(
+        &self,
+        header: &Header,
+        response: &Response,
+    ) -> Result<(), ClientError> {
+        if header.is_epoch_boundary() {
+            self.follow_transitions(header.epoch.next(), response)
+                .await?;
+        }
+        Ok(())
     }
 
     /// Returns any verified finalization at or above `height`, which `response` claims to be final.
@@ -276,6 +292,7 @@ impl Client {
             self.shared
                 .dispatch
                 .set_validators(chain.latest_validator_set());
+            self.start_url_update();
         }
         Ok(())
     }

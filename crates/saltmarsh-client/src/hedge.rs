@@ -1,22 +1,26 @@
 //! Runs one read across validators: failover on errors, and a hedged request when one is overdue.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Fuse};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::ErrorCode;
 use saltmarsh_dispatch::Failure;
 use saltmarsh_types::{RateLimit, ValidatorId};
 use tokio::time::Instant;
 
+use crate::confirmation::{Confirmation, Demand};
 use crate::endpoint::Endpoint;
 use crate::retry::RetryState;
 use crate::{Client, ClientError, Request, Response};
 
-/// Equal errors that end a read whose successful response would be unauthenticated anyway.
-const DEFAULT_ERROR_CONFIRMATIONS: usize = 3;
+/// Failures that end a read of data that one validator claims to exist.
+const MAX_SOURCE_FAILURES: usize = 3;
+/// An overdue validator that answers no health check within this time is not waited for.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Hedged reads add load to a network that may be slow because it is overloaded.
 pub(crate) const READ_HEDGE_LIMIT: RateLimit = RateLimit::new(20, 200);
 /// A read is hedged after this time plus two round trips.
@@ -26,36 +30,31 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// Each hedged request of a read waits this much longer than the previous one.
 const HEDGE_DELAY_INCREMENT: Duration = Duration::from_millis(100);
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct ReadPolicy {
-    /// A validator that claims to have the result. It is asked first.
+    pub confirmation: Confirmation,
+    /// The validator that is asked first.
     pub preferred: Option<ValidatorId>,
-    /// The number of validators from which to obtain a valid response.
-    pub response_count: usize,
-    /// The number of validators that must return the same non-retryable error.
-    pub error_confirmations: usize,
-    /// No attempt starts after this many have failed.
-    pub max_failures: usize,
+    /// Whether `preferred` claims to have the result. The claim may be false, so few other
+    /// validators are asked, and their errors confirm nothing.
+    pub is_claimed: bool,
 }
 
-impl Default for ReadPolicy {
-    fn default() -> Self {
+impl From<Confirmation> for ReadPolicy {
+    fn from(confirmation: Confirmation) -> Self {
         Self {
-            preferred: None,
-            response_count: 1,
-            error_confirmations: DEFAULT_ERROR_CONFIRMATIONS,
-            max_failures: usize::MAX,
+            confirmation,
+            ..Self::default()
         }
     }
 }
 
 impl ReadPolicy {
-    /// Returns the policy for data that `source` claims to exist. The claim may be false, so few
-    /// other validators are asked.
+    /// Returns the policy for data that `source` claims to exist.
     pub fn for_source(source: ValidatorId) -> Self {
         Self {
             preferred: Some(source),
-            max_failures: DEFAULT_ERROR_CONFIRMATIONS,
+            is_claimed: true,
             ..Self::default()
         }
     }
@@ -63,10 +62,59 @@ impl ReadPolicy {
 
 /// Whether `code` depends on one validator's configuration, so that it says nothing about others.
 pub(crate) fn is_validator_specific(code: ErrorCode) -> bool {
-    matches!(
-        code,
-        ErrorCode::Unauthenticated | ErrorCode::Forbidden | ErrorCode::HistoryPruned
-    )
+    is_access_error(code) || code == ErrorCode::HistoryPruned
+}
+
+pub(crate) fn is_access_error(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Unauthenticated | ErrorCode::Forbidden)
+}
+
+/// The state of one read within one epoch.
+struct Race<'a, T> {
+    retry: RetryState<'a>,
+    /// The validators whose statements count, in ascending order.
+    confirming: Vec<ValidatorId>,
+    /// Whether only those are asked.
+    needs_confirmation: bool,
+    required_count: usize,
+    results: Vec<T>,
+    /// Of confirming validators, unless the client has no other endpoints.
+    definitive_errors: Vec<ClientError>,
+}
+
+impl<T> Race<'_, T> {
+    fn select_endpoint(&mut self) -> Option<Arc<Endpoint>> {
+        self.retry.select_endpoint(|validator| {
+            !self.needs_confirmation || self.confirming.binary_search(&validator).is_ok()
+        })
+    }
+
+    /// Returns the error that ends the read if no further validator answers. That is one which an
+    /// honest validator has stated, or the most common one if too few validators remain.
+    fn find_refusal(&self, client: &Client, has_timed_out: bool) -> Option<ClientError> {
+        let error = find_most_common(&self.definitive_errors)?;
+        let is_hopeless =
+            self.definitive_errors.len() + self.required_count > self.confirming.len();
+        let is_confirmed = count_matches(&self.definitive_errors, error)
+            >= client.get_confirmation_count()
+            && (has_timed_out || !self.retry.has_untried_validator(&self.confirming));
+        (is_hopeless || is_confirmed).then(|| error.clone())
+    }
+}
+
+/// Returns whether any of `endpoints` answers a health check in time.
+async fn probe_endpoints(endpoints: Vec<Arc<Endpoint>>) -> bool {
+    let checks = endpoints.iter().map(|endpoint| endpoint.check_health());
+    let mut checks = FuturesUnordered::from_iter(checks);
+    let find_healthy = async {
+        while let Some(health) = checks.next().await {
+            if health.is_some() {
+                return true;
+            }
+        }
+        false
+    };
+    tokio::time::timeout(PROBE_TIMEOUT, find_healthy).await == Ok(true)
 }
 
 /// An attempt for which no hedged request has been sent.
@@ -93,44 +141,7 @@ impl Client {
             .swap_remove(0))
     }
 
-    /// Returns the result of `check_response` on which `confirmation_count` validators agree. After a
-    /// disagreement, it asks enough of them to outvote the faulty ones. The client must not be pinned.
-    pub(crate) async fn read_confirmed<T: PartialEq, F>(
-        &self,
-        request: &Request,
-        check_response: impl Fn(Response) -> F,
-    ) -> Result<T, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        let required = self.get_confirmation_count();
-        let endpoint_count = self.shared.dispatch.pool.list_endpoints().len();
-        let (mut response_count, mut actual) = (required, endpoint_count);
-        while response_count <= endpoint_count {
-            let policy = ReadPolicy {
-                response_count,
-                ..ReadPolicy::default()
-            };
-            let mut results = self
-                .collect_responses(request, policy, &check_response)
-                .await?;
-            let count_votes = |result| results.iter().filter(|&other| other == result).count();
-            let index;
-            (actual, index) = results
-                .iter()
-                .map(count_votes)
-                .zip(0..)
-                .max()
-                .unwrap_or_default();
-            if actual >= required {
-                return Ok(results.swap_remove(index));
-            }
-            response_count += required - actual;
-        }
-        Err(ClientError::Unconfirmed { actual, required })
-    }
-
-    /// Returns `policy.response_count` results from different validators; one if the client is pinned.
+    /// Returns results from as many validators as `policy` requires; one if the client is pinned.
     pub(crate) async fn collect_responses<T, F>(
         &self,
         request: &Request,
@@ -140,32 +151,102 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let pool = &self.shared.dispatch.pool;
-        let mut retry = RetryState::new(&self.shared.dispatch, policy.preferred);
-        let read = async {
-            let Some(validator) = self.pinned_validator else {
-                return self
-                    .race_attempts(request, policy, &mut retry, &check_response)
-                    .await;
+        let get_demand =
+            |results: &[T], required_count| Demand::Required(required_count - results.len());
+        let (results, _) = self
+            .collect_on_demand(request, policy, check_response, get_demand)
+            .await?;
+        Ok(results)
+    }
+
+    /// Collects results from different validators until `get_demand` asks for no more. That also gets
+    /// the number of validators that `policy` requires, which is returned with the results.
+    pub(crate) async fn collect_on_demand<T, F>(
+        &self,
+        request: &Request,
+        policy: ReadPolicy,
+        check_response: impl Fn(Response) -> F,
+        get_demand: impl Fn(&[T], usize) -> Demand,
+    ) -> Result<(Vec<T>, usize), ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let (dispatch, options) = (&self.shared.dispatch, &self.shared.options);
+        let timeout = options.read_timeout.saturating_add(request.service_time);
+        if let Some(validator) = self.pinned_validator {
+            let read = async {
+                let response = self.send_pinned_request(validator, request, policy).await?;
+                Ok((vec![check_response(response).await?], 1))
             };
-            if pool.find_endpoint(validator).is_none() {
-                // It may have joined in an epoch that this client has not seen.
-                self.update_validator_set().await?;
+            let result = tokio::time::timeout(timeout, read).await;
+            return result
+                .unwrap_or_else(|_| Err(dispatch.pool.build_timeout_error(timeout, None)));
+        }
+        let started_at = Instant::now();
+        let get_remaining_time = || timeout.saturating_sub(started_at.elapsed());
+        let needs_confirmation = policy.confirmation == Confirmation::Full
+            || (policy.confirmation == Confirmation::Configured && options.verify_proofs);
+        loop {
+            if needs_confirmation {
+                self.confirm_epoch(get_remaining_time()).await?;
             }
-            let endpoint = pool
-                .find_endpoint(validator)
-                .ok_or(ClientError::UnknownValidator(validator))?;
-            Ok(vec![
-                check_response(endpoint.send_request(request).await?).await?,
-            ])
-        };
-        let timeout = self
-            .shared
-            .options
-            .read_timeout
-            .saturating_add(request.service_time);
-        let result = tokio::time::timeout(timeout, read).await;
-        result.unwrap_or_else(|_| Err(retry.build_timeout_error(timeout)))
+            let epoch = self.validator_set().epoch();
+            let required_count = self.get_required_count(policy.confirmation);
+            let mut race = Race {
+                retry: RetryState::new(dispatch, policy.preferred),
+                confirming: self.list_confirming_validators(),
+                needs_confirmation,
+                required_count,
+                results: Vec::new(),
+                definitive_errors: Vec::new(),
+            };
+            let attempts =
+                self.race_attempts(request, policy, &mut race, &check_response, &get_demand);
+            let result = tokio::time::timeout(get_remaining_time(), attempts).await;
+            let result = match (result, get_demand(&race.results, required_count)) {
+                (Ok(result), _) => result,
+                (Err(_), Demand::Optional(_)) => Ok(()),
+                (Err(_), Demand::Required(_)) => match race.find_refusal(self, true) {
+                    Some(error) => Err(error),
+                    None => return Err(race.retry.build_timeout_error(timeout)),
+                },
+            };
+            // An error such as `account_not_found` is a statement about the ledger too.
+            let is_statement = result.as_ref().is_err_and(|error| {
+                error.is_definitive() && !error.code().is_some_and(is_access_error)
+            }) && options.verify_proofs
+                && !policy.is_claimed;
+            if is_statement && !needs_confirmation {
+                self.confirm_epoch(timeout).await?;
+            }
+            if !(needs_confirmation || is_statement) || self.validator_set().epoch() == epoch {
+                return result.map(|()| (race.results, required_count));
+            }
+        }
+    }
+
+    async fn send_pinned_request(
+        &self,
+        validator: ValidatorId,
+        request: &Request,
+        policy: ReadPolicy,
+    ) -> Result<Response, ClientError> {
+        if policy.confirmation == Confirmation::Full {
+            self.confirm_epoch(self.shared.options.read_timeout).await?;
+            let (actual, required) = (1, self.get_confirmation_count());
+            if actual < required {
+                return Err(ClientError::Unconfirmed { actual, required });
+            }
+        }
+        let pool = &self.shared.dispatch.pool;
+        if pool.find_endpoint(validator).is_none() {
+            // It may have joined in an epoch that this client has not seen.
+            self.update_validator_set().await?;
+        }
+        let endpoint = pool
+            .find_endpoint(validator)
+            .ok_or(ClientError::UnknownValidator(validator))?;
+        endpoint.send_request(request).await
     }
 
     /// The future is boxed, because it makes reads itself.
@@ -178,54 +259,73 @@ impl Client {
         &self,
         request: &Request,
         policy: ReadPolicy,
-        retry: &mut RetryState<'_>,
+        race: &mut Race<'_, T>,
         check_response: &impl Fn(Response) -> F,
-    ) -> Result<Vec<T>, ClientError>
+        get_demand: &impl Fn(&[T], usize) -> Demand,
+    ) -> Result<(), ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let error_confirmations = policy
-            .error_confirmations
-            .min(self.get_confirmation_count());
+        let error_confirmations = self.get_confirmation_count();
+        let max_failures = match policy.is_claimed {
+            true => MAX_SOURCE_FAILURES,
+            false => usize::MAX,
+        };
         let dispatch = &self.shared.dispatch;
         let mut attempts = FuturesUnordered::new();
+        let mut open_endpoints: Vec<Arc<Endpoint>> = Vec::new();
         let mut timely: Vec<TimelyAttempt> = Vec::new();
-        let mut results = Vec::new();
-        let mut definitive_errors: Vec<ClientError> = Vec::new();
         let (mut hedge_count, mut failure_count) = (0, 0);
         let mut next_attempt_at = Instant::now();
         let mut final_error = None;
         let mut lacks_endpoint = false;
+        let mut probe = pin!(Fuse::terminated());
+        let (mut probed_count, mut are_others_silent) = (0, false);
         loop {
+            let demand = get_demand(&race.results, race.required_count);
+            let (Demand::Required(missing_count) | Demand::Optional(missing_count)) = demand;
+            let is_optional = matches!(demand, Demand::Optional(_));
+            if missing_count == 0 {
+                return Ok(());
+            }
+            let available_count = race.confirming.len().saturating_sub(race.results.len());
+            if race.needs_confirmation && !is_optional && available_count < missing_count {
+                return Err(ClientError::Unconfirmed {
+                    actual: (race.required_count + available_count).saturating_sub(missing_count),
+                    required: race.required_count,
+                });
+            }
             if let Some(error) = final_error.take_if(|_| attempts.is_empty()) {
                 return Err(error);
             }
             // Parallelism doubles while an error awaits confirmation.
-            let missing_confirmations = error_confirmations.saturating_sub(definitive_errors.len());
-            let parallelism = (policy.response_count - results.len())
-                .max(definitive_errors.len().min(missing_confirmations))
-                .min(policy.max_failures.saturating_sub(failure_count));
+            let error_count = race.definitive_errors.len();
+            let parallelism = missing_count
+                .max(error_count.min(error_confirmations.saturating_sub(error_count)))
+                .min(max_failures.saturating_sub(failure_count));
             let now = Instant::now();
             let health_check = dispatch.wait_for_health_check();
             while timely.len() < parallelism && next_attempt_at <= now {
-                let Some(endpoint) = retry.select_endpoint() else {
-                    // Unless enough validators have refused, an unavailable one may still answer.
-                    let spare_count = dispatch
-                        .pool
-                        .list_endpoints()
-                        .len()
-                        .saturating_sub(policy.response_count);
-                    let required_count = self.get_confirmation_count().min(spare_count + 1);
-                    if definitive_errors.len() >= required_count
-                        && attempts.is_empty()
-                        && let Some(error) = find_most_common(&definitive_errors)
-                    {
-                        return Err(error.clone());
+                let Some(endpoint) = race.select_endpoint() else {
+                    if is_optional && timely.is_empty() {
+                        return Ok(());
                     }
-                    next_attempt_at = retry.defer_selection();
+                    // Unless enough validators have refused, an unavailable one may still answer.
+                    if !is_optional && let Some(error) = race.find_refusal(self, false) {
+                        let is_abandoned = are_others_silent && timely.is_empty();
+                        if attempts.len() < missing_count || is_abandoned {
+                            return Err(error);
+                        }
+                        if probed_count != attempts.len() {
+                            (probed_count, are_others_silent) = (attempts.len(), false);
+                            probe.set(probe_endpoints(open_endpoints.clone()).boxed().fuse());
+                        }
+                    }
+                    next_attempt_at = race.retry.defer_selection();
                     lacks_endpoint = true;
                     break;
                 };
+                open_endpoints.push(endpoint.clone());
                 lacks_endpoint = false;
                 let round_trip =
                     dispatch.update(|dispatcher, _| dispatcher.get_round_trip(endpoint.validator));
@@ -253,6 +353,10 @@ impl Client {
             let (endpoint, result) = tokio::select! {
                 biased;
                 Some(completed) = attempts.next() => completed,
+                is_healthy = &mut probe => {
+                    (are_others_silent, next_attempt_at) = (!is_healthy, now);
+                    continue;
+                }
                 () = health_check, if lacks_endpoint => {
                     next_attempt_at = now;
                     continue;
@@ -265,32 +369,36 @@ impl Client {
                 }
             };
             timely.retain(|attempt| attempt.endpoint.validator != endpoint.validator);
+            open_endpoints.retain(|other| other.validator != endpoint.validator);
+            if lacks_endpoint {
+                next_attempt_at = now;
+            }
             let error = match result {
                 Ok(value) => {
-                    results.push(value);
-                    if results.len() == policy.response_count {
-                        return Ok(results);
-                    }
+                    race.results.push(value);
                     continue;
                 }
                 Err(error) => error,
             };
             failure_count += 1;
-            match error.code().filter(|code| !code.is_retryable()) {
-                None => next_attempt_at = retry.record_failure(&endpoint, error.clone()),
-                Some(code) => {
-                    retry.record_error(&endpoint, error.clone());
-                    definitive_errors.push(error.clone());
-                    // The preferred validator claimed to have the result, and the others may lag.
-                    let is_conclusive = !is_validator_specific(code) && policy.preferred.is_none();
-                    if is_conclusive
-                        && count_matches(&definitive_errors, &error) >= error_confirmations
-                    {
-                        return Err(error);
-                    }
+            if !error.is_definitive() {
+                next_attempt_at = race.retry.record_failure(&endpoint, error.clone());
+            } else {
+                race.retry.record_error(&endpoint, error.clone());
+                if race.confirming.is_empty() || race.confirming.contains(&endpoint.validator) {
+                    race.definitive_errors.push(error.clone());
+                }
+                // The preferred validator claimed to have the result, and the others may lag.
+                let is_conclusive = !error.code().is_some_and(is_validator_specific)
+                    && !policy.is_claimed
+                    && !is_optional;
+                if is_conclusive
+                    && count_matches(&race.definitive_errors, &error) >= error_confirmations
+                {
+                    return Err(error);
                 }
             }
-            if failure_count >= policy.max_failures {
+            if failure_count >= max_failures {
                 final_error = Some(error);
             }
         }
@@ -307,7 +415,7 @@ impl Client {
         }
         attempt.deadline = now + (now - attempt.started_at);
         // Many acknowledgements can wait for one download from a preferred validator.
-        policy.preferred.is_some()
+        policy.is_claimed
             || self
                 .shared
                 .read_hedge_limiter

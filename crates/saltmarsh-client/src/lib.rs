@@ -7,12 +7,15 @@
 //! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping
 //! a future cancels its requests, but a batch that was already sent may still execute.
 
+mod blocks;
 mod certificate_slot;
 mod chain_time;
 mod client;
+mod confirmation;
 mod connection;
 mod dispatch;
 mod endpoint;
+mod epoch;
 mod error;
 mod feed;
 mod finality;
@@ -31,6 +34,7 @@ mod reads;
 mod reference;
 mod retry;
 mod search;
+mod state;
 mod statement;
 mod submit;
 mod task;

@@ -15,15 +15,14 @@ use crate::connection::Address;
 
 #[derive(Clone)]
 pub struct ClientOptions {
-    /// Whether to verify acknowledgements, feed entries and finalized heights; by default true.
-    /// Without it, the client trusts whichever validator answers, and follows validator set changes
-    /// only in [`Client::sync_transitions`](crate::Client::sync_transitions).
+    /// Whether to verify acknowledgements, feeds, blocks, ledger state and finalized heights; by
+    /// default true. Without it, the client trusts whichever validator answers for those.
     pub verify_proofs: bool,
     /// If not empty, the only validators to contact; otherwise all those in the validator set.
     pub endpoints: Vec<EndpointOptions>,
     /// PEM certificates that replace the system's trusted roots for `https` endpoints.
     pub ca_certificates: Option<Vec<u8>>,
-    /// How many validators must report a batch as expired or invalid; by default f + 1. A lower
+    /// How many validators must agree on a result without a proof; by default f + 1. A lower
     /// value assumes that fewer than this many of the endpoints are faulty.
     pub confirmation_count: Option<NonZeroUsize>,
     /// The limit for one read with its retries, in addition to any `wait_ms`; by default 15 s.

@@ -127,8 +127,7 @@ impl Client {
             if is_cached() {
                 return Ok(());
             }
-            // A false count can only make the call fail.
-            let account_count = self.get_supply().await?.account_count;
+            let account_count = self.unpin_validator().get_supply().await?.account_count;
             while count_accounts() < account_count {
                 let ranges = self
                     .unpin_validator()

@@ -131,7 +131,8 @@ impl Participant {
         assemble_batch(sign_and_verify(&self.signer, &message)?)
     }
 
-    pub(crate) async fn sign_in_background(
+    /// Like [`Self::sign_batch`], but on another thread and with the signer's timeout of 60 s.
+    pub async fn sign_in_background(
         &self,
         id: BatchId,
         content: BatchContent,

@@ -1,10 +1,10 @@
 //! The endpoints of all validators that the client may contact.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionSettings;
@@ -17,12 +17,25 @@ pub(crate) struct Pool {
     observer: Option<Arc<dyn Observer>>,
     /// In ascending order of validator ID.
     endpoints: RwLock<Arc<[Arc<Endpoint>]>>,
+    /// Those at newly published URLs, until [`Self::adopt_urls`]. It is locked before `endpoints`.
+    replacements: Mutex<BTreeMap<ValidatorId, Arc<Endpoint>>>,
+    /// The configured validators without a token, if others have one.
+    inaccessible: BTreeSet<ValidatorId>,
 }
 
 impl Pool {
     pub fn new(validators: &ValidatorSet, options: &ClientOptions) -> Result<Self, ConfigError> {
         check_endpoints(&options.endpoints)?;
+        let mut inaccessible = BTreeSet::new();
+        if options.endpoints.iter().any(|entry| entry.token.is_some()) {
+            let entries = options.endpoints.iter();
+            inaccessible.extend(
+                entries.filter_map(|entry| entry.token.is_none().then_some(entry.validator)),
+            );
+        }
         let pool = Self {
+            inaccessible,
+            replacements: Mutex::default(),
             configured: options.endpoints.clone(),
             settings: Arc::new(ConnectionSettings::new(options.ca_certificates.as_deref())?),
             observer: options.observer.clone(),
@@ -39,20 +52,21 @@ impl Pool {
         Ok(pool)
     }
 
-    /// Adopts the members and URLs of `validators`. Unchanged endpoints keep their state.
+    /// Adopts the members of `validators`. Those that remain keep their endpoint, with its URL.
     pub fn set_validators(&self, validators: &ValidatorSet) {
-        let build_endpoint = |validator, url: &str, token| {
-            self.find_endpoint(validator)
-                .filter(|endpoint| endpoint.url == url)
-                .unwrap_or_else(|| {
-                    Arc::new(Endpoint::new(
-                        validator,
-                        url,
-                        token,
-                        self.settings.clone(),
-                        self.observer.clone(),
-                    ))
-                })
+        let mut replacements = self.replacements.lock();
+        replacements.clear();
+        let mut build_endpoint = |validator, url: &str, token| {
+            let (settings, observer) = (self.settings.clone(), self.observer.clone());
+            let create_endpoint =
+                || Arc::new(Endpoint::new(validator, url, token, settings, observer));
+            let Some(endpoint) = self.find_endpoint(validator) else {
+                return create_endpoint();
+            };
+            if endpoint.url != url {
+                replacements.insert(validator, create_endpoint());
+            }
+            endpoint
         };
         let mut endpoints = Vec::new();
         for options in &self.configured {
@@ -77,6 +91,32 @@ impl Pool {
         }
         endpoints.sort_by_key(|endpoint| endpoint.validator);
         *self.endpoints.write() = endpoints.into();
+    }
+
+    /// Moves the selected validators to the URLs that they have published.
+    pub fn adopt_urls(&self, is_selected: impl Fn(ValidatorId) -> bool) {
+        let mut replacements = self.replacements.lock();
+        if replacements.is_empty() {
+            return;
+        }
+        let mut endpoints = self.list_endpoints().to_vec();
+        for endpoint in &mut endpoints {
+            if is_selected(endpoint.validator)
+                && let Some(replacement) = replacements.remove(&endpoint.validator)
+            {
+                *endpoint = replacement;
+            }
+        }
+        *self.endpoints.write() = endpoints.into();
+    }
+
+    pub fn has_outdated_url(&self) -> bool {
+        !self.replacements.lock().is_empty()
+    }
+
+    /// Whether the configuration suggests that `validator` serves this client.
+    pub fn has_access(&self, validator: ValidatorId) -> bool {
+        !self.inaccessible.contains(&validator)
     }
 
     pub fn list_endpoints(&self) -> Arc<[Arc<Endpoint>]> {

@@ -25,13 +25,9 @@ pub struct CheckedProof {
 impl Client {
     /// Returns one verified proof of all `claims`, whatever the value of `verify_proofs`.
     pub async fn get_proof(&self, claims: &[ClaimRequest]) -> Result<CheckedProof, ClientError> {
-        let policy = ReadPolicy {
-            error_confirmations: self.get_confirmation_count(),
-            ..ReadPolicy::default()
-        };
         let request = self.build_file_request(claims);
         let min_height = request.get_min_height();
-        self.execute_read(&request, policy, |response| async move {
+        self.execute_read(&request, ReadPolicy::default(), |response| async move {
             let proof: Proof = response.decode_body()?;
             let finalization = self
                 .verify_finalization(&proof.finalization, &response)

@@ -1,20 +1,19 @@
-//! Reads of ledger state, blocks and validator status.
+//! Reads of ledger state and validator status.
 //!
 //! Reads are monotonic: each sends the highest height returned so far as `min_height`. A height
-//! counts only once a certificate confirms it, so a false one cannot block later reads. The
-//! contents of these responses are one validator's statement; proofs authenticate them.
+//! counts only once a certificate confirms it, so a false one cannot block later reads. Ledger state
+//! is confirmed by several validators, whereas a status is one validator's statement.
 
 use std::time::Duration;
 
 use saltmarsh_api::{
     AccountResponse, AuthorityQuery, AuthorityResponse, BINARY_CONTENT_TYPE, BatchQuery,
-    BatchResponse, BlockFormat, BlockQuery, BlockResponse, BlockSelector, EvidenceResponse,
-    HeadersQuery, HeadersResponse, IdentityResponse, MAX_WAIT_MS, NetworkResponse,
+    BatchResponse, EvidenceResponse, IdentityResponse, MAX_WAIT_MS, NetworkResponse,
     ParticipantResponse, ParticipationResponse, ReadQuery, RecentBlocksResponse,
     ReferenceLogResponse, StatusResponse, SubmitQuery, SupplyResponse, paths,
 };
 use saltmarsh_types::{
-    AccountId, Batch, BatchKey, Digest, ExecutedBlock, Height, MAX_PAYLOAD_BYTES, ParticipantId,
+    AccountId, Batch, BatchKey, Digest, Height, MAX_PAYLOAD_BYTES, ParticipantId,
 };
 use serde::de::DeserializeOwned;
 
@@ -25,7 +24,6 @@ use crate::{Client, ClientError, Request, Response};
 pub(crate) const MAX_BULK_RESPONSE_BYTES: usize = 4 * MAX_PAYLOAD_BYTES;
 /// The time allowed for reading many blocks from disk before another validator is asked too.
 pub(crate) const SCAN_SERVICE_TIME: Duration = Duration::from_secs(2);
-const BLOCK_SERVICE_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) fn build_submit_request(batch: &Batch, query: SubmitQuery) -> Request {
     Request {
@@ -48,27 +46,41 @@ fn get_wait_time(wait_ms: Option<u64>) -> Duration {
 
 impl Client {
     pub async fn get_account(&self, account: AccountId) -> Result<AccountResponse, ClientError> {
-        let request = Request::new(paths::ACCOUNT, &[&account], self.build_read_query());
-        self.read_json(request, |body: &AccountResponse| body.finalized_height)
-            .await
+        let build_request =
+            |min_height| Request::new(paths::ACCOUNT, &[&account], ReadQuery { min_height });
+        self.read_state(build_request, |body: &mut AccountResponse| {
+            &mut body.finalized_height
+        })
+        .await
     }
 
     pub async fn get_participant(
         &self,
         participant: ParticipantId,
     ) -> Result<ParticipantResponse, ClientError> {
-        let request = Request::new(paths::PARTICIPANT, &[&participant], self.build_read_query());
-        self.read_json(request, |body: &ParticipantResponse| body.finalized_height)
-            .await
+        let build_request = |min_height| {
+            Request::new(
+                paths::PARTICIPANT,
+                &[&participant],
+                ReadQuery { min_height },
+            )
+        };
+        self.read_state(build_request, |body: &mut ParticipantResponse| {
+            &mut body.finalized_height
+        })
+        .await
     }
 
     pub async fn get_reference_log(
         &self,
         signer: ParticipantId,
     ) -> Result<ReferenceLogResponse, ClientError> {
-        let request = Request::new(paths::REFERENCE_LOG, &[&signer], self.build_read_query());
-        self.read_json(request, |body: &ReferenceLogResponse| body.finalized_height)
-            .await
+        let build_request =
+            |min_height| Request::new(paths::REFERENCE_LOG, &[&signer], ReadQuery { min_height });
+        self.read_state(build_request, |body: &mut ReferenceLogResponse| {
+            &mut body.finalized_height
+        })
+        .await
     }
 
     /// Returns the authority, and the batch that executed the proposal with `proposal_digest`.
@@ -76,13 +88,17 @@ impl Client {
         &self,
         proposal_digest: Option<Digest>,
     ) -> Result<AuthorityResponse, ClientError> {
-        let query = AuthorityQuery {
-            proposal_digest,
-            min_height: self.get_read_height(),
+        let build_request = |min_height| {
+            let query = AuthorityQuery {
+                proposal_digest,
+                min_height,
+            };
+            Request::new(paths::AUTHORITY, &[], query)
         };
-        let request = Request::new(paths::AUTHORITY, &[], query);
-        self.read_json(request, |body: &AuthorityResponse| body.finalized_height)
-            .await
+        self.read_state(build_request, |body: &mut AuthorityResponse| {
+            &mut body.finalized_height
+        })
+        .await
     }
 
     /// Returns the result of [`Self::get_authority`] on which `confirmation_count` validators agree.
@@ -108,11 +124,14 @@ impl Client {
     }
 
     pub async fn get_supply(&self) -> Result<SupplyResponse, ClientError> {
-        let request = Request::new(paths::SUPPLY, &[], self.build_read_query());
-        self.read_json(request, |body: &SupplyResponse| body.finalized_height)
-            .await
+        let build_request = |min_height| Request::new(paths::SUPPLY, &[], ReadQuery { min_height });
+        self.read_state(build_request, |body: &mut SupplyResponse| {
+            &mut body.finalized_height
+        })
+        .await
     }
 
+    /// Returns the verified height of one validator, which can be old.
     pub async fn get_finalized_height(&self) -> Result<Height, ClientError> {
         let request = Request::new(paths::NETWORK, &[], self.build_read_query());
         Ok(self
@@ -167,72 +186,6 @@ impl Client {
         let request = Request::new(paths::EVIDENCE, &[], self.build_read_query())
             .with_bulk_lane(MAX_BULK_RESPONSE_BYTES);
         self.read_json(request, |body: &EvidenceResponse| body.finalized_height)
-            .await
-    }
-
-    pub async fn get_block(
-        &self,
-        block: impl Into<BlockSelector>,
-        include_batches: bool,
-    ) -> Result<BlockResponse, ClientError> {
-        let query = BlockQuery {
-            include_batches: include_batches.then_some(true),
-            format: None,
-            min_height: self.get_read_height(),
-        };
-        let mut request = Request::new(paths::BLOCK, &[&block.into()], query);
-        if include_batches {
-            request = request
-                .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
-                .with_service_time(BLOCK_SERVICE_TIME);
-        }
-        self.read_json(request, |body: &BlockResponse| body.finalized_height)
-            .await
-    }
-
-    /// Returns the block at `height`, whose header commits to its payload and outcomes.
-    pub async fn get_executed_block(&self, height: Height) -> Result<ExecutedBlock, ClientError> {
-        let min_height = self.get_read_height();
-        let query = BlockQuery {
-            include_batches: None,
-            format: Some(BlockFormat::Binary),
-            min_height,
-        };
-        let request = Request::new(paths::BLOCK, &[&height], query)
-            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
-            .with_service_time(BLOCK_SERVICE_TIME);
-        self.execute_read(&request, ReadPolicy::default(), |response| async move {
-            let block: ExecutedBlock = response.decode_body()?;
-            if block.header.height != height {
-                return Err(response.build_error(format!(
-                    "the block has height {}, expected {height}",
-                    block.header.height
-                )));
-            }
-            block
-                .verify_contents()
-                .map_err(|error| response.build_error(error))?;
-            self.accept_height(height, None, &response).await?;
-            Ok(block)
-        })
-        .await
-    }
-
-    /// Returns up to `limit` consecutive headers. `limit` is at most 1,000.
-    pub async fn get_headers(
-        &self,
-        from_height: Height,
-        limit: u32,
-    ) -> Result<HeadersResponse, ClientError> {
-        let query = HeadersQuery {
-            from_height,
-            limit: Some(limit),
-            min_height: self.get_read_height(),
-        };
-        let request = Request::new(paths::HEADERS, &[], query)
-            .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
-            .with_service_time(BLOCK_SERVICE_TIME);
-        self.read_json(request, |body: &HeadersResponse| body.finalized_height)
             .await
     }
 
@@ -308,7 +261,7 @@ impl Client {
                 "finalized_height {height} is below min_height {min_height}"
             )));
         }
-        if self.shared.options.verify_proofs && height > self.min_height() {
+        if self.shared.options.verify_proofs && height > self.shared.finality.get_latest_block().0 {
             self.verify_height(height, response).await?;
         }
         self.raise_min_height(height);

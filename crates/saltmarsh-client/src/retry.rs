@@ -88,20 +88,34 @@ impl<'a> RetryState<'a> {
     }
 
     /// Returns the next endpoint, which is not returned again before [`Self::record_failure`].
-    pub fn select_endpoint(&mut self) -> Option<Arc<Endpoint>> {
+    pub fn select_endpoint(
+        &mut self,
+        is_eligible: impl Fn(ValidatorId) -> bool,
+    ) -> Option<Arc<Endpoint>> {
         let now = Instant::now();
+        let preferred = self.preferred.take().filter(|&validator| {
+            is_eligible(validator) && self.dispatch.pool.find_endpoint(validator).is_some()
+        });
         let get_attempt_count = |validator| match self.usage.get(&validator) {
+            _ if !is_eligible(validator) => None,
             None => Some(0),
             Some(usage) => (usage.retry_at? <= now).then_some(usage.attempt_count),
         };
         let validator = self.dispatch.update(|dispatcher, now| {
-            self.preferred
-                .filter(|&validator| self.usage.is_empty() && dispatcher.is_healthy(now, validator))
-                .or_else(|| dispatcher.select_for_read(now, get_attempt_count))
+            preferred.or_else(|| dispatcher.select_for_read(now, get_attempt_count))
         })?;
         let endpoint = self.dispatch.pool.find_endpoint(validator)?;
         self.record_attempt(validator);
         Some(endpoint)
+    }
+
+    /// Whether one of `validators` that is not known to be unhealthy has got no attempt.
+    pub fn has_untried_validator(&self, validators: &[ValidatorId]) -> bool {
+        self.dispatch.update(|dispatcher, now| {
+            validators.iter().any(|&validator| {
+                !self.usage.contains_key(&validator) && dispatcher.is_healthy(now, validator)
+            })
+        })
     }
 
     fn record_attempt(&mut self, validator: ValidatorId) {

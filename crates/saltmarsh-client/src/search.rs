@@ -1,9 +1,18 @@
 //! Finds transfers by their reference.
 
-use saltmarsh_api::{ClaimRequest, Cursor, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS};
-use saltmarsh_types::{Height, Reference};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use crate::{CheckedProof, Client, ClientError, FeedOptions};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use saltmarsh_api::{
+    ClaimRequest, Cursor, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS, StatusResponse, paths,
+};
+use saltmarsh_types::{Height, Reference, ValidatorId};
+
+use crate::confirmation::{Confirmation, Demand};
+use crate::reads::SCAN_SERVICE_TIME;
+use crate::{CheckedProof, Client, ClientError, FeedOptions, Request, Response};
 
 /// The transfers with one reference that the access token may see.
 #[derive(Debug, Clone)]
@@ -37,11 +46,11 @@ impl Client {
         &self,
         reference: Reference,
     ) -> Result<FoundTransfers, ClientError> {
-        let mut found = match self.search_blocks(reference, Height(0)).await {
-            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                let from_height = self.get_status().await?.first_available_height;
-                let found = self.search_blocks(reference, from_height).await?;
-                found.has_settled_entry().then_some(found).ok_or(error)?
+        let to_height = self.confirm_finalized_height().await?;
+        let mut found = match self.search_blocks(reference, Height(0), to_height).await {
+            Err(error) if is_pruned(&error) => {
+                let search = self.search_retained_blocks(reference, to_height);
+                Box::pin(search).await?.ok_or(error)?
             }
             result => result?,
         };
@@ -52,26 +61,92 @@ impl Client {
         Ok(found)
     }
 
+    /// Returns the unverified first height of each validator's history, in ascending order. It
+    /// includes every validator that answers in time, because each has its own retention.
+    pub(crate) async fn list_history_starts(
+        &self,
+    ) -> Result<Vec<(Height, ValidatorId)>, ClientError> {
+        let request = Request::new(paths::STATUS, &[], ()).with_service_time(SCAN_SERVICE_TIME);
+        let check_response = |response: Response| async move {
+            let status: StatusResponse = response.parse_json()?;
+            Ok((status.first_available_height, response.validator))
+        };
+        let get_demand = |starts: &[_], required_count: usize| match starts.len() {
+            count if count < required_count => Demand::Required(required_count - count),
+            count => Demand::Optional(self.list_validators().len().saturating_sub(count)),
+        };
+        let policy = Confirmation::Configured.into();
+        let (mut starts, _) = self
+            .collect_on_demand(&request, policy, check_response, get_demand)
+            .await?;
+        starts.sort();
+        Ok(starts)
+    }
+
+    /// Returns a result with a settled transfer from the longest history that enough validators have,
+    /// or else from the longer history of a single one.
+    async fn search_retained_blocks(
+        &self,
+        reference: Reference,
+        to_height: Height,
+    ) -> Result<Option<FoundTransfers>, ClientError> {
+        let mut starts = self.list_history_starts().await?;
+        let required_count = self.get_required_count(Confirmation::Configured);
+        let shared_starts = starts.iter().skip(required_count.min(starts.len()) - 1);
+        for from_height in BTreeSet::from_iter(shared_starts.map(|&(height, _)| height)) {
+            match self.search_blocks(reference, from_height, to_height).await {
+                Ok(found) if found.has_settled_entry() => return Ok(Some(found)),
+                Ok(_) | Err(ClientError::Unconfirmed { .. }) => {
+                    starts.retain(|&(height, _)| height < from_height);
+                    break;
+                }
+                Err(error) if is_pruned(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let mut searches = FuturesUnordered::new();
+        for (from_height, validator) in starts {
+            let client = self.pin_validator(validator);
+            searches.push(async move {
+                let search = client.search_blocks(reference, from_height, to_height);
+                tokio::time::timeout(client.shared.options.read_timeout, search).await
+            });
+        }
+        while let Some(result) = searches.next().await {
+            // Any other result leaves the caller with `history_pruned`.
+            if let Ok(Ok(found)) = result
+                && found.has_settled_entry()
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
     /// A validator that hid a settled transfer could cause a second payment.
     async fn search_blocks(
         &self,
         reference: Reference,
         from_height: Height,
+        to_height: Height,
     ) -> Result<FoundTransfers, ClientError> {
-        let found = self.collect_entries(reference, from_height, false).await?;
-        let can_confirm = self.pinned_validator.is_none() && self.get_confirmation_count() > 1;
-        if found.has_settled_entry() || !can_confirm {
+        let heights = from_height..=to_height;
+        let found = self.collect_entries(reference, &heights, false).await?;
+        let is_confirmed = self.shared.options.verify_proofs
+            && self.get_required_count(Confirmation::Configured) == self.get_confirmation_count();
+        if found.has_settled_entry() || is_confirmed || self.pinned_validator.is_some() {
             return Ok(found);
         }
-        self.collect_entries(reference, from_height, true).await
+        self.collect_entries(reference, &heights, true).await
     }
 
     async fn collect_entries(
         &self,
         reference: Reference,
-        from_height: Height,
+        heights: &RangeInclusive<Height>,
         confirm_completeness: bool,
     ) -> Result<FoundTransfers, ClientError> {
+        let (&from_height, &to_height) = (heights.start(), heights.end());
         let mut feed = self.open_feed(FeedOptions {
             cursor: Cursor::from_height(from_height),
             reference: Some(reference),
@@ -79,8 +154,7 @@ impl Client {
             confirm_completeness,
             ..FeedOptions::default()
         });
-        let mut entries = feed.next_page(false).await?;
-        let to_height = feed.finalized_height;
+        let mut entries = Vec::new();
         while feed.cursor().height <= to_height {
             entries.extend(feed.next_page(false).await?);
             if entries.len() > MAX_BUNDLE_CLAIMS {
@@ -96,4 +170,8 @@ impl Client {
             from_height,
         })
     }
+}
+
+fn is_pruned(error: &ClientError) -> bool {
+    error.code() == Some(ErrorCode::HistoryPruned)
 }

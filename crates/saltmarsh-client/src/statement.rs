@@ -1,16 +1,17 @@
-//! Account statements: joins the pages of a range and checks that they reconcile.
+//! Account statements: joins the pages of a range and checks that they reconcile and that
+//! enough validators state them.
 
 use saltmarsh_api::{Cursor, MAX_PAGE_ENTRIES, StatementQuery, StatementResponse, paths};
 use saltmarsh_types::AccountId;
 
 use crate::chain_time::get_unix_time_ms;
-use crate::hedge::ReadPolicy;
+use crate::confirmation::{Confirmation, Demand};
 use crate::reads::{MAX_BULK_RESPONSE_BYTES, SCAN_SERVICE_TIME};
 use crate::{Client, ClientError, Request, Response};
 
 impl Client {
     /// Returns the statement of `account` for the whole range of `query`. Its entries lead from the
-    /// opening to the closing balance, but no proof authenticates them.
+    /// opening to the closing balance, and `confirmation_count` validators agree on all of it.
     pub async fn get_statement(
         &self,
         account: AccountId,
@@ -41,7 +42,10 @@ impl Client {
     /// A time bound is compared with block timestamps. While those are ahead of the local clock, a
     /// bound near the present would exclude transfers that have already settled, so that fails.
     async fn check_end_time(&self, statement: &StatementResponse) -> Result<(), ClientError> {
-        let latest_block = self.get_block(statement.finalized_height, false).await?;
+        let finalized_height = statement
+            .finalized_height
+            .max(self.get_read_height().unwrap_or_default());
+        let latest_block = self.get_block(finalized_height, false).await?;
         let now_ms = get_unix_time_ms();
         let lead_ms = latest_block.header.timestamp_ms.saturating_sub(now_ms);
         if lead_ms == 0 {
@@ -49,7 +53,7 @@ impl Client {
         }
         let query = StatementQuery {
             from_height: Some(statement.to_height.next()),
-            to_height: Some(statement.finalized_height),
+            to_height: Some(finalized_height),
             limit: Some(1),
             ..StatementQuery::default()
         };
@@ -87,6 +91,7 @@ impl Client {
         let request = Request::new(paths::STATEMENT, &[&account], query)
             .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
             .with_service_time(SCAN_SERVICE_TIME);
+        let is_open_ended = query.to_height.is_none() && query.to_time_ms.is_none();
         let check_response = |response: Response| async move {
             let page: StatementResponse = response.parse_json()?;
             let is_requested_page = page.account == account
@@ -99,14 +104,64 @@ impl Client {
                     "account, from_height or opening_balance differs from the expected value",
                 ));
             }
+            if is_open_ended
+                && page.next_height.is_none()
+                && page.to_height != page.finalized_height
+            {
+                return Err(response.build_error("the last page does not end at finalized_height"));
+            }
             reconcile_page(&page).map_err(|reason| response.build_error(reason))?;
             self.accept_height(page.finalized_height, query.min_height, &response)
                 .await?;
             Ok(page)
         };
-        self.execute_read(&request, ReadPolicy::default(), check_response)
-            .await
+        // The result for each page is the number of pages that confirm it.
+        let count_votes = |pages: &[StatementResponse]| {
+            Vec::from_iter(pages.iter().map(|page| {
+                let is_confirmation = |other: &&_| is_prefix(page, other, is_open_ended);
+                pages.iter().filter(is_confirmation).count()
+            }))
+        };
+        let find_longest_confirmed = |pages: &[StatementResponse], required_count| {
+            let vote_counts = count_votes(pages);
+            let confirmed = (0..pages.len()).filter(|&index| vote_counts[index] >= required_count);
+            confirmed.max_by_key(|&index| pages[index].to_height)
+        };
+        let get_demand = |pages: &[StatementResponse], required_count: usize| {
+            let Some(index) = find_longest_confirmed(pages, required_count) else {
+                let vote_count = count_votes(pages).into_iter().max().unwrap_or(0);
+                return Demand::Required(required_count - vote_count);
+            };
+            let end = pages[index].next_height;
+            let is_longer =
+                |other: &&StatementResponse| end.is_some_and(|end| other.to_height >= end);
+            match pages.iter().filter(is_longer).count() {
+                0 => Demand::Required(0),
+                longer_count => {
+                    Demand::for_honest_majority(pages.len(), longer_count, required_count)
+                }
+            }
+        };
+        let policy = Confirmation::Configured.into();
+        let (mut pages, required_count) = self
+            .collect_on_demand(&request, policy, check_response, get_demand)
+            .await?;
+        let index = find_longest_confirmed(&pages, required_count);
+        Ok(pages.swap_remove(index.expect("the demand includes a confirmed page")))
     }
+}
+
+/// Whether `other` states all that `page` does. Both reconcile. Only a range without an end can be
+/// complete at different heights.
+fn is_prefix(page: &StatementResponse, other: &StatementResponse, is_open_ended: bool) -> bool {
+    let entry_count = other
+        .entries
+        .partition_point(|entry| entry.transfer.cursor.height <= page.to_height);
+    let is_last = other.to_height == page.to_height && other.next_height.is_none();
+    (page.from_height, page.opening_balance) == (other.from_height, other.opening_balance)
+        && page.to_height <= other.to_height
+        && (is_open_ended || page.next_height.is_none() == is_last)
+        && page.entries == other.entries[..entry_count]
 }
 
 fn reconcile_page(page: &StatementResponse) -> Result<(), String> {

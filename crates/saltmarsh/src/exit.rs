@@ -28,7 +28,8 @@ Exit codes:
   1  failure, with the reason on standard error
   2  invalid arguments
   3  the transfer or operation is final, but was rejected
-  4  the outcome is unknown: check it with `saltmarsh batch BATCH_ID --wait`
+  4  the outcome is unknown: repeat a command with --reference or --file, or else run
+     `saltmarsh batch BATCH_ID --wait`
   5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
   7  `saltmarsh find`: no final transfer has the reference

@@ -63,11 +63,14 @@ impl Session {
         participant: ParticipantId,
         stop_receiver: watch::Receiver<Option<StopCondition>>,
     ) {
-        let mut feed = client.open_feed(FeedOptions {
-            cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
-            participant: Some(participant),
-            ..FeedOptions::default()
-        });
+        // The checker compares the deliveries with the ledger.
+        let mut feed = client
+            .open_feed(FeedOptions {
+                cursor: Cursor::from_height(Height(self.workload.network.get_initial_height() + 1)),
+                participant: Some(participant),
+                ..FeedOptions::default()
+            })
+            .allow_omissions();
         let (mut hasher, mut deliveries) = (Hasher::new(), Vec::new());
         let target_height = loop {
             if let Some(stop) = *stop_receiver.borrow()

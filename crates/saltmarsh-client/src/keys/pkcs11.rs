@@ -1,5 +1,8 @@
 //! ML-DSA-44 keys in a token that implements PKCS#11 3.2, such as a hardware security module.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
@@ -18,10 +21,42 @@ use crate::ConfigError;
 
 type Result<T, E = SignerError> = std::result::Result<T, E>;
 
-/// Signs through one session, which it opens again after a failure.
+/// How long a signature waits for the session. A call of the module cannot be cancelled.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Signs through one session, which it opens again after a failure or while a call blocks.
 pub struct Pkcs11Signer {
     public_key: PublicKey,
-    token: Mutex<Token>,
+    token: Replaceable<Token>,
+    /// It never has a session.
+    template: Mutex<Token>,
+}
+
+/// A value that is used by one thread at a time, and replaced if a thread blocks while using it.
+struct Replaceable<T>(Mutex<Arc<Mutex<T>>>);
+
+impl<T> Replaceable<T> {
+    fn new(value: T) -> Self {
+        Self(Mutex::new(Arc::new(Mutex::new(value))))
+    }
+
+    fn use_value<R>(
+        &self,
+        timeout: Duration,
+        create_value: impl Fn() -> T,
+        operation: impl FnOnce(&mut T) -> R,
+    ) -> R {
+        loop {
+            let value = self.0.lock().clone();
+            if let Some(mut guard) = value.try_lock_for(timeout) {
+                return operation(&mut guard);
+            }
+            let mut current = self.0.lock();
+            if Arc::ptr_eq(&current, &value) {
+                *current = Arc::new(Mutex::new(create_value()));
+            }
+        }
+    }
 }
 
 impl Pkcs11Signer {
@@ -40,7 +75,8 @@ impl Pkcs11Signer {
         let signer = token.and_then(|mut token| {
             Ok(Self {
                 public_key: token.read_public_key()?,
-                token: Mutex::new(token),
+                template: Mutex::new(token.clone_without_session()),
+                token: Replaceable::new(token),
             })
         });
         signer.map_err(|reason| ConfigError::Key(format!("cannot use the PKCS#11 key: {reason}")))
@@ -53,20 +89,23 @@ impl Signer for Pkcs11Signer {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
-        let mut token = self.token.lock();
-        let had_session = token.session.is_some();
-        match token.sign_message(message) {
-            Err(_) if had_session => token.sign_message(message),
-            result => result,
-        }
+        let create_token = || self.template.lock().clone_without_session();
+        self.token
+            .use_value(SESSION_TIMEOUT, create_token, |token| {
+                let had_session = token.session.is_some();
+                match token.sign_message(message) {
+                    Err(_) if had_session => token.sign_message(message),
+                    result => result,
+                }
+            })
     }
 }
 
 struct Token {
     module: Pkcs11,
-    uri: Pkcs11Uri,
+    uri: Arc<Pkcs11Uri>,
     /// `None` once the token has rejected it, because further attempts would lock the token.
-    pin: Option<AuthPin>,
+    pin: Arc<Mutex<Option<AuthPin>>>,
     /// With the handle of the secret key.
     session: Option<(Session, ObjectHandle)>,
 }
@@ -84,10 +123,19 @@ impl Token {
         }
         Ok(Self {
             module,
-            uri,
-            pin: Some(pin.into()),
+            uri: Arc::new(uri),
+            pin: Arc::new(Mutex::new(Some(pin.into()))),
             session: None,
         })
+    }
+
+    fn clone_without_session(&self) -> Self {
+        Self {
+            module: self.module.clone(),
+            uri: self.uri.clone(),
+            pin: self.pin.clone(),
+            session: None,
+        }
     }
 
     fn find_slot(&self) -> Result<Slot> {
@@ -120,13 +168,14 @@ impl Token {
 
     fn log_in(&mut self, session: &Session) -> Result<()> {
         const REJECTED_PIN: &str = "the token has rejected the PIN";
-        match session.login(UserType::User, Some(self.pin.as_ref().ok_or(REJECTED_PIN)?)) {
+        let pin = self.pin.lock().clone().ok_or(REJECTED_PIN)?;
+        match session.login(UserType::User, Some(&pin)) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
             Err(Error::Pkcs11(
                 RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
                 _,
             )) => {
-                self.pin = None;
+                *self.pin.lock() = None;
                 Err(REJECTED_PIN.into())
             }
             Err(error) => Err(error.into()),
@@ -212,5 +261,19 @@ impl Token {
             &secret_template,
         )?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaces_a_value_once_while_its_user_blocks() {
+        let (value, timeout) = (Replaceable::new(0), Duration::from_millis(1));
+        let read_value = |replacement| value.use_value(timeout, || replacement, |actual| *actual);
+        assert_eq!(read_value(1), 0);
+        let results = value.use_value(timeout, || 2, |_| [read_value(3), read_value(4)]);
+        assert_eq!((results, read_value(5)), ([3, 3], 3));
     }
 }

@@ -12,6 +12,7 @@ use saltmarsh_types::{Digest, Height, VerifiedFinalization, impl_struct_codec};
 use tokio::time::Instant;
 
 use super::PaymentReceipt;
+use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Request, Response};
 
@@ -134,18 +135,11 @@ async fn wait_for_anchors(client: &Client, anchors: &[Anchor]) -> Result<Height,
 }
 
 /// With `should_confirm`, a read asks `confirmation_count` validators, or all if they are fewer.
-pub(super) fn build_policy(client: &Client, should_confirm: bool) -> ReadPolicy {
-    let response_count = match should_confirm {
-        true => client
-            .list_validators()
-            .len()
-            .clamp(1, client.get_confirmation_count()),
-        false => 1,
-    };
-    ReadPolicy {
-        response_count,
-        ..ReadPolicy::default()
-    }
+pub(super) fn build_policy(should_confirm: bool) -> ReadPolicy {
+    ReadPolicy::from(match should_confirm {
+        true => Confirmation::Configured,
+        false => Confirmation::None,
+    })
 }
 
 /// Raises the client's `min_height` to the validators' finalized height, and returns it.
@@ -163,11 +157,7 @@ pub(super) async fn read_latest_height(
         Ok(())
     };
     client
-        .collect_responses(
-            &request,
-            build_policy(client, should_confirm),
-            check_response,
-        )
+        .collect_responses(&request, build_policy(should_confirm), check_response)
         .await?;
     Ok(client.min_height())
 }

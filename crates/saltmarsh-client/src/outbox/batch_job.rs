@@ -361,6 +361,10 @@ impl BatchJob {
                 return Ok(None);
             }
         };
+        // An attempt without an answer makes a refusal unresolved.
+        let is_refused = matches!(&result, Err(
+            SubmitError::Refused { cause, .. } | SubmitError::Unresolved { cause, .. }
+        ) if cause.code().is_some_and(|code| code != ErrorCode::HistoryPruned));
         match result {
             Err(SubmitError::Expired(_)) => return self.count_outdated_batch().map(|()| None),
             Err(SubmitError::Unresolved { ref cause, .. }) => {
@@ -373,15 +377,15 @@ impl BatchJob {
                     return Ok(None);
                 }
             }
-            Err(SubmitError::Refused { .. }) => {
-                let _rotation = sender.rotation_lock.read().await;
-                // The refusal is the error to report, and the next one repeats this read.
-                let _ = sender.select_signer().await;
-                if key_changes.has_changed().unwrap_or(false) {
-                    return Ok(None);
-                }
-            }
             _ => {}
+        }
+        if is_refused {
+            let _rotation = sender.rotation_lock.read().await;
+            // The refusal is the error to report, and the next one repeats this read.
+            let _ = sender.select_signer().await;
+            if key_changes.has_changed().unwrap_or(false) {
+                return Ok(None);
+            }
         }
         Ok(Some(result?))
     }

@@ -6,12 +6,13 @@
 
 mod verification;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltmarsh_api::{Cursor, ErrorCode, ReadQuery, ReferenceLogResponse, StatusResponse, paths};
-use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion};
+use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogResponse, paths};
+use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::time::Instant;
 
 use super::anchor::{Anchor, build_policy};
@@ -65,6 +66,8 @@ struct SyncState {
     last_failure: LastFailure,
     /// Guards below this height predate the last repair.
     repaired_height: Height,
+    /// The retained blocks of a gap from this height have no payment that the record lacks.
+    searched_height: Option<Height>,
 }
 
 pub(super) struct Follower {
@@ -174,7 +177,8 @@ impl Follower {
         // This also follows the validator set changes, which determine the start of the log.
         self.client.get_certified_time_ms().await?;
         if let Some(gap_start) = current.gap_start.filter(|_| !self.accepts_pruned_history) {
-            self.reopen_gap(gap_start, current.guard.height).await?;
+            self.reopen_gap(gap_start, current.guard.height, state)
+                .await?;
         }
         let log_start = self.get_log_start();
         if log_start == Height(u64::MAX) {
@@ -182,13 +186,19 @@ impl Follower {
                 SyncTarget::Height(height) => height,
                 // Reading from many validators is too costly to do without need.
                 SyncTarget::Latest(_) => return Ok(()),
-                _ => self.client.get_finalized_height().await?,
+                _ => self.client.confirm_finalized_height().await?,
             };
             self.read_feed(height, true).await?;
         } else {
             self.read_feed(log_start.previous(), true).await?;
-            if matches!(target, SyncTarget::Repair(_)) || !self.follow_log(target).await? {
-                state.repaired_height = self.repair_log().await?;
+            let is_rejected = matches!(target, SyncTarget::Repair(_));
+            if is_rejected || !self.follow_log(target).await? {
+                let (end, last_height) = self.confirm_log_end().await?;
+                self.read_feed(last_height, false).await?;
+                if is_rejected || !self.complete_by_count(end).await? {
+                    self.repair_log(end).await?;
+                    state.repaired_height = end.height;
+                }
             }
         }
         if !self.accepts_pruned_history && self.find_payments(Vec::new()).await?.gap_start.is_some()
@@ -215,39 +225,105 @@ impl Follower {
         Ok(true)
     }
 
-    /// Reads the unconfirmed part of the log again, and returns the height that it reached.
-    async fn repair_log(&self) -> Result<Height, OutboxError> {
-        let (end, _) = self.read_log_end(true).await?;
-        self.edit_progress(|progress| progress.position = progress.confirmed)
-            .await?;
-        let can_merge =
-            build_policy(&self.client, true).response_count == self.client.get_confirmation_count();
-        let is_pruned = self.read_feed(end.height, can_merge).await?;
-        if is_pruned && !self.complete_by_count(end).await? {
-            self.edit_progress(move |progress| {
-                if progress.position.height == end.height {
-                    progress.gap_start.get_or_insert(progress.confirmed);
-                    progress.gap_end = end.height;
-                    progress.position = end;
-                }
-            })
-            .await?;
+    /// Like [`Self::read_log_end`], but an overstated count is outvoted if the client has enough
+    /// endpoints. Otherwise it would cause one repair after the other.
+    async fn confirm_log_end(&self) -> Result<(Guard, Height), ClientError> {
+        let client = &self.client;
+        if client.list_confirming_validators().len() < 2 * client.get_confirmation_count() - 1 {
+            return self.read_log_end(true).await;
         }
-        Ok(end.height)
+        let log = client.get_reference_log(self.signer).await?;
+        let end = Guard {
+            height: log.finalized_height,
+            reference_count: log.reference_count,
+        };
+        Ok((end, log.last_height))
     }
 
-    /// Returns to `gap_start` if a validator now has the blocks between it and `end_height`.
-    async fn reopen_gap(&self, gap_start: Guard, end_height: Height) -> Result<(), OutboxError> {
+    /// Reads the unconfirmed part of the log again, up to its `end`.
+    async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
+        let reset_position = |progress: &mut Progress| progress.position = progress.confirmed;
+        self.edit_progress(reset_position).await?;
+        let is_pruned = self.read_feed(end.height, true).await?;
+        if !is_pruned || self.complete_by_count(end).await? {
+            return Ok(());
+        }
+        self.edit_progress(reset_position).await?;
+        self.access_history(move |history, _| history.count_stored_payments(end.height))
+            .await?;
+        if self.complete_by_count(end).await? {
+            return Ok(());
+        }
+        // A gap is permanent, so one validator's count must not cause it.
+        let log = self.client.get_reference_log(self.signer).await?;
+        if log.reference_count < end.reference_count {
+            return Err(OutboxError::IncompleteFeed);
+        }
+        self.edit_progress(move |progress| {
+            if progress.position.height == end.height {
+                progress.gap_start.get_or_insert(progress.confirmed);
+                progress.gap_end = end.height;
+                progress.position = end;
+            }
+        })
+        .await
+    }
+
+    fn list_own_payments(&self, entries: &[FeedEntry]) -> Vec<PaymentReceipt> {
+        let own_entries = entries
+            .iter()
+            .filter(|entry| entry.participant == self.signer);
+        own_entries.filter_map(PaymentReceipt::from_entry).collect()
+    }
+
+    async fn has_unknown_payment(&self, entries: &[FeedEntry]) -> Result<bool, OutboxError> {
+        let payments = self.list_own_payments(entries);
+        let references = payments.iter().map(|found| found.payment.reference);
+        let lookup = self.find_payments(references.collect()).await?;
+        Ok(payments.iter().zip(lookup.results).any(|(payment, known)| {
+            let mut cursors = known.iter().map(|found| found.receipt.cursor);
+            !cursors.any(|cursor| cursor == payment.receipt.cursor)
+        }))
+    }
+
+    /// Returns to `gap_start` if a validator now has all the blocks between it and `end_height`, or
+    /// a payment in them that the record lacks.
+    async fn reopen_gap(
+        &self,
+        gap_start: Guard,
+        end_height: Height,
+        state: &mut SyncState,
+    ) -> Result<(), OutboxError> {
         let mut feed = self.open_feed(gap_start.height, false);
+        let (mut sources, mut first_height) = (BTreeSet::new(), None);
         // A page ends before a pruned block, and empty blocks are never pruned.
-        while feed.cursor().height <= end_height {
+        loop {
+            if feed.cursor().height > end_height {
+                state.searched_height = first_height;
+                match first_height {
+                    Some(_) => return Err(OutboxError::HistoryPruned),
+                    None => break,
+                }
+            }
             match feed.next_page(false).await {
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    return Err(OutboxError::HistoryPruned);
+                    let pruned_height = feed.cursor().height;
+                    let height = self
+                        .find_retained_height(pruned_height, &mut sources)
+                        .await?;
+                    // No count can show that a pruned block below the log has no payment.
+                    if pruned_height < self.get_log_start()
+                        || state
+                            .searched_height
+                            .is_some_and(|searched| searched <= height)
+                    {
+                        return Err(OutboxError::HistoryPruned);
+                    }
+                    (feed, first_height) = (self.open_feed(height.previous(), false), Some(height));
                 }
                 Err(error) => return Err(error.into()),
-                Ok(entries) if entries.is_empty() => {}
-                Ok(_) => break,
+                Ok(entries) if self.has_unknown_payment(&entries).await? => break,
+                Ok(_) => {}
             }
         }
         let progress = Progress {
@@ -265,18 +341,23 @@ impl Follower {
 
     /// Returns the feed above `height`.
     fn open_feed(&self, height: Height, should_merge: bool) -> Feed {
-        self.client.open_feed(FeedOptions {
+        let feed = self.client.open_feed(FeedOptions {
             cursor: Cursor::from_height(height.next()),
             participant: Some(self.signer),
             include_rejected: true,
-            confirm_completeness: should_merge || height.next() < self.get_log_start(),
+            confirm_completeness: height.next() < self.get_log_start(),
             ..FeedOptions::default()
-        })
+        });
+        match should_merge {
+            true => feed,
+            false => feed.allow_omissions(),
+        }
     }
 
     /// Adds the payments up to `end_height`, and returns whether it skipped pruned blocks.
     async fn read_feed(&self, end_height: Height, should_merge: bool) -> Result<bool, OutboxError> {
         let (mut open_feed, mut is_pruned) = (None::<Feed>, false);
+        let mut sources = BTreeSet::new();
         loop {
             // Another process can move the record's position at any time.
             let start_height = self.find_payments(Vec::new()).await?.guard.height;
@@ -289,7 +370,9 @@ impl Follower {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     is_pruned = true;
-                    let first_height = self.find_retained_height(start_height.next()).await?;
+                    let first_height = self
+                        .find_retained_height(start_height.next(), &mut sources)
+                        .await?;
                     if start_height.next() < self.get_log_start() {
                         self.record_gap(
                             start_height,
@@ -305,10 +388,7 @@ impl Follower {
                 }
                 Err(error) => return Err(error.into()),
             };
-            let own_entries = entries
-                .iter()
-                .filter(|entry| entry.participant == self.signer);
-            let payments: Vec<_> = own_entries.filter_map(PaymentReceipt::from_entry).collect();
+            let payments = self.list_own_payments(&entries);
             self.access_history(move |history, log_start| {
                 history.add_payments(&payments, None);
                 history.complete_range(start_height, next_height.previous().min(end_height));
@@ -359,7 +439,7 @@ impl Follower {
                 log.last_height,
             ))
         };
-        let policy = build_policy(&self.client, should_confirm);
+        let policy = build_policy(should_confirm);
         let ends = client
             .collect_responses(&request, policy, check_response)
             .await?;
@@ -369,20 +449,22 @@ impl Follower {
             .unwrap_or_default())
     }
 
-    /// Returns the lowest height above `pruned_height` at which a validator's history starts.
-    async fn find_retained_height(&self, pruned_height: Height) -> Result<Height, OutboxError> {
-        let request = Request::new(paths::STATUS, &[], ReadQuery::default());
-        let check_response = |response: Response| async move {
-            Ok(response
-                .parse_json::<StatusResponse>()?
-                .first_available_height)
+    /// Returns the lowest height above `pruned_height` at which a validator's history starts, and
+    /// adds that validator to `sources`. Those could state ever new false heights, so theirs count only
+    /// if an honest validator's history starts no later.
+    async fn find_retained_height(
+        &self,
+        pruned_height: Height,
+        sources: &mut BTreeSet<ValidatorId>,
+    ) -> Result<Height, OutboxError> {
+        let starts = self.client.list_history_starts().await?;
+        let index = self.client.get_confirmation_count().min(starts.len()) - 1;
+        let is_usable = |&&(height, validator): &&(Height, ValidatorId)| {
+            height > pruned_height && (height >= starts[index].0 || !sources.contains(&validator))
         };
-        let policy = build_policy(&self.client, true);
-        let heights = self
-            .client
-            .collect_responses(&request, policy, check_response)
-            .await?;
-        let heights = heights.into_iter().filter(|&height| height > pruned_height);
-        heights.min().ok_or(OutboxError::HistoryPruned)
+        let start = starts.iter().find(is_usable);
+        let &(height, validator) = start.ok_or(OutboxError::HistoryPruned)?;
+        sources.insert(validator);
+        Ok(height)
     }
 }

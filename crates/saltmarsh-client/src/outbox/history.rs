@@ -199,12 +199,26 @@ impl History {
         let stored = view.read_record(&[])?.progress.position;
         // No count covers the payments below `log_start`.
         let is_complete = view.complete_height.next() >= log_start
-            && (stored.height > end.height
+            && ((stored.height > end.height && stored.reference_count >= end.reference_count)
                 || advance_position(stored, end.height, log_start, &view.get_block_sizes()) == end);
         if is_complete {
             view.complete_height = view.complete_height.max(end.height);
         }
         Ok(is_complete)
+    }
+
+    /// Counts the stored payments above the record's position, up to `end_height`. The feed no longer
+    /// has those in pruned blocks.
+    pub fn count_stored_payments(&self, end_height: Height) -> Result<(), OutboxError> {
+        let mut writer = self.writer.lock();
+        let start_height = self.view.lock().read_record(&[])?.progress.position.height;
+        writer.list_blocks(|mut payments| {
+            payments.retain(|payment| payment.height() > start_height);
+            self.add_payments(&payments, None);
+            Ok(())
+        })?;
+        self.complete_range(start_height, end_height);
+        Ok(())
     }
 
     /// Moves the payments of the complete range to the record, if it has at least `min_count`.

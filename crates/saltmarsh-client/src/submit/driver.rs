@@ -1,12 +1,13 @@
 //! Sends the requests of one submission on its caller's task, as the dispatcher decides.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::{AbortHandle, abortable};
+use futures_util::future::{AbortHandle, Fuse, FusedFuture, abortable};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::{ErrorCode, Execution};
 use saltmarsh_dispatch::{Action, Answer, AttemptId, Failure, SubmissionId, SubmissionRequest};
 use saltmarsh_types::{Height, ValidatorId};
@@ -16,11 +17,27 @@ use super::Target;
 use super::attempt::Status;
 use super::reports::Reports;
 use crate::dispatch::classify_failure;
-use crate::hedge::is_validator_specific;
+use crate::hedge::{is_access_error, is_validator_specific};
 use crate::retry::{DEFAULT_RETRY_DELAY, get_retry_delay};
-use crate::{ClientError, SubmitError};
+use crate::{ClientError, SubmitError, TransportError};
 
 type Resolution = Result<Execution, SubmitError>;
+
+/// How long a refusal waits for the answers to the attempts that are still open.
+const OPEN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether `error` shows that its attempt did not add the batch to a validator's pending ones.
+fn excludes_acceptance(error: &ClientError) -> bool {
+    match error {
+        ClientError::Transport { cause, .. } => matches!(cause, TransportError::Connect { .. }),
+        ClientError::UnknownValidator(_) => true,
+        // A proxy's error is unrecognized, and can follow the validator's acceptance.
+        ClientError::Api { response, .. } => {
+            !matches!(response.code, ErrorCode::Internal | ErrorCode::Unrecognized)
+        }
+        _ => false,
+    }
+}
 
 pub(super) struct SubmissionDriver<'a> {
     target: &'a Target<'a>,
@@ -29,6 +46,8 @@ pub(super) struct SubmissionDriver<'a> {
     /// Refusals from below this height, which the caller has already seen, do not count.
     min_height: Height,
     reports: Reports,
+    /// The attempts that a validator may have accepted, as far as the client knows.
+    unrefused_count: usize,
     last_error: Option<ClientError>,
 }
 
@@ -45,6 +64,7 @@ impl<'a> SubmissionDriver<'a> {
             actions,
             min_height: target.client.min_height(),
             reports: Reports::default(),
+            unrefused_count: 0,
             last_error: None,
         }
     }
@@ -64,18 +84,50 @@ impl<'a> SubmissionDriver<'a> {
         let target = self.target;
         let mut attempts = FuturesUnordered::new();
         let mut abort_handles: BTreeMap<AttemptId, AbortHandle> = BTreeMap::new();
+        let (mut epoch_check, mut is_epoch_confirmed) = (Fuse::terminated(), false);
+        let (mut answer_timeout, mut has_waited) = (pin!(Fuse::terminated()), false);
         loop {
+            let failure = self.reports.find_failure(target, self.is_accepted());
+            let is_statement = match &failure {
+                Some(SubmitError::Refused { cause, .. }) => {
+                    !cause.code().is_some_and(is_access_error)
+                }
+                failure => matches!(failure, Some(SubmitError::Expired(_))),
+            };
+            let is_undecided = failure.is_none();
+            match failure {
+                None => {}
+                Some(_) if !epoch_check.is_terminated() => {}
+                Some(_) if is_statement && !is_epoch_confirmed => {
+                    epoch_check = target.client.confirm_epoch(Duration::MAX).fuse();
+                }
+                Some(SubmitError::Refused { key, cause }) if self.unrefused_count > 0 => {
+                    if has_waited || attempts.is_empty() {
+                        return Err(SubmitError::Unresolved { key, cause });
+                    }
+                    if answer_timeout.is_terminated() {
+                        answer_timeout.set(tokio::time::sleep(OPEN_ATTEMPT_TIMEOUT).fuse());
+                    }
+                }
+                Some(error) => return Err(error),
+            }
             tokio::select! {
                 biased;
                 Some(completion) = attempts.next() => {
                     let Ok((id, result)) = completion else { continue };
                     abort_handles.remove(&id);
-                    if let Some(resolution) = self.handle_result(id, result) {
-                        return resolution;
+                    if let Some(execution) = self.handle_result(id, result) {
+                        return Ok(execution);
                     }
                 }
-                Some(action) = self.actions.recv() => match action {
+                result = &mut epoch_check => {
+                    result.map_err(|cause| SubmitError::Unresolved { key: target.key, cause })?;
+                    is_epoch_confirmed = true;
+                }
+                () = &mut answer_timeout => has_waited = true,
+                Some(action) = self.actions.recv(), if is_undecided => match action {
                     Action::Submit(id) | Action::Copy(id) => {
+                        self.unrefused_count += 1;
                         let is_copy = action == Action::Copy(id);
                         let (attempt, handle) =
                             abortable(async move { (id, target.run_attempt(id, is_copy).await) });
@@ -93,7 +145,8 @@ impl<'a> SubmissionDriver<'a> {
         &mut self,
         id: AttemptId,
         result: Result<Status, ClientError>,
-    ) -> Option<Resolution> {
+    ) -> Option<Execution> {
+        self.unrefused_count -= usize::from(result.as_ref().is_err_and(excludes_acceptance));
         let answer = match &result {
             Ok(Status::Executed(execution)) => Answer::Executed(execution.height),
             Ok(Status::Expired) => {
@@ -112,11 +165,9 @@ impl<'a> SubmissionDriver<'a> {
             for validator in self.reports.list_reporters() {
                 dispatch.record_failure(validator, Failure::Faulty);
             }
-            return Some(Ok(execution));
+            return Some(execution);
         }
-        self.reports
-            .find_failure(self.target, self.is_accepted())
-            .map(Err)
+        None
     }
 
     fn is_accepted(&self) -> bool {

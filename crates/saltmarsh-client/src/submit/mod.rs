@@ -40,6 +40,8 @@ struct Target<'a> {
     request: Request,
     /// Whether any validator has accepted the request.
     is_accepted: AtomicBool,
+    /// Whether no earlier submission, of this or another process, can have had the batch ID.
+    is_first_submission: bool,
 }
 
 impl Client {
@@ -113,6 +115,7 @@ impl Client {
                 ..request
             },
             is_accepted: AtomicBool::new(false),
+            is_first_submission: batch.is_some() && self.shared.chain_time.take_unsent_id(key.id),
         };
         let timeout = options
             .timeout

@@ -6,6 +6,7 @@ use saltmarsh_api::ErrorCode;
 use saltmarsh_types::ValidatorId;
 
 use super::Target;
+use crate::confirmation::{Confirmation, is_removed};
 use crate::hedge::{find_most_common, is_validator_specific};
 use crate::{ClientError, SubmitError};
 
@@ -66,19 +67,24 @@ impl Reports {
             return None;
         }
         let (client, key) = (&target.client, target.key);
-        let (validators, required) = (client.validator_set(), client.get_confirmation_count());
+        let (validators, required) = (
+            client.list_confirming_validators(),
+            client.get_confirmation_count(),
+        );
         let count_members = |reporters: &[ValidatorId]| {
             reporters
                 .iter()
-                .filter(|&&id| validators.find_member(id).is_some())
+                .filter(|id| validators.contains(id))
                 .count()
         };
         let expiry_count = count_members(&self.expiry_reporters);
         if expiry_count >= required {
             return Some(SubmitError::Expired(key));
         }
-        let is_exhausted = self.expiry_reporters.len() + self.refusals.len()
-            >= client.shared.dispatch.pool.list_endpoints().len();
+        let (members, endpoints) = (client.validator_set(), client.list_validators());
+        let is_exhausted = endpoints
+            .into_iter()
+            .all(|id| self.reporters.contains(&id) || is_removed(&members, id));
         let is_invalid = count_members(&self.invalidity_reporters) >= required && !is_accepted;
         if !is_exhausted && !is_invalid {
             return None;
@@ -89,7 +95,11 @@ impl Reports {
                 .refusals
                 .iter()
                 .any(|error| error.code() == Some(ErrorCode::HistoryPruned));
-        let is_refused = target.batch.is_some() && !is_accepted && !is_old;
+        // A validator that refuses the token does not look for an earlier execution.
+        let is_unexecuted = target.is_first_submission
+            || count_members(&self.invalidity_reporters)
+                >= client.get_required_count(Confirmation::Configured);
+        let is_refused = target.batch.is_some() && !is_accepted && !is_old && is_unexecuted;
         Some(match find_most_common(&self.refusals).cloned() {
             Some(cause) if is_refused => SubmitError::Refused { key, cause },
             Some(cause) if expiry_count == 0 => SubmitError::Unresolved { key, cause },

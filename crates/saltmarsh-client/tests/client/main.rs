@@ -2,6 +2,7 @@
 
 mod chain_time;
 mod configuration;
+mod confirmations;
 mod failover;
 mod feed;
 mod ingress;

@@ -97,6 +97,21 @@ impl Fixture {
         parameters: types::Parameters,
         edit_options: impl FnOnce(&mut ClientOptions),
     ) -> Self {
+        Self::start_with_members(
+            round_trips_ms,
+            parameters,
+            round_trips_ms.len(),
+            edit_options,
+        )
+        .await
+    }
+
+    pub async fn start_with_members(
+        round_trips_ms: &[u64],
+        parameters: types::Parameters,
+        member_count: usize,
+        edit_options: impl FnOnce(&mut ClientOptions),
+    ) -> Self {
         let round_trips: Vec<_> = round_trips_ms
             .iter()
             .copied()
@@ -107,7 +122,7 @@ impl Fixture {
             forwarding_delays_ms: &[0],
             finality_delay: Duration::from_millis(5),
         };
-        let network = MockNetwork::start(&round_trips, timing, parameters).await;
+        let network = MockNetwork::start(&round_trips, timing, parameters, member_count).await;
         let recorder = Arc::new(Recorder::default());
         let mut options = ClientOptions {
             endpoints: network.list_endpoints(),

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use saltmarsh_api::{BatchQuery, BatchStatus};
 use saltmarsh_client::SubmitError;
-use saltmarsh_types::{BatchId, BatchKey, ParticipantId};
+use saltmarsh_types::{BatchId, BatchKey, Outcome, ParticipantId};
 
 use crate::connection::ConnectionArguments;
 use crate::exit;
@@ -48,6 +48,11 @@ impl BatchArguments {
     }
 }
 
+/// Whether `outcome` concerns the guard of one attempt, and so is not the result of its payment.
+fn is_inconclusive(outcome: &Outcome) -> bool {
+    outcome.is_guard_rejection() && *outcome != Outcome::GuardRequired
+}
+
 /// Succeeds only if the batch is final and all of its outcomes are settled.
 pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.connection.build_client()?;
@@ -85,7 +90,11 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 .iter()
                 .enumerate()
                 .try_for_each(|(index, &outcome)| {
-                    print_field(&format!("outcome {index}"), format_outcome(outcome))
+                    let text = match is_inconclusive(&outcome) {
+                        true => format!("NOT EXECUTED ({outcome}): another batch may have paid its reference; repeat the payment's command, or use `find REFERENCE`"),
+                        false => format_outcome(outcome),
+                    };
+                    print_field(&format!("outcome {index}"), text)
                 })
         }
         BatchStatus::Expired => print_absence(format!(
@@ -107,6 +116,9 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
                 .all(|outcome| outcome.is_settled()) =>
         {
             0
+        }
+        BatchStatus::Final(execution) if execution.outcomes.iter().any(is_inconclusive) => {
+            exit::UNRESOLVED
         }
         BatchStatus::Final(_) => exit::REJECTED,
         BatchStatus::Expired => exit::EXPIRED,

@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Keep waiting for new transfers
     #[arg(long)]
     follow: bool,
-    /// Merge the feeds of f + 1 validators, so that none can omit an entry
+    /// Fail if fewer than the f + 1 validators that exclude an omission are configured
     #[arg(long, conflicts_with = "validator")]
     confirm_completeness: bool,
     #[command(flatten)]
@@ -47,7 +47,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
-    let end_height = client.get_finalized_height().await?;
+    let end_height = client.confirm_finalized_height().await?;
     let mut feed = client.open_feed(FeedOptions {
         cursor: arguments.after.map_or(arguments.cursor, Cursor::next),
         participant: arguments.participant,

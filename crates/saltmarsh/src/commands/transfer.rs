@@ -5,11 +5,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
-use saltmarsh_api::{BatchQuery, BatchStatus, ClaimRequest, TransferJson};
-use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
+use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
+use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
-use saltmarsh_types::{AccountId, BatchId, BatchKey, FileKind, Reference, Transfer};
+use saltmarsh_types::{
+    AccountId, BatchContent, BatchId, BatchKey, FileKind, Outcome, Reference, Transfer,
+};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
@@ -107,24 +108,21 @@ async fn check_earlier_attempt(
         id: batch_id,
         participant: participant.id(),
     };
-    if outbox.find_payments(&[reference]).await?[0].is_some() {
+    let is_paid = async || {
+        let found = outbox.find_payments(&[reference]).await?[0];
+        anyhow::Ok(found.is_some_and(|found| found.receipt.outcome.is_settled()))
+    };
+    if is_paid().await? {
         return Ok(());
     }
-    // Any validator that received the batch can still have it pending.
-    let answers = client.list_validators().into_iter().map(async |validator| {
-        let client = client.pin_validator(validator);
-        let response = client.get_batch_status(key, BatchQuery::default()).await;
-        response.is_ok_and(|response| matches!(response.status, BatchStatus::Unknown))
-    });
-    if !join_all(answers).await.contains(&false) {
-        return Ok(());
-    }
-    match client.wait_for_batch(key).await {
+    // A validator that is unreachable or faulty can hold a batch that is unknown to all others.
+    print_diagnostic!("Waiting until batch {batch_id} is final or has expired");
+    let execution = match client.wait_for_batch(key).await {
         Err(SubmitError::Expired(_)) => return Ok(()),
         result => result?,
     };
     ensure!(
-        outbox.find_payments(&[reference]).await?[0].is_some(),
+        !execution.outcomes.contains(&Outcome::Settled) || is_paid().await?,
         "batch {batch_id} executed without reference {reference}; omit --reference to repeat that attempt, or --batch-id to make another payment"
     );
     Ok(())
@@ -221,6 +219,14 @@ impl PaymentArguments {
                 )
                 .await
             }
+            // The batch of an earlier command can pay the reference, whatever becomes of this one.
+            Err(OutboxError::Submit(SubmitError::Unresolved { key, cause })) => {
+                print_diagnostic!(
+                    "error: the outcome of batch {} is unknown; repeat this command to get the result of the payment, which another batch can also make: {cause}",
+                    key.id
+                );
+                Ok(exit::UNRESOLVED.into())
+            }
             Err(error) => Err(error.into()),
         };
         if let Err(error) = outbox.close().await {
@@ -310,12 +316,22 @@ impl PaymentArguments {
             Some(batch_id) => batch_id,
             None => generate_id.await.map_err(SubmitError::NotSent)?,
         };
-        let batch = participant.sign_transfers(batch_id, &[transfer])?;
+        let content = BatchContent::Transfers(vec![transfer]);
+        let batch = participant.sign_in_background(batch_id, content).await?;
         print_diagnostic!("Submitting; to retry safely, add --batch-id {batch_id}");
-        Ok(TransferReceipt::new(
-            batch.key(),
-            &client.submit_batch(&batch).await?,
-            0,
-        ))
+        let execution = client
+            .submit_batch(&batch)
+            .await
+            .map_err(|error| match error {
+                // An earlier attempt with another key can be pending.
+                SubmitError::Refused { key, cause }
+                    if self.batch_id.is_some()
+                        && cause.code() == Some(ErrorCode::InvalidSignature) =>
+                {
+                    SubmitError::Unresolved { key, cause }
+                }
+                error => error,
+            })?;
+        Ok(TransferReceipt::new(batch.key(), &execution, 0))
     }
 }

@@ -102,7 +102,9 @@ fn pays_a_reference_once_from_sorted_extended_and_copied_files_and_single_transf
 
 #[test]
 fn does_not_pay_again_if_a_retry_with_a_batch_id_adds_a_reference() {
-    let network = Network::start(1);
+    const BATCH_TTL_MS: u64 = 15_000;
+    let mut network = Network::generate(1, |spec| spec.parameters.batch_ttl_ms = BATCH_TTL_MS);
+    network.start_validators();
     let command = "transfer --from 0 --to 700 --amount 1";
     let [used_id, new_id] = [(); 2].map(|()| saltmarsh_client::generate_batch_id());
     network.get_json(&format!("{command} --batch-id {used_id}"));
@@ -112,8 +114,31 @@ fn does_not_pay_again_if_a_retry_with_a_batch_id_adds_a_reference() {
     for expected in [false, true] {
         let report = network.get_json(&format!("{command} --batch-id {new_id} --reference A"));
         assert_eq!(report["already_paid"], expected);
+        // Until then, a validator that holds the earlier attempt can still have it executed.
+        assert!(report["timestamp_ms"].as_u64().unwrap() > new_id.timestamp_ms() + BATCH_TTL_MS);
     }
     assert_paid_amount(&network, 2);
+}
+
+#[tokio::test]
+async fn does_not_report_a_superseded_batch_as_a_rejected_payment() {
+    use saltmarsh_types::{BatchContent, Guard, Transfer};
+    let network = Network::start(1);
+    network.get_json("transfer --from 0 --to 700 --amount 1 --reference A");
+    let participant = crate::sdk::load_participant(&network, 0);
+    let content = BatchContent::GuardedTransfers {
+        guard: Guard::default(),
+        transfers: vec![Transfer {
+            reference: Some(saltmarsh_client::parse_reference("A")),
+            ..saltmarsh_types::testing::build_transfer(0, 700, 1)
+        }],
+    };
+    let batch_id = saltmarsh_client::generate_batch_id();
+    let batch = participant.sign_batch(batch_id, &content).unwrap();
+    participant.client().submit_batch(&batch).await.unwrap();
+    network
+        .run_command(&format!("batch {batch_id} --wait"))
+        .assert_result(4, "another batch may have paid its reference");
 }
 
 #[test]

@@ -79,11 +79,10 @@ async fn pays_exactly_once_through_a_crash_a_pause_and_a_restart_of_all_validato
     assert_eq!(feed.next_page(false).await.unwrap(), []);
 }
 
-#[tokio::test]
-async fn verifies_acknowledgements_and_exports_the_chain_after_a_validator_key_rotation() {
-    let network = Network::start(4);
-    let client = load_participant(&network, 0).client().clone();
-    let validators = client.validator_set();
+/// Gives validator 0 new keys and `api_url`.
+async fn update_validator(network: &Network, client: &Client, api_url: &str) {
+    let chain = client.sync_transitions().await.unwrap();
+    let validators = chain.latest_validator_set();
     let member = &validators.members()[0];
     let administration_key = &network.generated.validator_keys[0].administration_key;
     let key_directory = KeyDirectory::new(network.generated.layout.get_key_directory(0));
@@ -91,9 +90,9 @@ async fn verifies_acknowledgements_and_exports_the_chain_after_a_validator_key_r
         .generate_next_keys(validators.scheme())
         .unwrap()
         .with_administration_key(administration_key.clone());
-    let fields = DescriptorFields::new(&member.name, &member.peer_address, &member.api_url, &keys);
+    let fields = DescriptorFields::new(&member.name, &member.peer_address, api_url, &keys);
     let descriptor = ValidatorDescriptor::sign(
-        DescriptorContext::for_update(&validators, member),
+        DescriptorContext::for_update(validators, member),
         fields,
         &keys,
     );
@@ -102,6 +101,14 @@ async fn verifies_acknowledgements_and_exports_the_chain_after_a_validator_key_r
         .submit_batch(&change.build_batch(generate_batch_id()).unwrap())
         .await
         .unwrap();
+}
+
+#[tokio::test]
+async fn verifies_acknowledgements_and_exports_the_chain_after_a_validator_key_rotation() {
+    let network = Network::start(4);
+    let client = load_participant(&network, 0).client().clone();
+    let validators = client.validator_set();
+    update_validator(&network, &client, &validators.members()[0].api_url).await;
 
     let participant = load_participant(&network, 0);
     let receipt = participant
@@ -244,4 +251,31 @@ async fn validator_attaches_each_certificate_to_one_acknowledgement() {
     let (sizes, _) = &*observer.0.lock().unwrap();
     assert_eq!(sizes.len(), 51);
     assert!(sizes[1..].iter().filter(|&&size| size > 0).count() <= heights.len());
+}
+
+#[tokio::test]
+async fn new_client_ignores_the_wrong_api_url_of_a_past_epoch() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.checkpoint_interval_blocks = 4;
+        spec.parameters.checkpoint_delay_blocks = 2;
+    });
+    network.start_validators();
+    let reservation = PortReservation::new(2).unwrap();
+    let wrong_url = format!(
+        "http://{}",
+        reservation.list_endpoints()[0].api_listen_address
+    );
+    let mut file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    let url = load_participant(&network, 0)
+        .client()
+        .validator_set()
+        .members()[0]
+        .api_url
+        .clone();
+    assert_eq!(file.endpoints[0].url.replace(url.clone()), None);
+    let client = Client::from_config(&file).unwrap();
+    for api_url in [&wrong_url, &url] {
+        update_validator(&network, &client, api_url).await;
+    }
+    network.get_json("transfer --from 0 --to 1 --amount 1");
 }

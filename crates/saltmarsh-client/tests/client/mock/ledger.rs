@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use saltmarsh_api::{ClaimRequest, Cursor, Execution, FeedEntry};
 use saltmarsh_client::generate_batch_id;
 use saltmarsh_crypto::merkle::MerkleTree;
-use saltmarsh_types::testing::{TestChain, build_key_rotation};
+use saltmarsh_types::testing::{TestChain, build_key_rotation, build_membership_change};
 use saltmarsh_types::{
     Batch, BatchKey, Claims, ClaimsBuilder, Finalization, Genesis, Height, MAX_TRANSFERS, Outcome,
     Parameters, ValidatorId, list_receipts,
@@ -83,6 +83,13 @@ impl Ledger {
     pub fn rotate_keys(&self, validator: ValidatorId) {
         let mut state = self.state.write();
         let change = build_key_rotation(state.chain.validators(), validator, 1);
+        state.chain.append_validator_change(&change);
+        state.finalize_last_block();
+    }
+
+    pub fn change_members(&self, removed: &[ValidatorId], added_count: u32) {
+        let mut state = self.state.write();
+        let change = build_membership_change(state.chain.validators(), removed, added_count, None);
         state.chain.append_validator_change(&change);
         state.finalize_last_block();
     }
@@ -192,7 +199,7 @@ impl State {
             .insert(height, self.chain.certify_block(height.0));
     }
 
-    /// Proves the transfers and batches in `requests`.
+    /// Proves the transfers, batches and blocks in `requests`.
     pub(super) fn build_claims(
         &self,
         certified_height: Height,
@@ -211,6 +218,13 @@ impl State {
                     participant,
                     batch_id,
                 } => (participant, batch_id, None),
+                ClaimRequest::Block { height } => {
+                    let path = self.chain.build_history_path(height.0, certified_height.0);
+                    builder
+                        .add_block(&self.chain.blocks[height.0 as usize].header, &path)
+                        .unwrap();
+                    continue;
+                }
                 _ => continue,
             };
             let key = BatchKey { id, participant };

@@ -73,6 +73,20 @@ pub enum Behavior {
     FalseOwner,
     /// Names a batch for every proposal of the authority, although none has executed.
     FalseProposalBatch(saltmarsh_types::BatchId),
+    /// Pretends that the chain ends at height 1, with a false owner and an empty feed, and refuses batches.
+    HideLaterBlocks,
+    /// States the true height, but serves the finalization of height 1 as the latest.
+    ReplayFinalization,
+    /// Serves a false balance, supply, block and reconciling statement, at the true height.
+    FalseState,
+    /// States the true balance with this height.
+    MisdatedBalance(u64),
+    /// Serves empty feed pages of one block.
+    ShortenFeedPages,
+    /// Lacks the blocks below this height.
+    PruneBelow(u64),
+    /// Forwards one batch without a response, and then refuses the token.
+    LoseResponse,
 }
 
 pub struct MockValidator {
@@ -119,10 +133,16 @@ async fn serve_connections(listener: TcpListener, router: axum::Router, counter:
 
 impl MockNetwork {
     /// Starts one validator per element of `round_trips`, which delays its responses.
-    pub async fn start(round_trips: &[Duration], timing: Timing, parameters: Parameters) -> Self {
+    /// Only the first `member_count` validators are in the genesis.
+    pub async fn start(
+        round_trips: &[Duration],
+        timing: Timing,
+        parameters: Parameters,
+        member_count: usize,
+    ) -> Self {
         let keys = TestNetwork::new(&TestConfig {
             parameters,
-            validator_count: round_trips.len() as u32,
+            validator_count: member_count as u32,
             ..TestConfig::default()
         });
         let ledger = Arc::new(Ledger::new(&keys.genesis, timing));

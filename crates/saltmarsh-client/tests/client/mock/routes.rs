@@ -32,9 +32,12 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::ACCOUNT, get(get_account))
         .route(paths::STATEMENT, get(get_statement))
         .route(paths::NETWORK, get(get_network))
+        .route(paths::STATUS, get(get_status))
         .route(paths::SUPPLY, get(get_supply))
         .route(paths::OWNERS, get(list_owners))
         .route(paths::AUTHORITY, get(get_authority))
+        .route(paths::BLOCK, get(get_block))
+        .route(paths::BLOCK_PROOF, get(prove_block))
         .route(paths::FEED, get(get_feed))
         .route(paths::FINALIZATION, get(get_finalization))
         .route(paths::TRANSITION, get(get_transition))
@@ -63,6 +66,37 @@ impl MockValidator {
             _ => tokio::time::sleep(self.round_trip / 2).await,
         }
         Ok(())
+    }
+
+    fn find_refusal(&self, request: &Request) -> Option<ErrorCode> {
+        let path = request.uri().path();
+        let code = match self.get_behavior() {
+            Behavior::Refuse(code) if path != paths::READINESS => code,
+            Behavior::HideLaterBlocks if path == paths::BATCHES => ErrorCode::InvalidSignature,
+            Behavior::PruneBelow(height) if path == paths::FEED => {
+                let query = Query::<FeedQuery>::try_from_uri(request.uri()).unwrap();
+                (query.cursor?.height.0 < height).then_some(ErrorCode::HistoryPruned)?
+            }
+            _ => return None,
+        };
+        // A validator that lacks an account, or refuses a signature, still states its height.
+        let is_about_content = matches!(
+            code,
+            ErrorCode::InvalidSignature | ErrorCode::AccountNotFound
+        );
+        (!is_about_content
+            || ![paths::NETWORK, "/v1/finalizations/"]
+                .iter()
+                .any(|route| path.starts_with(route)))
+        .then_some(code)
+    }
+
+    /// Returns the finalized height that this validator states.
+    fn get_stated_height(&self, actual: Height) -> Height {
+        match self.get_behavior() {
+            Behavior::HideLaterBlocks => Height(1),
+            _ => actual,
+        }
     }
 
     /// Returns the batch that this validator describes when asked about `key`.
@@ -181,8 +215,8 @@ async fn inject_faults(
     }
     validator.transmit_message().await.map_err(reset_stream)?;
     let height = validator.ledger.state().get_height();
-    let mut response = match validator.get_behavior() {
-        Behavior::Refuse(code) if request.uri().path() != paths::READINESS => {
+    let mut response = match (validator.get_behavior(), validator.find_refusal(&request)) {
+        (_, Some(code)) => {
             let retry_after_ms = (code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
             let body = ErrorResponse {
                 retry_after_ms,
@@ -195,7 +229,12 @@ async fn inject_faults(
             )
                 .into_response()
         }
-        Behavior::Isolated if request.uri().path() == paths::BATCHES => {
+        (Behavior::LoseResponse, _) if request.uri().path() == paths::BATCHES => {
+            next.run(request).await;
+            *validator.behavior.lock() = Behavior::Refuse(ErrorCode::Unauthenticated);
+            StatusCode::BAD_GATEWAY.into_response()
+        }
+        (Behavior::Isolated, _) if request.uri().path() == paths::BATCHES => {
             ([(READINESS_HEADER, "stalled")], next.run(request).await).into_response()
         }
         _ => next.run(request).await,
@@ -274,9 +313,13 @@ async fn get_account(
         .list_entries()
         .into_iter()
         .filter(|entry| entry.payee == account);
+    let balance = credits.map(|entry| entry.amount).sum();
     let (balance, finalized_height) = match validator.get_behavior() {
         Behavior::FalseHeight(height) => (u64::MAX, Height(height)),
-        _ => (credits.map(|entry| entry.amount).sum(), state.get_height()),
+        Behavior::FalseState => (u64::MAX, state.get_height()),
+        Behavior::HideLaterBlocks => (u64::MAX, Height(1)),
+        Behavior::MisdatedBalance(height) => (balance, Height(height)),
+        _ => (balance, state.get_height()),
     };
     Json(AccountResponse {
         account,
@@ -314,6 +357,7 @@ async fn get_statement(
         .first()
         .map_or(last_height, |entry| entry.transfer.cursor.height);
     entries.retain(|entry| entry.transfer.cursor.height == to_height);
+    entries.retain(|_| validator.get_behavior() != Behavior::FalseState);
     let opening_balance = earlier.last().map_or(0, |entry| entry.balance);
     let closing_balance = entries
         .last()
@@ -337,7 +381,7 @@ async fn get_network(validator: Validator) -> Json<NetworkResponse> {
     let state = validator.ledger.state();
     let height = match validator.get_behavior() {
         Behavior::FalseHeight(height) => Height(height),
-        _ => state.get_height(),
+        _ => validator.get_stated_height(state.get_height()),
     };
     Json(NetworkResponse::new(
         state.chain.transitions.genesis(),
@@ -346,19 +390,43 @@ async fn get_network(validator: Validator) -> Json<NetworkResponse> {
     ))
 }
 
+async fn get_status(validator: Validator) -> Json<serde_json::Value> {
+    let state = validator.ledger.state();
+    let (block, members) = (state.chain.last_block(), state.chain.validators());
+    let first_height = match validator.get_behavior() {
+        Behavior::PruneBelow(height) => height,
+        _ => 0,
+    };
+    Json(serde_json::json!({
+        "network_id": members.network_id(), "validator": validator.index, "software_version": "mock",
+        "readiness": Readiness::Ready, "is_voting": true, "epoch": members.epoch(),
+        "view": block.header.view, "finalized_height": block.header.height,
+        "finalized_digest": block.digest, "finalized_timestamp_ms": block.header.timestamp_ms,
+        "first_available_height": first_height, "upcoming_leaders": [], "connected_peers": [],
+        "validator_count": members.validator_count(), "pending_transfer_count": 0,
+    }))
+}
+
 async fn get_supply(validator: Validator) -> Json<SupplyResponse> {
     Json(SupplyResponse {
         issued: 0,
         redeemed: 0,
         total: 0,
-        account_count: 1_000_000,
+        account_count: match validator.get_behavior() {
+            Behavior::FalseState => 1,
+            _ => 1_000_000,
+        },
         participant_count: 100,
-        finalized_height: validator.ledger.state().get_height(),
+        finalized_height: validator.get_stated_height(validator.ledger.state().get_height()),
     })
 }
 
 async fn list_owners(validator: Validator, query: Query<OwnersQuery>) -> Json<OwnersResponse> {
-    let owner = ParticipantId(98 + u32::from(validator.get_behavior() == Behavior::FalseOwner));
+    let is_false = matches!(
+        validator.get_behavior(),
+        Behavior::FalseOwner | Behavior::HideLaterBlocks
+    );
+    let owner = ParticipantId(98 + u32::from(is_false));
     Json(OwnersResponse {
         ranges: vec![OwnerRange {
             first_account: query.first_account,
@@ -401,7 +469,7 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
         });
     }
     let end_cursor = Cursor::from_height(state.get_height().next());
-    let next_cursor = entries
+    let mut next_cursor = entries
         .get(FEED_PAGE_ENTRIES)
         .map_or(end_cursor, |entry| entry.cursor);
     entries.truncate(FEED_PAGE_ENTRIES);
@@ -413,6 +481,14 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
             is_proven = false;
         }
         Behavior::OmitFeedEntries => entries.clear(),
+        Behavior::HideLaterBlocks => {
+            (entries, finalized_height) = (Vec::new(), Height(1));
+            next_cursor = Cursor::from_height(Height(2)).max(query.cursor.unwrap());
+        }
+        Behavior::ShortenFeedPages => {
+            entries.clear();
+            next_cursor = Cursor::from_height(query.cursor.unwrap().height.next()).min(end_cursor);
+        }
         Behavior::OutdatedFeedCertificate => {
             finalized_height = finalized_height.min(next_cursor.height)
         }
@@ -459,7 +535,10 @@ async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>
     }
     let height = match block {
         BlockSelector::Height(height) => height,
-        BlockSelector::Latest => validator.ledger.state().get_height(),
+        BlockSelector::Latest if validator.get_behavior() == Behavior::ReplayFinalization => {
+            Height(1)
+        }
+        BlockSelector::Latest => validator.get_stated_height(validator.ledger.state().get_height()),
     };
     match validator.encode_finalization(height) {
         Some(encoding) => encoding.into_response(),
@@ -495,6 +574,33 @@ async fn prove_batch(
         }],
         query.0,
     )
+}
+
+async fn get_block(
+    validator: Validator,
+    Path(height): Path<usize>,
+    query: Query<BlockQuery>,
+) -> Response {
+    let state = validator.ledger.state();
+    let mut block = state.chain.blocks[height].clone();
+    block.header.timestamp_ms += u64::from(validator.get_behavior() == Behavior::FalseState);
+    match (query.format, query.include_batches) {
+        (Some(_), _) => block.to_bytes().into_response(),
+        (_, Some(_)) => Json(BlockResponse::from_block(&block, state.get_height())).into_response(),
+        _ => Json(BlockResponse::from_header(
+            &block.header,
+            state.get_height(),
+        ))
+        .into_response(),
+    }
+}
+
+async fn prove_block(
+    validator: Validator,
+    Path(height): Path<Height>,
+    query: Query<ProofQuery>,
+) -> Vec<u8> {
+    validator.build_proof(&[ClaimRequest::Block { height }], query.0)
 }
 
 async fn prove_bundle(

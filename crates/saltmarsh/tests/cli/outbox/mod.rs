@@ -36,7 +36,11 @@ fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> N
 }
 
 fn start_pruning_network(protocol_version: ProtocolVersion) -> Network {
-    let mut network = Network::generate(1, |spec| {
+    start_pruning_validators(1, protocol_version)
+}
+
+fn start_pruning_validators(validator_count: usize, protocol_version: ProtocolVersion) -> Network {
+    let mut network = Network::generate(validator_count, |spec| {
         spec.protocol_version = protocol_version;
         spec.parameters.batch_ttl_ms = 6000;
         spec.parameters.checkpoint_interval_blocks = 4;

@@ -88,6 +88,16 @@ pub async fn start_proxy_without_payments(validator_url: String) -> String {
 
 /// Returns participant 0 with the first `endpoint_count` validators, of which validator 0 lies.
 async fn connect_through_proxy(network: &Network, endpoint_count: usize) -> Participant {
+    let hide_payments = |validator_url, request| forward_request(validator_url, request, true);
+    connect_through_handler(network, endpoint_count, hide_payments).await
+}
+
+/// Validators 0 and 1 are the nearest.
+async fn connect_through_handler<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    endpoint_count: usize,
+    forward_falsely: impl Fn(String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Participant {
     let genesis = load_participant(network, 0).client().genesis().clone();
     let validator_url = genesis.validator_set().members()[0].api_url.clone();
     let config_path = network.get_path("client.toml");
@@ -95,8 +105,19 @@ async fn connect_through_proxy(network: &Network, endpoint_count: usize) -> Part
     options.endpoints.truncate(endpoint_count);
     options.confirmation_count = NonZeroUsize::new(endpoint_count.min(2));
     assert_eq!(options.endpoints[0].validator, ValidatorId(0));
-    let handle_request = move |request| forward_request(validator_url.clone(), request, true);
+    let handle_request = move |request| forward_falsely(validator_url.clone(), request);
     options.endpoints[0].url = Some(start_proxy(handle_request).await);
+    for index in 2..endpoint_count {
+        let url = genesis.validator_set().members()[index].api_url.clone();
+        let forward_slowly = move |request| {
+            let response = forward_request(url.clone(), request, false);
+            async {
+                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+                response.await
+            }
+        };
+        options.endpoints[index].url = Some(start_proxy(forward_slowly).await);
+    }
     Participant::from_client(Client::new(genesis, options).unwrap(), &config_path).unwrap()
 }
 
@@ -133,6 +154,61 @@ async fn the_chain_rejects_a_guard_from_an_incomplete_feed() {
         first[0].receipt
     );
     assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test]
+async fn finds_a_payment_below_a_position_that_a_false_count_has_advanced() {
+    let network = start_network(4, ProtocolVersion::V3);
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    let references = [build_payment(0).reference];
+    let participant = connect_through_proxy(&network, 1).await;
+    participant
+        .client()
+        .raise_min_height(first[0].receipt.cursor.height.next());
+    let options = build_options(network.get_path("second"));
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    assert_eq!(outbox.find_payments(&references).await.unwrap(), [None]);
+    outbox.close().await.unwrap();
+    let found = open_outbox(&network, "second")
+        .await
+        .find_payments(&references)
+        .await;
+    assert_eq!(found.unwrap()[0].unwrap().receipt, first[0].receipt);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overstated_count_does_not_invalidate_a_record_of_pruned_payments() {
+    let network = start_pruning_validators(4, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    let height = pay_numbers(&outbox, 0..1).await[0].receipt.cursor.height;
+    let references = [build_payment(0).reference];
+    let expected = outbox.find_payments(&references).await;
+    outbox.close().await.unwrap();
+    for validator in 0..4 {
+        let arguments = format!("feed --cursor {height} --validator {validator}");
+        wait_until(|| {
+            network
+                .run_command(&arguments)
+                .stderr
+                .contains("history_pruned")
+        });
+    }
+    let overstate_count = |validator_url, request: Request<Incoming>| async move {
+        let is_count = request.uri().path().ends_with("/references");
+        let mut response = forward_request(validator_url, request, false).await?;
+        if is_count {
+            let body = response.body().clone().collect().await?.to_bytes();
+            let text = String::from_utf8_lossy(&body);
+            *response.body_mut() = text.replace("count\":1", "count\":9").into();
+        }
+        Ok(response)
+    };
+    let participant = connect_through_handler(&network, 3, overstate_count).await;
+    let outbox = Outbox::open(participant, build_options(network.get_path("host")))
+        .await
+        .unwrap();
+    assert_eq!(outbox.find_payments(&references).await, expected);
+    pay_numbers(&outbox, 1..2).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,26 @@
+# One faulty validator could omit feed entries and falsify reads
+
+**Found by.** It was a stated limit. Independent tests of the SDKs and the clients, by models, showed its effects.
+
+**Symptom.** A default feed missed incoming payments, an account did not exist, `export --min-height` wrote a retired
+epoch, and `feed` ended early. Balances, statements and blocks were one validator's statement.
+
+**Cause.** Those reads took the first answer. `sync_transitions` did not compare the certificate with `min_height`.
+
+**Fix.** Feeds merge f + 1 pages, and statements need f + 1 with a common prefix. Blocks and headers are proven.
+Validators answer state reads at different heights, so a value counts once f + 1 state it at or below a height, and f +
+1 at or above it. If it changes with every block, the client asks for a future height, at which they all answer. `feed`
+and searches take their end from all validators. A client with fewer than f + 1 endpoints asks those that it has, so
+that its configuration keeps working.
+
+**Rejected option.** Comparing values alone lets a faulty validator attach a false height to a true balance.
+
+**Costs.** A feed, a search and a statement take f + 1 times the traffic. A state read takes f + 1 requests if the
+heights agree, and otherwise further rounds of up to 2f + 1. History that fewer than f + 1 validators retain needs
+`--validator`.
+
+**Limit.** If a value changes and changes back during one read, a faulty validator can name a height in between.
+
+**Tests.** `nearest_validator_cannot_falsify_state_statements_or_blocks`,
+`nearest_validator_cannot_empty_or_stall_a_default_feed`, `nearest_validator_cannot_hide_the_latest_epoch_or_height`,
+`confirms_a_balance_that_changes_in_every_block_with_its_height`.
