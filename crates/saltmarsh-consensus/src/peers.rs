@@ -1,9 +1,10 @@
 //! What each peer has advertised (C2), whether it is live (L4) and whether it is suspended (C7).
 
+use std::cmp::Reverse;
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, ValidatorSet};
+use saltmarsh_types::{ValidatorIndex, ValidatorSet, View};
 
 use crate::{Status, Term};
 
@@ -26,6 +27,8 @@ struct Peer {
     /// The term in which it was last sent the lottery state on the current connection.
     lottery_state_term: Option<Term>,
     round_trip: Option<Duration>,
+    /// The highest view of its votes, each lowered to this validator's view at its arrival.
+    latest_vote_view: Option<View>,
     suspended_until: Duration,
     last_suspension: Duration,
 }
@@ -77,6 +80,15 @@ impl PeerTable {
 
     pub fn clear_status(&mut self, peer: ValidatorIndex) {
         self.peers[peer.as_usize()].status = None;
+    }
+
+    pub fn record_vote(&mut self, peer: ValidatorIndex, view: View) {
+        let latest_view = &mut self.peers[peer.as_usize()].latest_vote_view;
+        *latest_view = Some(view).max(*latest_view);
+    }
+
+    pub fn get_latest_vote_view(&self, peer: ValidatorIndex) -> Option<View> {
+        self.peers[peer.as_usize()].latest_vote_view
     }
 
     pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {
@@ -149,15 +161,35 @@ impl PeerTable {
             && 2 * not_closer_count < self.peers.len()
     }
 
-    /// Returns a Unix time that the clocks of q - 1 peers have reached (L5).
-    pub fn estimate_quorum_time_ms(&self, now: Duration) -> Option<u64> {
-        let times = self.peers.iter().filter_map(|peer| {
-            let age_ms = now.saturating_sub(peer.status_received_at).as_millis() as u64;
-            Some(std::cmp::Reverse(
-                u64::from(peer.status?.unix_s) * 1000 + age_ms,
-            ))
-        });
-        Some(self.select_for_quorum(times)?.0)
+    /// Returns each connected peer with a Unix time that its clock has reached.
+    fn list_times_ms(&self, now: Duration) -> impl Iterator<Item = (ValidatorIndex, u64)> {
+        self.list_statuses().map(move |(peer, status)| {
+            let age = now.saturating_sub(self.peers[peer.as_usize()].status_received_at);
+            (
+                peer,
+                u64::from(status.unix_s) * 1000 + age.as_millis() as u64,
+            )
+        })
+    }
+
+    /// Returns a Unix time that q - 1 clocks have reached, among the peers that `is_counted` selects (L5).
+    pub fn estimate_quorum_time_ms(
+        &self,
+        now: Duration,
+        is_counted: impl Fn(ValidatorIndex, u64) -> bool,
+    ) -> Option<u64> {
+        let times = self
+            .list_times_ms(now)
+            .filter(|&(peer, time_ms)| is_counted(peer, time_ms));
+        Some(
+            self.select_for_quorum(times.map(|(_, time_ms)| Reverse(time_ms)))?
+                .0,
+        )
+    }
+
+    /// Returns a Unix time that the clocks of q - 1 peers, which advertise whole seconds, have not passed.
+    pub fn estimate_max_time_ms(&self, now: Duration) -> Option<u64> {
+        self.select_for_quorum(self.list_times_ms(now).map(|(_, time_ms)| time_ms + 1000))
     }
 
     pub fn is_suspended(&self, now: Duration, peer: ValidatorIndex) -> bool {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
-use saltmarsh_consensus::Body;
+use saltmarsh_consensus::{Body, LeaderState, TermLayout};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Scenario, ScenarioReport, WanConfig};
-use saltmarsh_types::Height;
+use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
+use saltmarsh_types::{Height, ValidatorId};
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
     let defaults = "scenario --validators 13 --onset-s 0 --transfers-per-s 500";
@@ -134,5 +135,47 @@ fn smallest_timing_parameters_do_not_stop_the_chain() {
         for height in (1..=100).map(Height) {
             cluster.wait_for_height(Duration::from_secs(15), &[1, 2, 3], height);
         }
+    }
+}
+
+#[test]
+fn validators_keep_winning_lotteries_after_key_rotations_and_restarts() {
+    let timeout = Duration::from_secs(20);
+    for (rotation_count, should_restart) in [(1, false), (2, true)] {
+        let mut config = ClusterConfig::new(7);
+        config.genesis.parameters.term_duration_ms = 1000;
+        let mut cluster = Cluster::new(config);
+        cluster.start_all_nodes();
+        // The first minute accepts late commitments.
+        cluster.run_for(Duration::from_secs(70));
+        for (generation, node) in
+            (1..=rotation_count).flat_map(|generation| (0..5).map(move |node| (generation, node)))
+        {
+            let validators = cluster.chain().get_latest_validator_set();
+            let batch = build_key_rotation(validators, ValidatorId(node as u32), generation)
+                .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
+                .unwrap();
+            cluster.submit_batch(6, &batch).unwrap().unwrap();
+            cluster.wait_until(timeout, |cluster| {
+                cluster.chain().find_batch(&batch.key()).is_some()
+            });
+            cluster.wait_for_height(timeout, &[node, 6], cluster.chain().get_height().next());
+            if should_restart {
+                cluster.cut_power(node);
+                cluster.start_node(node);
+            }
+        }
+        let first_height = cluster.chain().get_height().0;
+        cluster.run_for(Duration::from_secs(50));
+        let (chain, mut leaders) = (cluster.chain(), BTreeMap::new());
+        let layout = TermLayout::new(chain.get_latest_validator_set());
+        for height in first_height..chain.get_height().0 {
+            let header = &chain.get_block(Height(height)).header;
+            let leader = LeaderState::from_header(header).unwrap().leader;
+            leaders.insert(layout.get_term(header.view).0, leader.0);
+        }
+        // The two validators that kept their keys should lead 2/7 of the terms.
+        let term_count = leaders.values().filter(|&&leader| leader >= 5).count();
+        assert!(2 * term_count < leaders.len(), "{leaders:?}");
     }
 }

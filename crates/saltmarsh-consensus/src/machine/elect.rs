@@ -75,10 +75,25 @@ impl Consensus {
         winner.unwrap_or_else(|| self.selector.get_rotation_leader(term))
     }
 
-    /// Keeps the commitments that `previous`, the state machine of the previous epoch, received.
+    /// Keeps the commitments that `previous`, the state machine of the previous epoch, received and made.
     pub fn inherit_from(&mut self, previous: &Self) {
         self.commitments.inherit_commitments(&previous.commitments);
+        self.tickets.inherit_secrets(
+            &previous.tickets,
+            Period::from_term(previous.pacemaker.term()),
+        );
         self.proposer.has_resigned = previous.proposer.has_resigned;
+    }
+
+    /// Returns what a later process needs to reveal the tickets of replaced voting keys, encrypted
+    /// for the current key. It is empty if no such ticket remains.
+    pub fn export_ticket_secrets(&self) -> Vec<u8> {
+        self.tickets.encrypt_replaced_secrets()
+    }
+
+    /// Takes the result of [`Self::export_ticket_secrets`], before the first step.
+    pub fn import_ticket_secrets(&mut self, bytes: &[u8]) {
+        self.tickets.decrypt_replaced_secrets(bytes);
     }
 
     /// Determines the leader of the current term, which is in its first view, once the entries of

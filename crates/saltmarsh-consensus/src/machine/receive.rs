@@ -186,6 +186,9 @@ impl Consensus {
                 .record_received_request(self.clock.now(), sender)?;
         }
         self.votes.record_latest_vote(&message.signed);
+        if vote.view <= self.view() || self.accepts_vote(&vote) {
+            self.peers.record_vote(sender, vote.view.min(self.view()));
+        }
         if vote.kind == VoteKind::Notarize {
             self.window
                 .record_peer_vote(self.clock.now(), sender, vote.view);

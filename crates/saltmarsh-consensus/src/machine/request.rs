@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::{Digest, ValidatorIndex, View, Vote, VoteKind};
+use saltmarsh_types::{Bitmap, Digest, ValidatorIndex, View, Vote, VoteKind};
 
 use super::Consensus;
-use crate::payloads::MissingBlock;
+use crate::payloads::{MissingBlock, RECENT_BLOCK_COUNT};
 use crate::repair::Item;
 use crate::{Body, Status};
 
@@ -29,7 +29,13 @@ impl Consensus {
         self.accept_advertised_skips();
         let items = self.list_missing_items();
         for item in self.requests.select_due_items(&mut self.clock, items) {
-            self.widen_subscriptions(item);
+            let needs_catch_up = self.needs_catch_up();
+            self.widen_subscriptions(item, needs_catch_up);
+            if needs_catch_up
+                && matches!(item, Item::Header(..) | Item::Shards(..) | Item::Block(..))
+            {
+                continue;
+            }
             let holders = self
                 .peers
                 .list_statuses()
@@ -42,8 +48,19 @@ impl Consensus {
         }
     }
 
+    /// Whether f + 1 peers no longer keep the next final block for repair. Later blocks cannot be
+    /// executed, and would only take the link from catch-up (C3).
+    fn needs_catch_up(&self) -> bool {
+        let max_height = self.finalized().height.0 + RECENT_BLOCK_COUNT as u64;
+        let statuses = self.peers.list_statuses();
+        let distant_peers = statuses.filter(|(_, status)| status.finalized_height.0 > max_height);
+        self.certificates.finalization_view() > self.finalized().view
+            && !self.has_recent_block()
+            && distant_peers.count() > self.config.validators.max_faulty()
+    }
+
     /// Subscribes to more voters if the overdue `item` is a block that lacks shards (C9).
-    fn widen_subscriptions(&mut self, item: Item) {
+    fn widen_subscriptions(&mut self, item: Item, needs_catch_up: bool) {
         let required_count = self.payloads.required_shard_count();
         let (view, digest) = match item {
             Item::Block(view, digest) | Item::Shards(view, digest) => (view, digest),
@@ -54,15 +71,22 @@ impl Consensus {
             }
             _ => return,
         };
-        let held_shards = self.payloads.verify_voter_shards(&mut self.inbox, digest);
-        let voters = self.config.validators.list_indexes().filter(|&peer| {
+        let validators = &self.config.validators;
+        let has_voted = |&peer: &_| {
             self.votes
                 .get_vote(peer, VoteKind::Notarize, view)
                 .is_some()
-        });
+        };
+        let voters: Bitmap = validators.list_indexes().filter(has_voted).collect();
+        // Downloads delay all shards. Only sources that withhold theirs from a quorum's votes are replaced.
+        if needs_catch_up && (voters.len() < validators.quorum() || self.subscriptions.is_widened())
+        {
+            return;
+        }
+        let held_shards = self.payloads.verify_voter_shards(&mut self.inbox, digest);
         if self
             .subscriptions
-            .record_shortage(self.clock.now(), voters, &held_shards)
+            .record_shortage(self.clock.now(), voters.iter(), &held_shards)
         {
             self.update_subscriptions();
         }

@@ -8,7 +8,7 @@ mod tests;
 mod window;
 
 pub(crate) use self::inbox::{PayloadInbox, ReceivedProposal};
-pub(crate) use self::store::{MissingBlock, PayloadStore};
+pub(crate) use self::store::{MissingBlock, PayloadStore, RECENT_BLOCK_COUNT};
 pub(crate) use self::subscriptions::ShardSubscriptions;
 pub use self::window::MIN_FULL_BUDGET_BYTES;
 pub(crate) use self::window::PayloadWindow;

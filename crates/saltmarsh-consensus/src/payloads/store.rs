@@ -14,7 +14,7 @@ use super::PayloadInbox;
 use crate::{Application, Coder, Offense, Shard, Verdict};
 
 /// Finalized blocks are kept for repair up to these bounds. Older ones are served by catch-up.
-const RECENT_BLOCK_COUNT: usize = 16;
+pub(crate) const RECENT_BLOCK_COUNT: usize = 16;
 const RECENT_BLOCK_BYTES: usize = 8 << 20;
 /// Blocks that became final within the last [`BURST_RETENTION`] are kept up to this count instead,
 /// because a faulty leader can finalize [`RECENT_BLOCK_COUNT`] blocks before a request arrives.

@@ -190,3 +190,22 @@ fn header_from_a_voter_replaces_the_request_for_a_withheld_proposal() {
     assert_eq!(fixture.own_votes, [block.get_notarize_vote()]);
     assert_eq!(fixture.consensus.counters().repair_requests, 0);
 }
+
+#[test]
+fn blocks_that_are_left_to_catch_up_cause_no_subscription_and_no_request() {
+    let mut fixture = start_with_round_trips();
+    let chain = fixture.build_chain(&fixture.genesis, 1, 80);
+    let block = &chain[79];
+    fixture.peer_status.view = block.header.view.next();
+    fixture.peer_status.complete_view = block.header.view;
+    fixture.peer_status.finalization_view = block.header.view;
+    fixture.peer_status.finalized_height = block.header.height;
+    fixture.deliver_from_all(Body::Status);
+    fixture.advance_time(REPAIR_DELAY);
+    fixture.deliver_from_all(fixture.build_signatures(block.get_finalize_vote()));
+    assert!(fixture.has_certificate(block.get_finalize_vote()));
+    fixture.advance_time(5 * REPAIR_DELAY);
+    assert_sources(&fixture, 0..13);
+    let mut messages = fixture.take_unicasts().into_iter();
+    assert!(!messages.any(|(_, body)| matches!(body, Body::BlockRequest { .. })));
+}

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use saltmarsh_consensus::{Body, FailureCause, Recipient, Status, Term};
 use saltmarsh_types::testing::TestConfig;
+use saltmarsh_types::{Epoch, View, Vote};
 
-use crate::fixture::{Fixture, build_nullify_vote, build_status};
+use crate::fixture::{Fixture, PAYLOAD, build_nullify_vote, build_status, get_view};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -149,4 +150,35 @@ fn leader_whose_every_step_proposes_still_times_out() {
         fixture.consensus.get_suspicion(),
         Some(FailureCause::FinalizationTimeout)
     );
+}
+
+#[test]
+fn blocks_of_another_lottery_winner_are_no_equivocation_of_the_leader() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(7, 2);
+    let voters = fixture.list_voters(2);
+    let other_id = fixture.validators().members()[voters[0].as_usize()].id;
+    let mut parent = fixture.effects.finalized[0].finalization.header.clone();
+    for block in &chain {
+        fixture.deliver_proposal(block);
+        let mut other_block =
+            fixture.build_block_with_state(&parent, 2, PAYLOAD, |state| state.leader = other_id);
+        other_block.leader = voters[0];
+        for &voter in &voters[..3] {
+            fixture.deliver_vote(voter, other_block.get_notarize_vote());
+        }
+        fixture.deliver_proposal(&other_block);
+        parent = other_block.header;
+    }
+    assert_eq!(fixture.consensus.get_suspicion(), None);
+}
+
+#[test]
+fn vote_for_a_future_view_does_not_count_as_a_later_participation() {
+    let mut fixture = Fixture::start_voter();
+    let (peer, view) = (fixture.peers[0], fixture.consensus.view());
+    for (vote_view, expected) in [(View(u64::MAX), None), (get_view(4, 0), Some(view))] {
+        fixture.deliver_vote(peer, Vote::nullify(Epoch(0), vote_view));
+        let summary = fixture.consensus.list_peers().nth(peer.as_usize());
+        assert_eq!(summary.unwrap().latest_vote_view, expected);
+    }
 }

@@ -47,7 +47,7 @@ pub fn open_engine(
         decode_manifest(&snapshot)?;
     }
     let evidence = EvidenceStore::open(file_system.clone(), network_id)?;
-    let block_store = BlockStore::open(file_system, &config.genesis, config.block_store)?;
+    let block_store = BlockStore::open(file_system.clone(), &config.genesis, config.block_store)?;
     let mut wal = scanned_wal.recover()?;
 
     // R1: released votes are harmless only below the stored tip.
@@ -106,6 +106,7 @@ pub fn open_engine(
         output: StepOutput::default(),
         ledger,
         wal,
+        file_system,
         config,
     };
     validator.update_epoch(now)?;

@@ -54,7 +54,14 @@ impl Run {
 
         self.withhold_messages(&[VoteKind::Finalize]);
         if self.random.random_ratio(1, 3) {
+            // A paused node refuses the change, so that a connected one gets it.
+            lagging_nodes
+                .iter()
+                .for_each(|&node| self.cluster.pause_node(node));
             self.submit_validator_change(Fault::ValidatorRemoval, lagging_nodes[0]);
+            lagging_nodes
+                .iter()
+                .for_each(|&node| self.cluster.resume_node(node));
         }
         let duration = self.draw_delay(Duration::from_secs(6));
         self.run_for(duration)?;

@@ -1,0 +1,59 @@
+//! The time of this validator's blocks, given its peers' clocks (L5).
+
+use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
+
+use super::Consensus;
+use super::elect::SHORT_TERMS_BEFORE_ROTATION;
+
+impl Consensus {
+    /// Returns the time that a quorum of voters accepts, whatever their clocks show (L5).
+    pub(super) fn select_timestamp_ms(&self, parent: &Header) -> u64 {
+        // Wrong clocks may be why the terms fail. The service rule can object to an old timestamp, so
+        // odd terms keep using the clock.
+        let failed_count = self
+            .pacemaker
+            .count_failed_terms(self.certificates.finalization_view());
+        if failed_count >= SHORT_TERMS_BEFORE_ROTATION && self.pacemaker.term().0.is_multiple_of(2)
+        {
+            return parent.timestamp_ms;
+        }
+        let own_ms = self.clock.unix_ms();
+        let skew_ms = self.config.validators.parameters().max_clock_skew_ms;
+        let get_accepted_ms = |is_counted: &dyn Fn(ValidatorIndex, u64) -> bool| {
+            let time_ms = self
+                .peers
+                .estimate_quorum_time_ms(self.clock.now(), is_counted);
+            time_ms.map_or(own_ms, |time_ms| own_ms.min(time_ms + skew_ms))
+        };
+        // A peer whose clock is too slow for `own_ms` has had no block to vote for. A late vote makes
+        // an honest peer look like one that withholds them, so this must not invalidate new batches.
+        let voter_ms = get_accepted_ms(&|peer, time_ms| {
+            time_ms + skew_ms < own_ms || !self.is_vote_overdue(peer)
+        })
+        .max(own_ms.saturating_sub(skew_ms * 4 / 5));
+        get_accepted_ms(&|_, _| true)
+            .min(get_accepted_ms(&|peer, _| self.is_live(peer)))
+            .min(voter_ms)
+            .max(parent.timestamp_ms)
+    }
+
+    /// Whether `peer` has not voted for a block that this validator voted for over T / 2 ago.
+    fn is_vote_overdue(&self, peer: ValidatorIndex) -> bool {
+        let overdue_view = self.window.get_overdue_view(self.clock.now());
+        let latest_vote = self.votes.get_latest_vote(peer, VoteKind::Notarize);
+        let view = latest_vote.map(|signed| signed.vote.view);
+        view.filter(|&view| self.pacemaker.is_in_window(view))
+            .unwrap_or_default()
+            < overdue_view
+    }
+
+    /// Returns by how much this validator's clock exceeds every timestamp that q - 1 peers accept.
+    /// The validity of a batch must be judged without that excess, as a block's would be.
+    pub fn get_clock_excess_ms(&self) -> u64 {
+        let skew_ms = self.config.validators.parameters().max_clock_skew_ms;
+        let max_time_ms = self.peers.estimate_max_time_ms(self.clock.now());
+        max_time_ms.map_or(0, |time_ms| {
+            self.clock.unix_ms().saturating_sub(time_ms + skew_ms)
+        })
+    }
+}

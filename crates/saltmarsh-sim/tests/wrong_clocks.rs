@@ -1,0 +1,69 @@
+//! One wrong clock, while f other validators do not vote (L5).
+
+use std::time::Duration;
+
+use saltmarsh_consensus::Message;
+use saltmarsh_sim::{Cluster, FilterAction, NodeIndex, Payload};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Height, VoteKind};
+
+const TIMEOUT: Duration = Duration::from_secs(200);
+
+/// Submits a transfer to `node`, and runs until it is final. Panics after `timeout`.
+#[track_caller]
+fn settle_transfer(cluster: &mut Cluster, node: NodeIndex, timeout: Duration) {
+    let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+    cluster.submit_batch(node, &batch).unwrap().unwrap();
+    cluster.wait_until(timeout, |cluster| {
+        cluster.chain().find_batch(&batch.key()).is_some()
+    });
+}
+
+#[test]
+fn leader_whose_clock_is_ahead_admits_forwarded_and_submitted_batches() {
+    for (offset_ms, ingress_node) in [(70_000, 1), (70_000, 0), (3_600_000, 1)] {
+        let mut cluster = Cluster::start_default(4);
+        cluster.set_clock_offset(0, offset_ms);
+        cluster.wait_for_height(TIMEOUT, &[0, 1, 2], Height(2));
+        cluster.kill_node(3);
+        for is_leader in [false, true] {
+            cluster.wait_until(TIMEOUT, |cluster| {
+                (cluster.get_leader(1) == Some(0)) == is_leader
+            });
+        }
+        settle_transfer(&mut cluster, ingress_node, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn leaders_adapt_to_a_slow_clock_whose_vote_is_needed() {
+    // Faulty validators claim to be live. Honest ones that lag do not.
+    for (offset_ms, can_lead) in [(-8000, true), (-8000, false), (-10_000, false)] {
+        let mut cluster = Cluster::start_default(7);
+        cluster.set_clock_offset(2, offset_ms);
+        cluster.run_for(Duration::from_secs(20));
+        cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+            Some(_) if envelope.sender < 2 && envelope.payload.get_vote().is_some() => {
+                FilterAction::Drop
+            }
+            Some(Message { mut status, body }) if envelope.sender < 2 => {
+                status.can_lead = can_lead;
+                FilterAction::Replace(Payload::from_message(Message { status, body }))
+            }
+            _ => FilterAction::Deliver,
+        });
+        cluster.run_for(Duration::from_secs(10));
+        let list_notarize_votes = |cluster: &Cluster, node| {
+            let votes = cluster.list_votes(node).copied();
+            Vec::from_iter(votes.filter(|vote| vote.kind == VoteKind::Notarize))
+        };
+        let earlier_count = list_notarize_votes(&cluster, 3).len();
+        for _ in 0..40 {
+            settle_transfer(&mut cluster, 3, Duration::from_secs(5));
+        }
+        let mut votes = list_notarize_votes(&cluster, 3).split_off(earlier_count);
+        let (vote_count, slow_votes) = (votes.len(), list_notarize_votes(&cluster, 2));
+        votes.retain(|vote| !slow_votes.contains(vote));
+        assert!(votes.len() * 10 < vote_count, "node 2 omitted {votes:?}");
+    }
+}

@@ -1,0 +1,26 @@
+# One wrong clock stopped payments or ended most terms
+
+**Found by** the witness, and by independent tests of the consensus core and the network, by models.
+
+## A clock that is ahead
+
+**Symptom.** With one of four validators down, a leader that was 70 s ahead proposed empty blocks for its whole term. It also took every direct submission for expired.
+
+**Cause.** L5 lowered its blocks' time to what a quorum accepts, but admission used its own clock.
+
+**Fix.** Admission and the relay subtract what the clock exceeds that of q − 1 peers by, beyond `max_clock_skew_ms`. Faulty peers alone cannot cause that.
+
+## A clock that is behind
+
+**Symptom.** With two of seven validators connected but not voting, and a third one 8 s behind, about 50 terms failed in 45 s.
+
+**Cause.** L5 counted the clocks of the two that did not vote, and so chose a time that the needed voter refused.
+
+**Fix.** L5 does not count peers that are not live. Nor does it count those whose votes are overdue, but that lowers the time by at most 4/5 of the skew.
+Without that bound, one late honest voter and one false clock would freeze block time.
+
+**Rejected.** A slow validator could vote for a timestamp that f + 1 others have accepted. But then f faulty validators and one fast clock could move block time
+forward for good. With four validators, a voter cannot tell these two cases apart. A clock that is behind by more than about twice the skew therefore still counts toward f: either
+it refuses the blocks, or new batches wait until block time reaches them.
+
+**Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`.
