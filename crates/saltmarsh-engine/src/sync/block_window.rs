@@ -97,8 +97,8 @@ impl BlockWindow {
         blocks
     }
 
-    /// Moves the window to the `window_size` ranges from `next_height` towards `anchor`, drops what
-    /// is outside, and returns a task for each range that is not downloaded.
+    /// Moves the window to the `window_size` ranges from `next_height` towards `anchor`, and returns a
+    /// task for each of them that is not downloaded.
     pub fn plan_tasks(
         &mut self,
         config: &SyncConfig,
@@ -162,6 +162,14 @@ impl BlockWindow {
             ));
             next_height = last_height.next();
         }
+        // The window shrinks on a slow link, and a partial response splits its range. Neither must
+        // discard what that link has already carried.
+        let later_ranges = downloaded.split_off(&next_height).into_iter();
+        self.downloaded.extend(
+            later_ranges.take(config.max_window_size.saturating_sub(self.downloaded.len())),
+        );
+        self.requested
+            .extend(requested.range(next_height..).take(config.max_window_size));
         tasks
     }
 }

@@ -20,6 +20,8 @@ use super::verify::{Anchor, Verified, Violation, verify_response};
 use super::{Step, SyncConfig};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
+/// Slow responses shrink the window no further, so that one slow peer does not idle the link.
+const MIN_WINDOW_SIZE: usize = 2;
 const RESPONSE_TIME_SAMPLE_COUNT: usize = 15;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 /// Largest number of peers that one hedge of a target request adds.
@@ -72,6 +74,14 @@ pub(super) struct Task {
 }
 
 impl Task {
+    /// Whether the response can occupy a slow link for seconds.
+    fn is_download(&self) -> bool {
+        match self.request {
+            Request::Range(range) => range.has_payloads,
+            request => matches!(request, Request::Chunk { .. }),
+        }
+    }
+
     /// Whether a response to `self` makes `other` unnecessary.
     fn is_equivalent(&self, other: &Self) -> bool {
         self.purpose == other.purpose
@@ -126,6 +136,8 @@ pub(super) struct Requester {
     response_times: BTreeMap<ValidatorId, Duration>,
     recent_response_times: VecDeque<Duration>,
     window_size: usize,
+    /// The latest request time of an answered download, and the time of the latest answer.
+    answered_download_times: (Duration, Duration),
     /// The peer that last answered a target request.
     target_source: Option<ValidatorId>,
     read_grants: Vec<(ValidatorId, usize)>,
@@ -171,6 +183,7 @@ impl Requester {
             response_times: BTreeMap::new(),
             recent_response_times: VecDeque::new(),
             window_size: INITIAL_WINDOW_SIZE.min(config.max_window_size),
+            answered_download_times: Default::default(),
             target_source: None,
             read_grants: Vec::new(),
         }
@@ -187,7 +200,8 @@ impl Requester {
         Some(request)
     }
 
-    /// The number of parallel downloads. It grows with each response and shrinks with each timeout.
+    /// The number of parallel downloads. It grows with each quick response, and shrinks with each slow
+    /// one and each timeout.
     pub fn window_size(&self) -> usize {
         self.window_size
     }
@@ -303,7 +317,13 @@ impl Requester {
         self.recent_response_times.push_front(response_time);
         self.recent_response_times
             .truncate(RESPONSE_TIME_SAMPLE_COUNT);
-        self.window_size = (self.window_size + 1).min(self.config.max_window_size);
+        // Responses that share a slow link must still arrive before they are hedged.
+        self.window_size = if response_time > self.config.request_timeout / 4 {
+            (self.window_size - 1).max(MIN_WINDOW_SIZE)
+        } else {
+            self.window_size + 1
+        }
+        .min(self.config.max_window_size);
     }
 
     fn get_median_response_time(&self) -> Duration {
@@ -318,6 +338,7 @@ impl Requester {
     fn compute_hedge_delay(&self, median_response_time: Duration) -> Duration {
         (median_response_time * 4)
             .min(self.config.request_timeout / 4)
+            .max(median_response_time * 2)
             .max(self.config.min_hedge_delay)
     }
 
@@ -385,13 +406,27 @@ impl Requester {
             _ => false,
         };
         let result = verify_response(task.request, &task.anchor, response);
-        // A peer must not become the preferred one by quickly returning single blocks.
-        if result.is_err() || is_truncated {
+        let is_of_other_interval = match (task.request, &task.anchor, &result) {
+            (
+                Request::CheckpointFinalization(height),
+                Anchor::Validators(validators),
+                Ok(Verified::Finalization(finalization, _)),
+            ) => {
+                let interval_blocks = validators.parameters().checkpoint_interval_blocks;
+                finalization.header.height.0 / interval_blocks != height.0 / interval_blocks
+            }
+            _ => false,
+        };
+        // A peer must not become the preferred one by quickly returning single blocks, or any finalization.
+        if result.is_err() || is_truncated || is_of_other_interval {
             self.record_failure(now, peer, task.purpose);
         } else {
             self.record_success(peer, &task, now.saturating_sub(sent_at));
         }
         let verified = result?;
+        if task.is_download() && !is_truncated {
+            self.answered_download_times = (self.answered_download_times.0.max(sent_at), now);
+        }
         for request in self.outstanding.values_mut() {
             request.is_superseded |= task.is_equivalent(&request.task);
         }
@@ -437,6 +472,9 @@ impl Requester {
             step.schedule_step(sent_at + hedge_delay);
             return false;
         }
+        if task.is_download() && !send_times.is_empty() && self.may_be_congested(step.now) {
+            return false;
+        }
         let peers = self.rank_peers(step, get_task, median * 2);
         for &(peer, task) in peers.iter().take(fanout) {
             let (id, request) = (self.random.next_u64(), task.request);
@@ -459,6 +497,21 @@ impl Requester {
             );
         }
         !peers.is_empty()
+    }
+
+    /// Whether an initial window of downloads is outstanding that no other has overtaken. This
+    /// validator's own link is then the likely cause. In case all those peers are silent, each
+    /// [`SyncConfig::lag_timeout`] without an answer allows one more.
+    fn may_be_congested(&self, now: Duration) -> bool {
+        let (sent_at, answered_at) = self.answered_download_times;
+        let send_times = self
+            .outstanding
+            .values()
+            .filter(|sent| sent.task.is_download() && sent.sent_at > sent_at)
+            .map(|sent| sent.sent_at);
+        let silence = now - send_times.clone().min().unwrap_or(now).max(answered_at);
+        let extra_count = silence.div_duration_f64(self.config.lag_timeout) as usize;
+        send_times.count().saturating_sub(extra_count) >= self.window_size.min(INITIAL_WINDOW_SIZE)
     }
 
     /// Returns the peers that may be asked for their task: fewest failures first, then the fastest.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_engine::sync::{Request, Response};
-use saltmarsh_types::{Decode, Encode, Finalization, HEADER_BYTES};
+use saltmarsh_types::{Decode, Encode, Finalization, HEADER_BYTES, Height};
 
-use crate::cluster::Cluster;
+use crate::cluster::{CHECKPOINT_INTERVAL_BLOCKS, Cluster, SUBJECT};
 
 const VALIDATOR_COUNT: usize = 7;
 const HONEST_PEER: usize = VALIDATOR_COUNT - 1;
@@ -199,4 +199,33 @@ fn false_claims_during_a_stall_raise_no_target_and_cause_few_requests() {
         "{}",
         cluster.requests.len()
     );
+}
+
+#[test]
+fn fastest_peer_cannot_use_up_the_requests_for_a_checkpoint_finalization() {
+    let mut cluster = Cluster::new(4);
+    cluster.stop_subject_for(6 * CHECKPOINT_INTERVAL_BLOCKS + 8);
+    let latest = cluster.get_store(1).get_latest_finalization().unwrap();
+    cluster.response_filter = Box::new(move |sender, response| {
+        if let (1, Response::Finalization(bytes)) = (sender, response)
+            && Finalization::from_slice(bytes).unwrap().header.height < latest.header.height
+        {
+            *bytes = latest.to_bytes().into();
+        }
+        Some(Duration::from_millis(if sender == 1 { 0 } else { 100 }))
+    });
+    cluster.rejoin_subject();
+    cluster.wait_until(|cluster| {
+        (1..=5).all(|index| {
+            let height = Height(index * CHECKPOINT_INTERVAL_BLOCKS);
+            let found = cluster
+                .get_store(SUBJECT)
+                .find_permanent_finalization(height)
+                .unwrap();
+            found
+                .into_option()
+                .map(|found| found.header.height.0 / CHECKPOINT_INTERVAL_BLOCKS)
+                == Some(index)
+        })
+    });
 }
