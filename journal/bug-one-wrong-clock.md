@@ -24,3 +24,8 @@ forward for good. With four validators, a voter cannot tell these two cases apar
 it refuses the blocks, or new batches wait until block time reaches them.
 
 **Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`.
+
+## One leader made every validator unready
+
+A lead of the test with a faulty validator, confirmed by reading only: on an idle network, a leader that repeats its parent's timestamp keeps its term, and after 10 s every
+`/health/ready` failed with `clock_skew`. A lag of block time now counts only if the quorum needs a peer whose clock is behind. The test is in `clock_monitor.rs`.

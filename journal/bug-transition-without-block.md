@@ -9,7 +9,8 @@ validators stayed one block behind, also after restarts.
 certificate. It kept proposing the last block again, which needed the vote of the retired validator.
 
 **Fix (C11).** Consensus adopts the stored finalization that ends its epoch, at its start and whenever catch-up's target rises. The block's
-holders finalize it without another vote. This also recovers a network that 0.3.0 left in the stall.
+holders finalize it without another vote. This also recovers a network that 0.3.0 left in the stall. A stored transition at or below the ledger's height is ignored: a restart with data loss has
+reversed it, and the first version of this fix would have stopped such a network.
 
 **Rejected: retiring keys only when the ledger leaves their epoch.** A verified transition proves that the old quorum is no longer needed. A removed
 holder of the block learns of the transition from its retirement notice, and may still serve catch-up. Keeping old keys current would instead let a stolen,

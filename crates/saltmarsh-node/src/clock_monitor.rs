@@ -51,7 +51,13 @@ fn describe_clock_skew(node: &NodeState) -> Option<String> {
         ));
     }
     let lead_ms = state.header().timestamp_ms as i64 - get_unix_time_ms() as i64;
-    if lead_ms <= max_skew_ms as i64 && !has_lasting_lag(&node.recent_blocks.lock(), max_skew_ms) {
+    let voters = node.status.lock().recent_voters.clone();
+    let clocks = peers
+        .iter()
+        .map(|&(peer, offset_ms)| (offset_ms, voters.get(&ValidatorId(peer.0)) == Some(&true)));
+    let is_lagging = needs_slow_clock(&Vec::from_iter(clocks), validators.quorum(), max_skew_ms)
+        && has_lasting_lag(&node.recent_blocks.lock(), max_skew_ms);
+    if lead_ms <= max_skew_ms as i64 && !is_lagging {
         return None;
     }
     let mut reason = format!(
@@ -87,6 +93,17 @@ fn find_median_offset(mut offsets_ms: Vec<i64>, max_faulty: usize) -> Option<i64
     Some(lower_ms.max(0) + upper_ms.min(0))
 }
 
+/// Whether the quorum needs a peer whose clock is behind. `clocks` has each peer's offset in
+/// milliseconds, and whether it votes. Any other lag of block time is the choice of one leader, which
+/// must not make every validator unready.
+fn needs_slow_clock(clocks: &[(i64, bool)], quorum: usize, max_skew_ms: u64) -> bool {
+    let is_slow = |offset_ms: i64| offset_ms < -(max_skew_ms as i64);
+    let other_voters = clocks
+        .iter()
+        .filter(|&&(offset_ms, is_voting)| is_voting && !is_slow(offset_ms));
+    other_voters.count() + 1 < quorum && clocks.iter().any(|&(offset_ms, _)| is_slow(offset_ms))
+}
+
 /// Whether every block of the last [`MIN_LAG_DURATION_MS`] was older than `max_skew_ms` when it
 /// became final.
 fn has_lasting_lag(blocks: &VecDeque<RecentBlock>, max_skew_ms: u64) -> bool {
@@ -101,6 +118,17 @@ fn has_lasting_lag(blocks: &VecDeque<RecentBlock>, max_skew_ms: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lag_of_block_time_is_reported_only_if_the_quorum_needs_a_slow_clock() {
+        for (clocks, expected) in [
+            ([(0, true), (0, true), (-300_000, true)], false),
+            ([(0, true), (0, false), (0, false)], false),
+            ([(0, true), (0, false), (-300_000, true)], true),
+        ] {
+            assert_eq!(needs_slow_clock(&clocks, 3, 5000), expected, "{clocks:?}");
+        }
+    }
 
     #[test]
     fn faulty_peers_cannot_move_the_median_offset() {

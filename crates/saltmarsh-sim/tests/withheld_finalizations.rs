@@ -148,9 +148,8 @@ fn quorum_resumes_from_stored_blocks_whose_finalization_nobody_holds() {
     assert_resumption(&mut cluster, &[0, 1, LAGGING_NODE]);
 }
 
-/// Returns a cluster in which only [`FAULTY_NODE`] has finalized the removal of [`LAGGING_NODE`].
-fn finalize_removal_privately() -> Cluster {
-    let mut cluster = start_partitioned_cluster(5);
+/// Runs until [`FAULTY_NODE`] alone has finalized the removal of [`LAGGING_NODE`].
+fn finalize_removal_privately(mut cluster: Cluster) -> Cluster {
     withhold_signatures(&mut cluster, &[VoteKind::Finalize]);
     withhold_target_block(&mut cluster);
     let removed_ids = [ValidatorId(LAGGING_NODE as u32)];
@@ -171,7 +170,7 @@ fn finalize_removal_privately() -> Cluster {
 
 #[test]
 fn epoch_ends_with_a_transition_whose_block_no_peer_serves() {
-    let mut cluster = finalize_removal_privately();
+    let mut cluster = finalize_removal_privately(start_partitioned_cluster(5));
     let store = cluster.get_services(0).unwrap().block_store.clone();
     cluster.wait_until(TIMEOUT, |_| {
         store
@@ -185,7 +184,7 @@ fn epoch_ends_with_a_transition_whose_block_no_peer_serves() {
 
 #[test]
 fn epoch_ends_with_a_transition_that_was_stored_before_a_restart() {
-    let mut cluster = finalize_removal_privately();
+    let mut cluster = finalize_removal_privately(start_partitioned_cluster(5));
     let get_store = |node| cluster.get_services(node).unwrap().block_store.clone();
     let finalization = get_store(FAULTY_NODE).get_latest_finalization().unwrap();
     let next_validators = cluster.chain().get_latest_validator_set().clone();
@@ -196,6 +195,34 @@ fn epoch_ends_with_a_transition_that_was_stored_before_a_restart() {
     cluster.kill_node(FAULTY_NODE);
     restart_nodes(&mut cluster, &[0, 1, 4]);
     assert_resumption(&mut cluster, &[0, 1, 4]);
+}
+
+/// A restart with data loss by release 0.3.0 kept the stored transition of the reversed chain.
+#[test]
+fn stored_transition_that_the_chain_has_passed_is_not_adopted() {
+    let mut reversed_cluster = start_partitioned_cluster(5);
+    reversed_cluster.add_filter(|envelope| match envelope.payload.get_vote() {
+        Some(signed) if signed.vote.kind == VoteKind::Notarize && signed.vote.view.0 < 120_000 => {
+            FilterAction::Drop
+        }
+        _ => FilterAction::Deliver,
+    });
+    reversed_cluster.wait_for_height(TIMEOUT, &[0], Height(31));
+    let reversed_cluster = finalize_removal_privately(reversed_cluster);
+    let reversed_store = &reversed_cluster
+        .get_services(FAULTY_NODE)
+        .unwrap()
+        .block_store;
+    let finalization = reversed_store.get_latest_finalization().unwrap();
+
+    let mut cluster = start_partitioned_cluster(5);
+    let store = cluster.get_services(0).unwrap().block_store.clone();
+    store.backfill_finalization(finalization.clone()).unwrap();
+    cluster.wait_for_height(TIMEOUT, &[0], finalization.header.height);
+    assert!(cluster.get_view(0) < Some(finalization.header.view));
+    store.flush().unwrap();
+    restart_nodes(&mut cluster, &[0]);
+    assert_resumption(&mut cluster, &[0, 1, LAGGING_NODE]);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub(crate) struct ReceivedProposal {
 pub(crate) struct PayloadInbox {
     quota_bytes: usize,
     used_bytes: Vec<usize>,
+    /// The first view of the current term.
+    term_start: View,
     proposals: BTreeMap<(View, ValidatorIndex), ReceivedProposal>,
     /// Each voter's unverified shard, with the digest that it voted for.
     shards: BTreeMap<(View, ValidatorIndex), (Digest, Shard)>,
@@ -47,13 +49,29 @@ impl PayloadInbox {
         Self {
             quota_bytes: MIN_QUOTA_BYTES.max(QUOTA_SHARD_COUNT * max_shard_bytes),
             used_bytes: vec![0; validator_count],
+            term_start: View(0),
             proposals: BTreeMap::new(),
             shards: BTreeMap::new(),
             headers: BTreeMap::new(),
         }
     }
 
-    fn try_charge(&mut self, sender: ValidatorIndex, shard: Option<&Shard>) -> bool {
+    pub fn start_term(&mut self, term_start: View) {
+        self.term_start = term_start;
+    }
+
+    /// An item of the current or a later term displaces its sender's items of earlier terms, which
+    /// equivocating leaders can have made useless.
+    fn try_charge(
+        &mut self,
+        (view, sender): (View, ValidatorIndex),
+        shard: Option<&Shard>,
+    ) -> bool {
+        if view >= self.term_start
+            && self.used_bytes[sender.as_usize()] + get_charged_bytes(shard) > self.quota_bytes
+        {
+            self.discard_items(self.term_start, |other| other == sender);
+        }
         let used_bytes = self.used_bytes[sender.as_usize()] + get_charged_bytes(shard);
         let has_room = used_bytes <= self.quota_bytes;
         if has_room {
@@ -70,7 +88,7 @@ impl PayloadInbox {
         proposal: ReceivedProposal,
     ) {
         if !self.proposals.contains_key(&(view, sender))
-            && self.try_charge(sender, proposal.own_shard.as_ref())
+            && self.try_charge((view, sender), proposal.own_shard.as_ref())
         {
             self.proposals.insert((view, sender), proposal);
         }
@@ -110,7 +128,7 @@ impl PayloadInbox {
     /// Stores the first header of `sender` for its view.
     pub fn insert_header(&mut self, sender: ValidatorIndex, digest: Digest, header: Header) {
         let key = (header.view, sender);
-        if !self.headers.contains_key(&key) && self.try_charge(sender, None) {
+        if !self.headers.contains_key(&key) && self.try_charge(key, None) {
             self.headers.insert(key, (digest, header));
         }
     }
@@ -118,7 +136,7 @@ impl PayloadInbox {
     /// Stores the first shard that its holder sent for `view`.
     pub fn insert_shard(&mut self, view: View, digest: Digest, shard: Shard) {
         let key = (view, shard.index);
-        if !self.shards.contains_key(&key) && self.try_charge(shard.index, Some(&shard)) {
+        if !self.shards.contains_key(&key) && self.try_charge(key, Some(&shard)) {
             self.shards.insert(key, (digest, shard));
         }
     }
@@ -142,14 +160,20 @@ impl PayloadInbox {
     }
 
     pub fn discard_below(&mut self, lowest_view: View) {
+        self.discard_items(lowest_view, |_| true);
+    }
+
+    /// Discards the items below `lowest_view` of the senders that `is_selected` accepts.
+    fn discard_items(&mut self, lowest_view: View, is_selected: impl Fn(ValidatorIndex) -> bool) {
         let keys = ..(lowest_view, ValidatorIndex(0));
-        for ((_, sender), proposal) in self.proposals.extract_if(keys, |_, _| true) {
+        for ((_, sender), proposal) in self.proposals.extract_if(keys, |key, _| is_selected(key.1))
+        {
             self.used_bytes[sender.as_usize()] -= get_charged_bytes(proposal.own_shard.as_ref());
         }
-        for ((_, sender), _) in self.headers.extract_if(keys, |_, _| true) {
+        for ((_, sender), _) in self.headers.extract_if(keys, |key, _| is_selected(key.1)) {
             self.used_bytes[sender.as_usize()] -= get_charged_bytes(None);
         }
-        for ((_, sender), (_, shard)) in self.shards.extract_if(keys, |_, _| true) {
+        for ((_, sender), (_, shard)) in self.shards.extract_if(keys, |key, _| is_selected(key.1)) {
             self.used_bytes[sender.as_usize()] -= get_charged_bytes(Some(&shard));
         }
     }

@@ -208,3 +208,26 @@ fn shard_above_that_of_max_block_bytes_is_an_offense() {
         );
     }
 }
+
+/// Equivocating leaders can give each voter another block, so that no shard is ever decoded.
+#[test]
+fn shards_of_failed_terms_do_not_displace_a_proposal_of_their_sender() {
+    let mut config = TestConfig {
+        validator_count: 7,
+        ..TestConfig::default()
+    };
+    config.parameters.block_interval_ms = 50;
+    config.parameters.max_block_bytes = 256 << 10;
+    let mut fixture = Fixture::start_with_config(&config, 0);
+    let sender = fixture.get_leader(5);
+    for term in 1..5 {
+        for block in fixture.build_chain(&fixture.genesis, term, 16) {
+            let vote = fixture.build_vote_with_shard(sender, &block);
+            fixture.deliver_body(sender, Body::Vote(vote));
+        }
+        fixture.deliver_quorum(build_nullify_vote(term));
+    }
+    let block = fixture.build_block(&fixture.genesis, 5, PAYLOAD);
+    fixture.deliver_proposal(&block);
+    assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+}

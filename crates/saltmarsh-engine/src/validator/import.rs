@@ -28,7 +28,12 @@ impl Validator {
             return Ok(());
         }
         let finalization = match self.services.block_store.get_epoch_finalization(epoch)? {
-            Lookup::Available(finalization) => Some(finalization),
+            // A restart with data loss has reversed a transition that the ledger has passed.
+            Lookup::Available(end)
+                if end.header.height > self.ledger.get_finalized_header().height =>
+            {
+                Some(end)
+            }
             _ => target.filter(|target| target.header.epoch == epoch),
         };
         if let Some(finalization) = finalization
