@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
-use saltmarsh_storage::{ArchiveWriter, PrunePolicy};
+use saltmarsh_storage::{ArchiveWriter, BlockStore, BlockStoreConfig, DiskFileSystem, PrunePolicy};
 use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
 use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId};
 use serde_json::{Value, json};
@@ -13,6 +13,11 @@ use serde_json::{Value, json};
 use crate::history::HistoryWriter;
 use crate::workspace::Workspace;
 use crate::{sign_payments, write_history};
+
+const PRUNE_ALL: PrunePolicy = PrunePolicy {
+    min_timestamp_ms: None,
+    max_size_bytes: Some(0),
+};
 
 /// Appends payments of `amount` up to `last_height`. A validator rotates its keys before the last.
 fn extend_history(writer: &mut HistoryWriter, last_height: u64, amount: u64) {
@@ -33,8 +38,7 @@ fn extend_history(writer: &mut HistoryWriter, last_height: u64, amount: u64) {
     writer.store.flush().unwrap();
 }
 
-/// Returns the directory of the network's objects.
-fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
+fn open_archive(workspace: &Workspace, writer: &HistoryWriter) -> Arc<ArchiveStore> {
     let location = workspace.get_path("archive");
     fs::create_dir_all(&location).unwrap();
     fs::create_dir_all(workspace.get_path("data/archived-blocks")).unwrap();
@@ -43,10 +47,15 @@ fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
         ..ArchiveConfig::default()
     };
     let network_id = writer.network.genesis.network_id();
-    let objects = Arc::new(ArchiveStore::open(&config, network_id).unwrap());
+    Arc::new(ArchiveStore::open(&config, network_id).unwrap())
+}
+
+/// Returns the directory of the network's objects.
+fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
+    let objects = open_archive(workspace, writer);
     let mut archive_writer = ArchiveWriter::new(&writer.store, objects);
     while archive_writer.step(Height(0)).unwrap() {}
-    config.location.join(network_id.to_string())
+    workspace.get_path(&format!("archive/{}", writer.network.genesis.network_id()))
 }
 
 #[track_caller]
@@ -78,11 +87,7 @@ fn continues_without_the_blocks_that_it_has_audited() {
 
     extend_history(&mut writer, 60, 1);
     let expected = workspace.run_json("audit data");
-    let policy = PrunePolicy {
-        min_timestamp_ms: None,
-        max_size_bytes: Some(0),
-    };
-    assert!(writer.store.prune_payloads(policy, Height(25)).unwrap() > Height(20));
+    assert!(writer.store.prune_payloads(PRUNE_ALL, Height(25)).unwrap() > Height(20));
     workspace.assert_failure("audit data", "pruned");
     for start_height in [24, 56] {
         let report = workspace.run_json(COMMAND);
@@ -227,4 +232,58 @@ fn finds_damage_in_every_part_of_an_archive_that_validators_read() {
         *contents = finalization.to_bytes();
     });
     workspace.run_json("audit archive");
+
+    // A validator that had pruned a part of the window stores the rest under other names.
+    let shared_directory = workspace.get_path("shared");
+    fs::rename(&directory, &shared_directory).unwrap();
+    fs::remove_dir_all(workspace.get_path("data/archived-blocks")).unwrap();
+    let first_height = writer.store.prune_payloads(PRUNE_ALL, Height(500)).unwrap();
+    update_archive(&workspace, &writer);
+    for entry in fs::read_dir(shared_directory).unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), directory.join(entry.file_name())).unwrap();
+    }
+    workspace.run_json("audit archive");
+    for name in [blocks, format!("{first_height:012}-000000001023.blocks")] {
+        assert_finding(&name, &|contents| {
+            *contents.iter_mut().nth_back(30_000).unwrap() ^= 1
+        });
+    }
+}
+
+#[test]
+fn extracts_a_stored_batch_whose_validity_starts_in_a_pruned_window() {
+    let workspace = Workspace::new();
+    let mut writer = write_history(&workspace, 30);
+    extend_history(&mut writer, 2048, 1);
+    let (objects, genesis) = (
+        open_archive(&workspace, &writer),
+        writer.network.genesis.clone(),
+    );
+    drop(writer);
+    let config = BlockStoreConfig {
+        has_archive: true,
+        ..BlockStoreConfig::default()
+    };
+    let file_system = Arc::new(DiskFileSystem::open(workspace.get_path("data")).unwrap());
+    let store = BlockStore::open(file_system, &genesis, config).unwrap();
+    let mut archive_writer = ArchiveWriter::new(&store, objects);
+    for _ in 0..2 {
+        store.prune_payloads(PRUNE_ALL, Height(1040)).unwrap();
+        while archive_writer.step(Height(1040)).unwrap() {}
+    }
+    assert!(store.is_header_pruned(Height(1023)));
+    let block = store
+        .get_block(store.get_prune_height())
+        .unwrap()
+        .into_option()
+        .unwrap();
+    workspace.run_command(&format!(
+        "audit data extract --batch 0:{}",
+        block.batches[0].key().id
+    ));
+    let output = workspace.run_expecting("audit data", 1);
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("incomplete, but undamaged"),
+        "{output:?}"
+    );
 }

@@ -212,17 +212,20 @@ impl Extractor<'_> {
         let batch_name = format!("batch {} of participant {}", key.id, key.participant);
         let subject = format!("a block that may contain {batch_name}");
         let end_height = self.certified.height.next();
-        let find_height =
-            |timestamp_ms| match self.history.blocks.find_height_by_time(timestamp_ms)? {
-                Lookup::AboveTip => Ok(end_height),
-                lookup => require_stored(lookup, &subject).map(|height| height.min(end_height)),
-            };
+        let limit_height = |lookup: Lookup<Height>| match lookup {
+            Lookup::AboveTip => Ok(end_height),
+            lookup => require_stored(lookup, &subject).map(|height| height.min(end_height)),
+        };
         let validity = self
             .history
             .genesis
             .parameters()
             .get_validity_range(&key.id);
-        let heights = find_height(*validity.start())?..=find_height(validity.end() + 1)?.previous();
+        let blocks = &self.history.blocks;
+        // The validity can start in a pruned window although the batch is in a stored block.
+        let first_height = limit_height(blocks.find_min_height_by_time(*validity.start())?)?;
+        let heights = first_height
+            ..=limit_height(blocks.find_height_by_time(validity.end() + 1)?)?.previous();
         require_stored(self.history.blocks.find_batch(key, heights)?, &subject)?.with_context(
             || {
                 format!(
