@@ -47,9 +47,9 @@ impl Default for ArchiverConfig {
 }
 
 impl ArchiverConfig {
-    fn get_prune_policy(&self, now: Now, tip: &Header) -> PrunePolicy {
+    pub(crate) fn get_prune_policy(&self, unix_ms: u64, tip: &Header) -> PrunePolicy {
         // One clock that is ahead, local or the chain's, must not shorten the retention.
-        let unix_ms = now.unix_ms.min(tip.timestamp_ms);
+        let unix_ms = unix_ms.min(tip.timestamp_ms);
         PrunePolicy {
             min_timestamp_ms: self
                 .max_payload_age
@@ -66,7 +66,7 @@ impl ArchiverConfig {
     ) -> Result<Height, StorageError> {
         let block_store = &services.block_store;
         let tip = block_store.get_tip();
-        let policy = self.get_prune_policy(now, &tip);
+        let policy = self.get_prune_policy(now.unix_ms, &tip);
         if policy == PrunePolicy::default() {
             return Ok(Height(0));
         }
@@ -137,6 +137,7 @@ impl Archiver {
             || block_store.get_unflushed_bytes() >= self.config.flush_threshold_bytes
         {
             self.next_flush_at = now.monotonic + self.config.flush_interval;
+            self.services.snapshots.recheck_suspended_snapshots();
             block_store.recheck_unavailable_data()?;
             self.flush()?;
             self.prune_payloads(now)?;
@@ -169,7 +170,7 @@ impl Archiver {
     fn prune_payloads(&self, now: Now) -> Result<(), StorageError> {
         let block_store = &self.services.block_store;
         let tip = block_store.get_tip();
-        let policy = self.config.get_prune_policy(now, &tip);
+        let policy = self.config.get_prune_policy(now.unix_ms, &tip);
         // A peer cannot authenticate a snapshot before a final header contains its state root.
         let oldest_snapshot = self.services.snapshots.get_oldest_retained_height();
         let min_retained_height = oldest_snapshot

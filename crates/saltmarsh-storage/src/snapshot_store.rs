@@ -4,7 +4,9 @@
 //! file exists, which is written last and removed first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -46,6 +48,8 @@ struct CommittedSnapshot {
     height: Height,
     chunk_count: u32,
     manifest: Bytes,
+    /// The chunk whose read has failed last.
+    failed_index: AtomicU32,
 }
 
 /// A committed snapshot. It is not removed as obsolete while this guard or a clone exists.
@@ -69,7 +73,7 @@ impl PinnedSnapshot {
     ///
     /// # Errors
     /// Returns [`StorageError::Corrupt`] if it is missing or damaged; then call
-    /// [`SnapshotStore::remove_snapshot`].
+    /// [`SnapshotStore::suspend_snapshot`].
     pub fn read_chunk(&self, index: u32) -> Result<Bytes> {
         check_argument!(
             index < self.0.chunk_count,
@@ -78,8 +82,10 @@ impl PinnedSnapshot {
             self.0.chunk_count
         );
         let path = get_chunk_path(self.0.height, index);
-        read_contents(&self.0.directory, &path)?
-            .ok_or_else(|| StorageError::corrupt(&path, "it is missing or fails its checksum"))
+        read_contents(&self.0.directory, &path)?.ok_or_else(|| {
+            self.0.failed_index.store(index, Relaxed);
+            StorageError::corrupt(&path, "it is missing or fails its checksum")
+        })
     }
 }
 
@@ -87,6 +93,8 @@ struct Shared {
     directory: DataDirectory,
     /// Never held during I/O.
     committed: Mutex<BTreeMap<Height, PinnedSnapshot>>,
+    /// The snapshots that are not in `committed` because a read has failed.
+    unreadable: Mutex<BTreeMap<Height, PinnedSnapshot>>,
     /// Serializes writes and removals.
     write_lock: Mutex<()>,
 }
@@ -102,6 +110,7 @@ impl SnapshotStore {
         let store = Self(Arc::new(Shared {
             directory,
             committed: Mutex::default(),
+            unreadable: Mutex::default(),
             write_lock: Mutex::default(),
         }));
         for height in store
@@ -126,6 +135,7 @@ impl SnapshotStore {
             height,
             chunk_count,
             manifest,
+            failed_index: AtomicU32::new(0),
         };
         self.0
             .committed
@@ -255,6 +265,28 @@ impl SnapshotStore {
         self.remove_uncommitted_files(|height| height < min_height)
     }
 
+    /// Stops listing the snapshot at `height`, of which a read has failed. The error may be
+    /// temporary, and this the last copy of the state, so its files stay until it is obsolete.
+    pub fn suspend_snapshot(&self, height: Height) {
+        let snapshot = self.0.committed.lock().remove_entry(&height);
+        self.0.unreadable.lock().extend(snapshot);
+    }
+
+    /// Lists the suspended snapshots again whose chunks are all readable.
+    pub fn recheck_suspended_snapshots(&self) {
+        let snapshots = self.0.unreadable.lock().clone();
+        for (height, snapshot) in snapshots {
+            let mut indexes =
+                iter::once(snapshot.0.failed_index.load(Relaxed)).chain(0..snapshot.chunk_count());
+            if indexes.all(|index| snapshot.read_chunk(index).is_ok()) {
+                let _guard = self.0.write_lock.lock();
+                if self.0.unreadable.lock().remove(&height).is_some() {
+                    self.0.committed.lock().entry(height).or_insert(snapshot);
+                }
+            }
+        }
+    }
+
     /// Removes the snapshot at `height`, even if it is incomplete or pinned.
     pub fn remove_snapshot(&self, height: Height) -> Result<()> {
         let _guard = self.0.write_lock.lock();
@@ -280,6 +312,10 @@ impl SnapshotStore {
     fn remove_uncommitted_files(&self, is_selected: impl Fn(Height) -> bool) -> Result<()> {
         let file_system = &self.0.directory.file_system;
         let committed_heights = self.list_heights();
+        self.0
+            .unreadable
+            .lock()
+            .retain(|&height, _| !is_selected(height));
         let files = self
             .list_files()?
             .into_iter()

@@ -142,11 +142,10 @@ impl Backfill {
     /// Returns the timestamp below which the prune policy excludes payloads. The chain's time
     /// bounds it, because the local clock may be ahead.
     fn get_min_timestamp_ms(&self, unix_ms: u64, tip: &Header) -> u64 {
-        self.archiver.max_payload_age.map_or(0, |age| {
-            unix_ms
-                .min(tip.timestamp_ms)
-                .saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX))
-        })
+        self.archiver
+            .get_prune_policy(unix_ms, tip)
+            .min_timestamp_ms
+            .unwrap_or(0)
     }
 
     /// Includes the pruned blocks while peers supply some.

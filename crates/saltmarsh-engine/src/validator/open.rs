@@ -129,7 +129,7 @@ fn decode_manifest(snapshot: &PinnedSnapshot) -> Result<Option<SnapshotManifest>
     Ok(reject_newer_format("snapshots", manifest)?.ok())
 }
 
-/// Returns the ledger of the latest undamaged snapshot, or of genesis. Removes damaged snapshots.
+/// Returns the ledger of the latest undamaged snapshot, or of genesis. Suspends damaged snapshots.
 fn restore_ledger(
     genesis: &Arc<Genesis>,
     snapshots: &SnapshotStore,
@@ -149,11 +149,13 @@ fn restore_ledger(
             raise_tip_to_snapshot(block_store, &manifest)?;
             return Ok(ledger);
         }
-        if let Some(error) = read_error.filter(|error| !error.is_corrupt()) {
-            return Err(error);
+        match read_error {
+            Some(error) if !error.is_corrupt() => return Err(error),
+            Some(_) => snapshots.suspend_snapshot(snapshot.height()),
+            // Its files are intact, but do not form a ledger.
+            None => snapshots.remove_snapshot(snapshot.height())?,
         }
-        tracing::warn!(height = snapshot.height().0, "removing a damaged snapshot");
-        snapshots.remove_snapshot(snapshot.height())?;
+        tracing::warn!(height = snapshot.height().0, "ignoring a damaged snapshot");
     }
     Ok(Ledger::from_genesis(genesis.clone()))
 }

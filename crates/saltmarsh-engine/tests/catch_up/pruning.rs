@@ -1,4 +1,4 @@
-//! What the prune policy removes does not depend on the local clock or on peers.
+//! What a validator removes does not depend on its clock, its peers or temporary errors.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,4 +59,30 @@ fn gap_of_an_outage_is_left_to_the_archive_only_if_the_policy_selects_it() {
         let height = config.find_min_retained_height(services, cluster.get_now());
         assert_eq!(height.unwrap(), expected, "{config:?}");
     }
+}
+
+#[test]
+fn temporary_read_error_does_not_delete_the_snapshots_of_a_pruned_store() {
+    let mut cluster = Cluster::with_config(4, |_, config| {
+        config.archiver.max_payload_bytes = Some(0);
+    });
+    cluster.finalize_blocks(5 * CHECKPOINT_INTERVAL_BLOCKS);
+    let expected = cluster.get_services(SUBJECT).snapshots.list_heights();
+    cluster.crash_node(SUBJECT);
+    let (disk, now) = (&cluster.disks[SUBJECT], cluster.get_now());
+    let toggle_fault = || {
+        for (path, _) in disk.list_files() {
+            if path.ends_with(".chunk") {
+                disk.corrupt_byte(&path, 50, 1);
+            }
+        }
+    };
+    toggle_fault();
+    let config = cluster.configs[SUBJECT].clone();
+    let mut engine = open_engine(config, Arc::new(disk.clone()), 0, now).unwrap();
+    engine.services.snapshots.recheck_suspended_snapshots();
+    assert_eq!(engine.services.snapshots.list_heights(), []);
+    toggle_fault();
+    engine.archiver.step(now).unwrap();
+    assert_eq!(engine.services.snapshots.list_heights(), expected);
 }

@@ -210,15 +210,9 @@ impl<'a> Prover<'a> {
         }
         let chunk = match snapshot.read_chunk(chunk_index as u32) {
             Err(error) if error.is_corrupt() => {
-                tracing::warn!(%error, "removing a damaged snapshot");
-                let result = self
-                    .reader
-                    .context
-                    .node()
-                    .services
-                    .snapshots
-                    .remove_snapshot(snapshot.height());
-                result.map_err(|error| self.reader.handle_storage_error(error))?;
+                tracing::warn!(%error, "ignoring a damaged snapshot");
+                let snapshots = &self.reader.context.node().services.snapshots;
+                snapshots.suspend_snapshot(snapshot.height());
                 return Err(ApiError::new(
                     ErrorCode::HistoryUnavailable,
                     "this validator's snapshot is damaged",
