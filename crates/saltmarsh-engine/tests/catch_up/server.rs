@@ -1,5 +1,7 @@
 //! The serving side: rate limits, fairness, pins and invalid requests.
 
+mod archive;
+
 use std::time::Duration;
 
 use saltmarsh_consensus::{Body, Message, Status};
@@ -36,6 +38,10 @@ impl TestServer {
             edit_config(&mut config.sync);
         });
         cluster.finalize_blocks(20);
+        Self::from_cluster(cluster)
+    }
+
+    fn from_cluster(cluster: Cluster) -> Self {
         let now = cluster.get_now();
         let synchronizer = Synchronizer::new(
             &cluster.configs[SUBJECT],

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::{Digest, Epoch, ExecutedBlock, Finalization, Header, Height, ValidatorSet};
 
+use super::archive::ArchiveState;
 use super::commit::{get_unit_range, subtract_ranges};
 use super::epochs::FinalizationKey;
 use super::{BlockStore, Layer, Lookup, history};
@@ -125,20 +126,28 @@ impl BlockStore {
 
     /// Returns the ascending ranges of blocks that this handle can read, without I/O.
     pub fn list_available_ranges(&self) -> Vec<RangeInclusive<Height>> {
-        self.list_stored_ranges(self.1.is_some())
+        // An operator may have repaired the lost objects since they were last read.
+        self.list_ranges_with(|archive| self.1.as_ref().map(|_| archive.heights.clone()))
     }
 
     /// Returns the ascending ranges of blocks that are local or, with `include_archived`, archived.
     pub fn list_stored_ranges(&self, include_archived: bool) -> Vec<RangeInclusive<Height>> {
+        self.list_ranges_with(|archive| {
+            let lost_heights = &archive.lost_heights & &archive.irreparable_heights;
+            include_archived.then(|| subtract_ranges(&archive.heights, &lost_heights))
+        })
+    }
+
+    /// Returns the ascending ranges of blocks that are local or that `list_archived` returns.
+    fn list_ranges_with(
+        &self,
+        list_archived: impl FnOnce(&ArchiveState) -> Option<rangemap::RangeSet<u64>>,
+    ) -> Vec<RangeInclusive<Height>> {
         let (mut chain, archived_heights) = {
             let state = self.0.state.lock();
-            let archive = &state.archive;
-            (
-                state.chain.clone(),
-                subtract_ranges(&archive.heights, &archive.lost_heights),
-            )
+            (state.chain.clone(), list_archived(&state.archive))
         };
-        for range in archived_heights.into_iter().filter(|_| include_archived) {
+        for range in archived_heights.into_iter().flatten() {
             chain.pruned_payloads.remove(range);
         }
         let unavailable =
@@ -263,8 +272,7 @@ impl BlockStore {
                 .for_each(|(_, digest)| layer.add_history_leaf(&mut frontier, digest));
         }
         self.run_write(|writer| {
-            let payload_count = blocks.map_or(0, <[_]>::len) as u64;
-            let windows = self.reopen_windows(first.height.0..first.height.0 + payload_count)?;
+            let windows = self.reopen_windows(blocks.unwrap_or_default())?;
             self.publish_backfill(layer, headers, blocks);
             self.flush_layers(writer)?;
             self.erase_window_slots(windows)
@@ -315,6 +323,9 @@ impl BlockStore {
             let mut pruned_ranges = chain.pruned_payloads.overlapping(0..range.start);
             let pruned_end = pruned_ranges.next_back().map_or(0, |pruned| pruned.end);
             chain.prune_height = chain.prune_height.min(pruned_end).min(range.start);
+        }
+        if !(&added_payloads & &chain.pruned_payloads).is_empty() {
+            state.recheck.record_regained_payloads();
         }
         state.frozen_layers.push(Arc::new(layer));
         for range in added_headers {

@@ -49,11 +49,21 @@ pub(super) struct RecheckState {
     pub segment_ids: RecheckQueue,
     /// The number of steps so far, which serves as a clock.
     pub step_count: u64,
+    /// The step until which more pruned payloads are expected to return.
+    regaining_end_step: u64,
     /// The missing headers and payloads, and the number of steps for which they have not changed.
     missing_heights: ([RangeSet<u64>; 2], usize),
 }
 
 impl RecheckState {
+    pub fn record_regained_payloads(&mut self) {
+        self.regaining_end_step = self.step_count + MIN_STALLED_STEPS as u64;
+    }
+
+    pub fn is_regaining_payloads(&self) -> bool {
+        self.step_count < self.regaining_end_step
+    }
+
     /// Whether neither the disk nor the peers supply the missing data.
     pub fn is_backfill_stalled(&self) -> bool {
         let (heights, step_count) = &self.missing_heights;
@@ -119,11 +129,11 @@ impl BlockStore {
 
     fn recheck_header(&self, height: u64) -> Result<()> {
         let is_missing = || self.0.state.lock().chain.missing_headers.contains(&height);
-        let _writer = self.0.writer.lock();
         if is_missing()
             && !self.recheck_pruned_window(height)?
             && self.0.headers.read_header(height)?.is_some()
         {
+            let _writer = self.0.writer.lock();
             let chain = &mut self.0.state.lock().chain;
             chain.missing_headers.remove(get_unit_range(height));
             if !chain.missing_payloads.contains(&height) {
@@ -133,26 +143,34 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Restores the payload at `height` if it is unavailable and the record at `location` has it.
-    fn recheck_payload(&self, height: u64, location: Location) -> Result<()> {
-        let directory = &self.0.directory;
-        let mut writer = self.0.writer.lock();
+    /// Whether the payload at `height` is unavailable although the segment of `location` is retained.
+    fn is_payload_hidden(&self, height: u64, location: &Location) -> Result<bool> {
         let is_unavailable = {
             let state = self.0.state.lock();
             state.segment_ids.contains(&location.segment_id())
+                && !state.archive.pruned_headers.contains(&height)
                 && (state.chain.missing_payloads.contains(&height)
                     || state.chain.pruned_payloads.contains(&height))
         };
         let path = segment::get_path(location.segment_id());
-        if !is_unavailable || directory.file_system.open_file(&path)?.is_none() {
+        Ok(is_unavailable && self.0.directory.file_system.open_file(&path)?.is_some())
+    }
+
+    /// Restores the payload at `height` if it is unavailable and the record at `location` has it.
+    /// A read of a bad sector can take long, so it holds no lock.
+    fn recheck_payload(&self, height: u64, location: Location) -> Result<()> {
+        if !self.is_payload_hidden(height, &location)? {
             return Ok(());
         }
+        let directory = &self.0.directory;
         let header = convert_to_lookup(self.read_local_header(height))?;
-        if header == Lookup::Pruned {
-            return Ok(());
-        }
         let encoding = location.read_block(directory)?;
         let block = encoding.and_then(|encoding| ExecutedBlock::from_bytes(encoding).ok());
+        let is_record_intact = block.is_some() && location.verify_record(directory)?.is_some();
+        let mut writer = self.0.writer.lock();
+        if !self.is_payload_hidden(height, &location)? {
+            return Ok(());
+        }
         let locations = &self.0.locations;
         let write_location = || locations.write_slots(&BTreeMap::from([(height, location)]));
         let block = match (header, block) {
@@ -168,7 +186,7 @@ impl BlockStore {
                 return Ok(());
             }
         };
-        if location.verify_record(directory)?.is_none() {
+        if !is_record_intact {
             // Only the prefix or the fingerprints are damaged, which the block determines.
             drop(writer);
             return self.backfill_blocks(&[Arc::new(block)]);
@@ -193,6 +211,7 @@ impl BlockStore {
             heights.end += 1;
         }
         let state = &mut *self.0.state.lock();
+        state.recheck.record_regained_payloads();
         let chain = &mut state.chain;
         chain.prune_height = chain.prune_height.min(heights.start);
         chain.pruned_payloads.remove(heights);

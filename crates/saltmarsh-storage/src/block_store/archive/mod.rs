@@ -74,6 +74,8 @@ pub(super) struct ArchiveState {
     unreadable_index_objects: BTreeMap<String, (IndexFileId, u64)>,
     /// The part of `heights` whose objects the writer has found to be missing or damaged.
     pub lost_heights: RangeSet<u64>,
+    /// The heights that a repair has found neither in the store nor in other objects.
+    pub irreparable_heights: RangeSet<u64>,
     /// The heights of each segment that the prune policy has selected.
     selected_segments: Vec<RangeSet<u64>>,
     /// The heights whose objects were read back since `selected_segments` was set.

@@ -94,8 +94,11 @@ impl BlockStore {
     /// its payloads is local. Returns whether it did.
     pub(in crate::block_store) fn recheck_pruned_window(&self, height: u64) -> Result<bool> {
         let heights = get_window_heights(height);
-        let has_catalog = self.0.state.lock().archive.heights.overlaps(&heights);
-        if !self.has_archive() || has_catalog || !self.are_payloads_pruned(heights.clone()) {
+        let is_eligible = || {
+            let has_catalog = self.0.state.lock().archive.heights.overlaps(&heights);
+            self.has_archive() && !has_catalog && self.are_payloads_pruned(heights.clone())
+        };
+        if !is_eligible() {
             return Ok(false);
         }
         let catalog = self.read_pruned_catalog(height);
@@ -105,7 +108,10 @@ impl BlockStore {
         };
         // The slot may have been written for a chain that a restart has since reversed.
         let child = convert_to_lookup(self.read_local_header(heights.end))?.into_option();
-        if child.is_some_and(|child| child.parent != window.summary.last_block_digest) {
+        let _writer = self.0.writer.lock();
+        if !is_eligible()
+            || child.is_some_and(|child| child.parent != window.summary.last_block_digest)
+        {
             return Ok(false);
         }
         let state = &mut *self.0.state.lock();

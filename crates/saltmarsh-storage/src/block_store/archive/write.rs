@@ -101,6 +101,22 @@ impl State {
         self.archive.heights.gaps(&sealed_heights).collect()
     }
 
+    /// Returns the local heights that the archive lacks, unless more of their window is about to return.
+    fn list_uploadable_heights(&self) -> RangeSet<u64> {
+        let heights = &self.list_unarchived_heights() | &self.archive.lost_heights;
+        &subtract_ranges(&heights, &self.list_returning_windows())
+            & &self.chain.list_stored_payloads()
+    }
+
+    /// Returns the windows with pruned payloads that the archive lacks, while such payloads return.
+    fn list_returning_windows(&self) -> RangeSet<u64> {
+        if !self.recheck.is_regaining_payloads() {
+            return RangeSet::new();
+        }
+        let heights = &self.list_unarchived_heights() | &self.archive.lost_heights;
+        extend_to_windows(&(&heights & &self.chain.pruned_payloads))
+    }
+
     /// Returns the heights without a catalog whose payloads only the archive is to have.
     fn list_recoverable_heights(&self, min_retained_height: Height) -> RangeSet<u64> {
         let prunable_heights = 0..get_window_heights(min_retained_height.0).start;
@@ -197,7 +213,8 @@ impl ArchiveWriter {
         }
         let archive = &mut self.store.0.state.lock().archive;
         let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
-        archive.unreadable_heights.extend(absent_heights);
+        self.repair_steps
+            .extend(list_windows(&absent_heights).map(|heights| (heights.start, 0)));
         self.unlisted_heights = subtract_ranges(&archive.heights, &archive.pruned_headers);
         Ok(*self.identity.insert(identity))
     }
@@ -224,8 +241,7 @@ impl ArchiveWriter {
             false => subtract_ranges(&heights, &extend_to_windows(missing_heights)),
         };
         let missing_heights = &chain.missing_headers | &chain.missing_payloads;
-        let local_heights = &state.list_unarchived_heights() & &chain.list_stored_payloads();
-        let local_heights = omit_awaited(local_heights, &missing_heights);
+        let local_heights = omit_awaited(state.list_uploadable_heights(), &missing_heights);
         let absent_heights = state.list_recoverable_heights(min_retained_height);
         let absent_heights = omit_awaited(absent_heights, &chain.missing_headers);
         let damaged_heights = &archive.unreadable_heights | &archive.lost_heights;
@@ -301,10 +317,23 @@ impl ArchiveWriter {
         match task {
             Task::Verify(heights) => self.verify_heights(identity, heights)?,
             Task::Upload(heights) => {
-                self.start_upload(identity, heights)?.archive_window(true)?;
-                let state = self.store.0.state.lock();
-                let local_heights = clip_ranges(&state.chain.list_stored_payloads(), heights);
-                if !subtract_ranges(&local_heights, &state.archive.heights).is_empty() {
+                let absent_heights = self
+                    .store
+                    .0
+                    .state
+                    .lock()
+                    .list_recoverable_heights(min_retained_height);
+                let mut upload = self.start_upload(identity, heights)?;
+                upload.archive_window(true)?;
+                upload.prune_missing_payloads(&absent_heights)?;
+                if self
+                    .store
+                    .0
+                    .state
+                    .lock()
+                    .list_uploadable_heights()
+                    .overlaps(heights)
+                {
                     self.incomplete_heights.insert(heights.clone());
                 }
             }

@@ -220,3 +220,27 @@ fn copies_retained_blocks_that_no_peer_supplies_unless_the_disk_is_nearly_full()
     }
     assert!(fixture.store.get_block(Height(1)).unwrap().is_available());
 }
+
+#[test]
+fn blocks_from_a_peer_replace_the_lost_objects_of_pruned_windows() {
+    let fixture = Fixture::create_pruned();
+    let expected = fixture.objects.objects.lock().clone();
+    fixture.objects.damage_block(500);
+    fixture.objects.remove_objects("000000001024/");
+    assert!(fixture.open_reader().get_block(Height(500)).is_err());
+    fixture.run_maintenance();
+    assert_eq!(
+        fixture.store.list_pruned_ranges(),
+        [Height(500)..=Height(500), Height(1024)..=Height(2047)]
+    );
+    let mut writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+    for blocks in BLOCKS[1024..2048].chunks(256).chain([&BLOCKS[500..=500]]) {
+        fixture.store.backfill_blocks(blocks).unwrap();
+        while writer.step(Height(TIP as u64)).unwrap() {}
+    }
+    fixture.run_maintenance();
+    assert_eq!(fixture.store.skip_pruned_headers(Height(1)), Height(2048));
+    fixture.assert_blocks(0..=TIP);
+    fixture.objects.remove_objects("replaced/");
+    assert!(*fixture.objects.objects.lock() == expected);
+}

@@ -66,6 +66,9 @@ impl Upload {
             unreadable_heights = self.list_unreadable_heights(heights)?;
         }
         self.record_lost_heights(heights, &unreadable_heights);
+        let archive = &mut self.store.0.state.lock().archive;
+        archive.irreparable_heights =
+            &subtract_ranges(&archive.irreparable_heights, heights) | &unreadable_heights;
         Ok(unreadable_heights.is_empty())
     }
 

@@ -91,6 +91,8 @@ impl Upload {
     /// gets its own objects and catalog.
     pub fn archive_window(&mut self, may_split: bool) -> Result<bool> {
         self.withdraw_reversed_certificates()?;
+        // An archived block counts only with its local header.
+        ignore_archive_error(self.restore_headers())?;
         let heights = self.heights.clone();
         let has_catalog = self.store.0.state.lock().archive.heights.overlaps(&heights);
         // Otherwise nothing relies on the objects before pruning has verified them.
@@ -103,7 +105,14 @@ impl Upload {
         if self.archive_heights(heights.clone())? {
             return Ok(true);
         }
-        if may_split && !self.store.is_header_pruned(Height(heights.start)) {
+        let is_returning = self
+            .store
+            .0
+            .state
+            .lock()
+            .list_returning_windows()
+            .overlaps(&heights);
+        if may_split && !is_returning && !self.store.is_header_pruned(Height(heights.start)) {
             let mut available_heights = RangeSet::new();
             for height in heights.clone() {
                 if self.has_block(height)? {
