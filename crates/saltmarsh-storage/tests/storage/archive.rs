@@ -110,6 +110,7 @@ struct TestObjects {
     objects: Mutex<BTreeMap<String, Bytes>>,
     request_count: AtomicU64,
     write_count: AtomicU64,
+    read_bytes: AtomicU64,
     /// Requests fail from this value of `request_count` on.
     first_failure: Mutex<Option<u64>>,
     corrupts_writes: AtomicBool,
@@ -173,6 +174,8 @@ impl ObjectStore for TestObjects {
     fn read_object(&self, name: &str, offsets: Range<u64>) -> Result<Bytes> {
         self.count_request(name)?;
         assert!(!offsets.is_empty());
+        self.read_bytes
+            .fetch_add(offsets.end - offsets.start, Relaxed);
         if self
             .unreadable_prefix
             .lock()

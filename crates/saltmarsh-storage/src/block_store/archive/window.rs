@@ -334,6 +334,11 @@ impl ArchiveWindow {
 
     /// Returns `None` if `name` was neither listed nor written.
     pub(super) fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+        if let Some((_, object)) = self.cached_objects.get(name)
+            && let Some(Ok(contents)) = &object.contents
+        {
+            return Ok(Some(contents.clone()));
+        }
         let size_bytes = self.get_object_size(name);
         size_bytes
             .map(|size_bytes| read_whole_object(&*self.objects, name, size_bytes))

@@ -244,3 +244,25 @@ fn blocks_from_a_peer_replace_the_lost_objects_of_pruned_windows() {
     fixture.objects.remove_objects("replaced/");
     assert!(*fixture.objects.objects.lock() == expected);
 }
+
+#[test]
+fn new_disk_reads_each_archived_block_once() {
+    let fixture = Fixture::create_from_snapshot(Fixture::create_pruned().objects);
+    let headers: Vec<_> = BLOCKS.iter().map(|block| block.header.clone()).collect();
+    fixture
+        .store
+        .backfill_headers_of_missing_payloads(&headers)
+        .unwrap();
+    let objects = &fixture.objects;
+    objects.read_bytes.store(0, Relaxed);
+    fixture.run_writer().unwrap();
+    assert_eq!(
+        fixture.store.get_archive_height(),
+        Height(SEALED_END as u64)
+    );
+    // Pruning the headers reads the metadata again.
+    let max_bytes: usize = (objects.objects.lock().iter())
+        .map(|(name, contents)| contents.len() * if name.ends_with(".blocks") { 1 } else { 2 })
+        .sum();
+    assert!(objects.read_bytes.load(Relaxed) <= max_bytes as u64);
+}
