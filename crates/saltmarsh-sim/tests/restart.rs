@@ -4,13 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, TermLayout};
+use saltmarsh_consensus::{Body, Record, TermLayout};
 use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
-use saltmarsh_engine::{Destination, EngineError, Now, open_engine};
+use saltmarsh_engine::{Destination, Engine, EngineError, Now, open_engine};
 use saltmarsh_sim::{Cluster, FilterAction};
-use saltmarsh_storage::{FileSystem, MemoryFileSystem};
-use saltmarsh_types::testing::{build_batch_id, build_membership_change, build_transfer};
-use saltmarsh_types::{Batch, Encode, Header, Height, SignedVote, ValidatorId, View, VoteKind};
+use saltmarsh_storage::{FileSystem, Lookup, MemoryFileSystem, Wal};
+use saltmarsh_types::testing::{
+    build_batch_id, build_membership_change, build_transfer, certify_vote,
+};
+use saltmarsh_types::{
+    Batch, Encode, Epoch, Header, Height, SignedVote, ValidatorId, View, Vote, VoteKind,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const NOW: Now = Now {
@@ -23,6 +27,12 @@ struct StoppedNetwork {
     cluster: Cluster,
     disks: Vec<MemoryFileSystem>,
     header: Header,
+}
+
+fn remove_wal(disk: &MemoryFileSystem) {
+    for name in disk.list_directory("wal").unwrap() {
+        disk.remove_file(&format!("wal/{name}")).unwrap();
+    }
 }
 
 impl StoppedNetwork {
@@ -47,11 +57,7 @@ impl StoppedNetwork {
             .map(|node| cluster.copy_disk(node))
             .chain(backups)
             .collect();
-        for disk in &disks[2..] {
-            for name in disk.list_directory("wal").unwrap() {
-                disk.remove_file(&format!("wal/{name}")).unwrap();
-            }
-        }
+        disks[2..].iter().for_each(remove_wal);
         Self {
             header: cluster.chain().get_block(height).header.clone(),
             cluster,
@@ -84,6 +90,11 @@ impl StoppedNetwork {
             NOW,
         )
         .unwrap()
+    }
+
+    fn open_engine(&self, node: usize) -> Engine {
+        let config = self.cluster.get_engine_config(node).clone();
+        open_engine(config, Arc::new(self.disks[node].clone()), 0, NOW).unwrap()
     }
 
     fn collect_reports(&self) -> Vec<SignedReport> {
@@ -249,4 +260,86 @@ fn validator_signs_only_one_restart_block() {
         network.sign_restart(3, &network.collect_reports(), false),
         Err(RestartError::AlreadySigned(_))
     ));
+}
+
+#[test]
+fn restart_with_data_loss_discards_a_transition_whose_blocks_nobody_has() {
+    let mut network = StoppedNetwork::with_removal(ValidatorId(2));
+    let source = network.cluster.get_services(3).unwrap().block_store.clone();
+    let epoch_end = source
+        .get_epoch_finalization(Epoch(0))
+        .unwrap()
+        .into_option()
+        .unwrap();
+    let next_set = source
+        .get_validator_set(Epoch(1))
+        .unwrap()
+        .into_option()
+        .unwrap();
+    let store = network.open_engine(3).services.block_store.clone();
+    store.backfill_validator_set(next_set).unwrap();
+    store.backfill_finalization(epoch_end).unwrap();
+    network.disks = (0..4).map(|_| network.disks[3].deep_copy()).collect();
+    network.disks.iter().for_each(remove_wal);
+
+    let reports = network.collect_reports();
+    assert!(matches!(
+        network.sign_restart(0, &reports, false),
+        Err(RestartError::UncoveredFinalization(_))
+    ));
+    let votes = [0, 1, 2].map(|node| network.sign_restart(node, &reports, true).unwrap());
+    let height = network
+        .open_validator(0)
+        .finish_restart(&votes)
+        .unwrap()
+        .height;
+    let signer_store = network.open_engine(0).services.block_store.clone();
+    let block = signer_store
+        .get_block(height)
+        .unwrap()
+        .into_option()
+        .unwrap();
+    let mut follower = network.open_engine(3).validator;
+    follower
+        .import_blocks(NOW, &[block], signer_store.get_latest_finalization())
+        .unwrap();
+    for node in [0, 3] {
+        let store = &network.open_engine(node).services.block_store;
+        assert_eq!(store.get_tip().height, height);
+        assert!(store.get_epoch_finalization(Epoch(0)).unwrap() == Lookup::AboveTip);
+        assert!(store.get_validator_set(Epoch(1)).unwrap() == Lookup::AboveTip);
+    }
+}
+
+#[test]
+fn plans_for_the_last_block_of_an_epoch_differ_if_their_views_do() {
+    let network = StoppedNetwork::with_removal(ValidatorId(2));
+    let (config, validators) = (
+        network.cluster.get_engine_config(3),
+        network.cluster.test_network().validators(),
+    );
+    let vote = Vote::nullify(
+        Epoch(0),
+        TermLayout::new(validators).get_next_term_start(network.header.view),
+    );
+    let record = Record::Certificate(certify_vote(
+        validators,
+        vote,
+        validators.list_indexes().take(validators.quorum()),
+    ));
+    let disk = Arc::new(network.disks[3].clone());
+    let (mut wal, _) =
+        Wal::open(disk, *validators.network_id(), config.wal_owner, config.wal).unwrap();
+    wal.append(u128::MAX, |output| record.encode(output));
+    wal.sync().unwrap();
+    let reports = network.collect_reports();
+    let [first, second] = [3, 4].map(|count| {
+        network
+            .open_validator(0)
+            .build_plan(&reports[..count])
+            .unwrap()
+    });
+    assert_eq!(first.header(), second.header());
+    assert_ne!(first.vote(), second.vote());
+    assert_ne!(first.compute_digest(), second.compute_digest());
 }

@@ -154,6 +154,9 @@ impl CatchUp {
                 download.progressed_at = now;
             }
         }
+        services
+            .block_store
+            .discard_reversed_transitions(&finalization)?;
         // Transitions go to disk, so memory does not grow with the number of missed epochs.
         if let Some(validators) = next_validators {
             store_finalization(services, finalization.clone(), Some(validators.clone()))?;

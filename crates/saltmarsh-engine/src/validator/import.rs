@@ -146,6 +146,11 @@ impl Validator {
         blocks: &[Arc<ExecutedBlock>],
         finalization: Option<Arc<Finalization>>,
     ) -> Result<(), EngineError> {
+        if let Some(finalization) = &finalization {
+            self.services
+                .block_store
+                .discard_reversed_transitions(finalization)?;
+        }
         if let Some(block) = blocks
             .last()
             .filter(|block| block.header.is_epoch_boundary())

@@ -82,8 +82,11 @@ impl TransportKeys {
 
     fn select_key(&mut self, index: usize) -> TransportKey {
         self.selected_key = self.keys[index].clone();
-        TransportKey::decode(&self.selected_key.to_bytes())
-            .expect("the key directory checks the scheme")
+        convert_key(&self.selected_key)
+    }
+
+    pub fn find_key(&self, public_key: &[u8]) -> Option<TransportKey> {
+        Some(convert_key(&self.keys[self.find_index(public_key)?]))
     }
 
     fn find_index(&self, public_key: &[u8]) -> Option<usize> {
@@ -144,6 +147,10 @@ impl TransportKeys {
             );
         }
     }
+}
+
+fn convert_key(key: &SecretKey) -> TransportKey {
+    TransportKey::decode(&key.to_bytes()).expect("the key directory checks the scheme")
 }
 
 #[cfg(test)]

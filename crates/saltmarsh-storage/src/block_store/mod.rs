@@ -24,6 +24,7 @@ mod pruning;
 mod read;
 mod recheck;
 pub(crate) mod reference_index;
+mod reversal;
 mod segment;
 mod slot_file;
 
@@ -147,6 +148,7 @@ struct State {
     frozen_layers: Vec<Arc<Layer>>,
     archive: ArchiveState,
     recheck: RecheckState,
+    reversal_count: u64,
 }
 
 impl State {

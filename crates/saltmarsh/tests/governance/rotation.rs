@@ -342,3 +342,21 @@ fn unreadable_next_keys_do_not_disable_the_current_keys() {
     let log = network.workspace.read_file("validators/3/node.log");
     assert!(String::from_utf8_lossy(&log).contains("voting-1.key"));
 }
+
+#[test]
+fn restarted_validator_answers_with_its_previous_key() {
+    let mut network = start_network(16);
+    network.cluster.kill_validator(3);
+    for index in [0, 1] {
+        network.rotate_keys(index);
+    }
+    network.wait_for_validator_height(
+        1,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[0, 1, 2]);
+    for index in [0, 1, 3] {
+        network.cluster.start_validator(index).unwrap();
+    }
+    network.wait_until_voting(3, 2);
+}

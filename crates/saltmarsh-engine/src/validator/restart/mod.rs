@@ -34,6 +34,8 @@ pub struct StoppedValidator {
     own_index: ValidatorIndex,
     voting_key: SecretKey,
     opened_at_ms: u64,
+    /// The finalization of the current epoch's last block, if catch-up has stored it without that block.
+    epoch_end: Option<Arc<Finalization>>,
     /// Present if the report cannot be complete.
     loss_time_ms: Option<u64>,
 }
@@ -79,7 +81,12 @@ impl StoppedValidator {
         let validators = &validator.validators;
         let (own_index, voting_key) = find_signer(&validator.config, validators)
             .ok_or(RestartError::MissingVotingKey(validators.epoch()))?;
+        let epoch_end = validator
+            .services
+            .block_store
+            .get_epoch_finalization(validators.epoch())?;
         Ok(Self {
+            epoch_end: epoch_end.into_option(),
             opened_at_ms: now.unix_ms,
             loss_time_ms: validator.find_loss_time(now)?,
             validator,
@@ -137,6 +144,7 @@ impl StoppedValidator {
             Record::Certificate(certificate) => Some(certificate.clone()),
             _ => None,
         });
+        let epoch_end = self.epoch_end.iter().map(|end| end.certificate.clone());
         Report {
             network_id: *self.validators().network_id(),
             epoch,
@@ -144,7 +152,7 @@ impl StoppedValidator {
             is_wal_lost: self.loss_time_ms.is_some(),
             timestamp_ms: self.loss_time_ms.or(Some(self.opened_at_ms)),
             tip: self.get_tip().clone(),
-            certificates: certificates.collect(),
+            certificates: certificates.chain(epoch_end).collect(),
             blocks: self.list_blocks().cloned().collect(),
         }
     }

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_consensus::{Record, Term, TermLayout};
-use saltmarsh_types::{Block, Digest, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind};
+use saltmarsh_crypto::hash_bytes;
+use saltmarsh_types::{
+    Block, Digest, Encode, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind,
+};
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
 
@@ -30,6 +33,8 @@ pub struct RestartPlan {
     pub(super) certified_view: View,
     pub(super) own_report: Option<Report>,
     statuses: BTreeMap<ValidatorId, ReportStatus>,
+    /// The highest view with a finalization whose blocks no report has.
+    reversed_view: Option<View>,
     intact_count: usize,
     required_count: usize,
 }
@@ -43,13 +48,26 @@ impl RestartPlan {
         &self.header
     }
 
+    /// Returns the digest that operators compare: that of the restart block, or that of the vote if the
+    /// block is the last of its epoch, and therefore does not contain the restart view.
+    pub fn compute_digest(&self) -> Digest {
+        match self.header.view == self.vote.view {
+            true => self.vote.digest,
+            false => hash_bytes(&self.vote.to_bytes()),
+        }
+    }
+
     /// Returns `None` if `validator` has no report.
     pub fn get_report_status(&self, validator: ValidatorId) -> Option<ReportStatus> {
         self.statuses.get(&validator).copied()
     }
 
-    /// Succeeds if every quorum includes a validator with a current report of an intact WAL.
+    /// Succeeds if every quorum includes a validator with a current report of an intact WAL, and no
+    /// reported finalization is reversed.
     pub fn check_completeness(&self) -> Result<(), RestartError> {
+        if let Some(view) = self.reversed_view {
+            return Err(RestartError::UncoveredFinalization(view));
+        }
         let Self {
             intact_count,
             required_count,
@@ -102,12 +120,10 @@ impl StoppedValidator {
         for report in reports.values() {
             self.check_reported_tip(report, &blocks)?;
         }
-        if let Some(vote) = certified_votes
+        let reversed_view = certified_votes
             .iter()
-            .find(|vote| vote.kind == VoteKind::Finalize && vote.view > certified_view)
-        {
-            return Err(RestartError::UncoveredFinalization(vote.view));
-        }
+            .rfind(|vote| vote.kind == VoteKind::Finalize && vote.view > certified_view)
+            .map(|vote| vote.view);
         self.execute_blocks(&blocks)?;
 
         let view = get_restart_view(
@@ -139,6 +155,7 @@ impl StoppedValidator {
             certified_view,
             own_report: reports.remove(&self.validator.config.own_id).cloned(),
             statuses,
+            reversed_view,
             intact_count: counts.0,
             required_count: counts.1,
         })

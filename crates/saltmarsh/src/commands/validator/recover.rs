@@ -86,7 +86,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             output_directory,
         } => {
             let plan = show_plan(&mut validator, &reports)?;
-            let digest = plan.vote().digest;
+            let digest = plan.compute_digest();
             ensure!(
                 digest == block,
                 "the reports give the restart block {digest}, but --block is {block}"
@@ -156,7 +156,10 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         "Last timestamp",
         format_timestamp(plan.header().timestamp_ms),
     )?;
-    print_field("Restart block", plan.vote().digest)?;
+    if plan.compute_digest() != plan.vote().digest {
+        print_field("End of the epoch", plan.vote().digest)?;
+    }
+    print_field("Restart block", plan.compute_digest())?;
     if !list_ids(Some(ReportStatus::Outdated)).is_empty() {
         print_line!(
             "An outdated report does not count as intact, because it is not dated between the last loss of a WAL \
