@@ -15,5 +15,6 @@ its offset from block time, which takes a second or four blocks to measure. Prot
 this rule, which a step of the clock between storing and resuming can mislead, and each batch costs one more read, of the latest height.
 
 The first version applied that rule only to resumed payments. A running outbox then paid a pending payment although its repetition on another host had been rejected.
+An independent review, by a model, then found that a repeated call did not store its time, and so got an earlier rejection after a restart. It now replaces the row.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

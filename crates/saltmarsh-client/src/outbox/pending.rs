@@ -52,7 +52,8 @@ struct PendingEntry {
     waiters: Vec<oneshot::Sender<PaymentResult>>,
     /// The last entry that releases a row's ID deletes the row.
     row_id: Option<Arc<i64>>,
-    /// Of its latest call, or of its row if it is resumed.
+    /// The height is that of its first call, so that its batches are above it, and the time that of
+    /// its latest one.
     origin: Origin,
     is_resumed: bool,
 }
@@ -190,7 +191,13 @@ impl PendingSet {
                 Err(error) => _ = waiter.send(Err(error)),
                 Ok(Some(entry)) => {
                     entry.waiters.push(waiter);
-                    entry.origin = origin;
+                    entry.origin.time_ms = origin.time_ms;
+                    if open_group
+                        .as_ref()
+                        .is_none_or(|group| group.row_id != entry.row_id)
+                    {
+                        self.replace_row(entry);
+                    }
                 }
                 Ok(None) => {
                     unused_permits -= 1;
@@ -211,6 +218,18 @@ impl PendingSet {
         self.close_group(open_group.take_if(|group| group.payments.len() == PAYMENTS_PER_BATCH));
         state.open_group = open_group;
         Ok(futures)
+    }
+
+    /// Stores the current origin of `entry`, in a row of its own.
+    fn replace_row(&self, entry: &mut PendingEntry) {
+        let Some(queue) = &self.queue else { return };
+        let id = queue.allocate_row_id();
+        queue.insert_row(QueueRow {
+            id,
+            origin: entry.origin,
+            payments: vec![entry.payment],
+        });
+        self.release_row(entry.row_id.replace(id.into()));
     }
 
     /// Succeeds once the queue's file has every payment that was added and has no result.

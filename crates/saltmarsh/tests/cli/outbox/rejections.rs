@@ -155,6 +155,31 @@ async fn a_pending_payment_ends_with_the_rejection_of_its_repetition_on_another_
 }
 
 #[tokio::test]
+async fn a_resumed_payment_is_sent_if_it_was_repeated_after_another_hosts_rejection() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, path) = (
+        silent_listener.local_addr().unwrap(),
+        network.get_path("isolated.toml"),
+    );
+    fs::write(&path, format!("{config}url = 'http://{address}'\n")).unwrap();
+    let options = build_options(network.get_path(STATE_DIRECTORY));
+    let outbox = Outbox::open(Participant::from_config_file(path).unwrap(), options)
+        .await
+        .unwrap();
+    let payment = build_excessive_payment();
+    outbox.enqueue_payments(&[payment]).await.unwrap();
+    reject_payment(&network, "other", payment).await;
+    fund_payer(&network);
+    // Block time orders calls only to within the latency of finality.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    outbox.enqueue_payments(&[payment]).await.unwrap();
+    outbox.close().await.unwrap();
+    assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
+}
+
+#[tokio::test]
 async fn resumed_payments_with_one_reference_run_in_turn() {
     let mut network = start_network(1, ProtocolVersion::V3);
     store_in_outage(&mut network, &[build_excessive_payment(), build_payment(0)]).await;
