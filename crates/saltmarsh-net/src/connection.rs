@@ -11,12 +11,16 @@ use bytes::{Buf, Bytes};
 use saltmarsh_types::TokenBucket;
 
 use crate::LaneConfig;
+use crate::backlog::Backlog;
 use crate::frame::{Frame, FrameDecoder, MessageArena};
 use crate::key_list::KeyStatus;
 use crate::lane::ProbeState;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::shared::Session;
-use crate::socket::{CountingStream, check_ready, get_minimum_round_trip};
+use crate::socket::{
+    CountingStream, check_ready, count_unacknowledged_bytes, count_unread_bytes,
+    get_minimum_round_trip,
+};
 use crate::statistics::LaneCounters;
 
 const WRITE_CHUNK_BYTES: usize = 64 * 1024;
@@ -30,6 +34,8 @@ const MIN_FRAGMENT_BYTES: usize = 512;
 pub(crate) struct SendQueue {
     frames: VecDeque<Bytes>,
     byte_count: usize,
+    /// The bytes of all frames that were ever pushed.
+    total_bytes: u64,
 }
 
 impl SendQueue {
@@ -44,6 +50,7 @@ impl SendQueue {
 
     pub fn push_frame(&mut self, frame: Bytes) {
         self.byte_count += frame.len();
+        self.total_bytes += frame.len() as u64;
         self.frames.push_back(frame);
     }
 
@@ -91,6 +98,10 @@ pub(crate) struct Connection {
     pub silence: Duration,
     pub round_trip: Option<Duration>,
     pub probe_state: ProbeState,
+    pub established_at: Instant,
+    total_read_bytes: u64,
+    send_backlog: Backlog,
+    receive_backlog: Backlog,
 }
 
 impl Connection {
@@ -120,12 +131,39 @@ impl Connection {
             last_message_at: now,
             silence: Duration::ZERO,
             probe_state: ProbeState::new(now),
+            established_at: now,
+            total_read_bytes: 0,
+            send_backlog: Backlog::default(),
+            receive_backlog: Backlog::default(),
         }
     }
 
     /// Returns the memory of the queued frames and of an incomplete received message.
     pub fn get_buffered_bytes(&self) -> usize {
         self.queue.byte_count + self.decoder.get_buffered_bytes()
+    }
+
+    /// Returns how long the oldest byte has waited in a direction in which more than `min_bytes` wait, in the
+    /// queue or the socket's buffers. The time between calls is the resolution.
+    pub fn measure_backlog_age(&mut self, min_bytes: usize, now: Instant) -> Duration {
+        let stream = &self.session.stream;
+        let undelivered_bytes = self.queue.byte_count + count_unacknowledged_bytes(stream);
+        let unread_bytes = match self.is_readable {
+            true => count_unread_bytes(stream),
+            false => 0,
+        };
+        let received_bytes = self.total_read_bytes + unread_bytes as u64;
+        let measure_age = |backlog: &mut Backlog, end_offset, byte_count| {
+            let age = backlog.measure_age(end_offset, byte_count, now);
+            (byte_count > min_bytes).then_some(age)
+        };
+        let send_age = measure_age(
+            &mut self.send_backlog,
+            self.queue.total_bytes,
+            undelivered_bytes,
+        );
+        let receive_age = measure_age(&mut self.receive_backlog, received_bytes, unread_bytes);
+        send_age.max(receive_age).unwrap_or_default()
     }
 
     /// Writes up to `max_bytes` of the queue, until the socket is full. Returns how many it wrote.
@@ -189,6 +227,7 @@ impl Connection {
         };
         self.is_readable = byte_count == buffer.len() || self.is_read_closed;
         self.silence = Duration::ZERO;
+        self.total_read_bytes += byte_count as u64;
 
         let mut records = &buffer[..byte_count];
         while !records.is_empty() {

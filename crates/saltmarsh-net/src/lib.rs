@@ -8,6 +8,7 @@
 //! connection closes, which [`Event::Disconnected`] reports. The consensus lane carries the
 //! liveness check of all three lanes, so its owner must keep calling [`Lane::poll`].
 
+mod backlog;
 mod config;
 mod congestion;
 mod connection;

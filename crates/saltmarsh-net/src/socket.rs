@@ -13,7 +13,8 @@ use crate::statistics::LaneCounters;
 use crate::{TransportConfig, TransportError};
 
 pub(crate) use platform::{
-    get_congestion_window, get_minimum_round_trip, set_lane_options, set_retransmission_limits,
+    count_unacknowledged_bytes, count_unread_bytes, get_congestion_window, get_minimum_round_trip,
+    set_lane_options, set_retransmission_limits,
 };
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -30,6 +31,11 @@ pub(crate) fn fix_receive_buffer(stream: &TcpStream, byte_count: usize) {
 pub(crate) fn tune_receive_buffer(stream: &TcpStream, window_bytes: usize) {
     fix_receive_buffer(stream, 2 * window_bytes);
     platform::unlock_receive_buffer(stream);
+}
+
+/// Makes closing `stream` discard its send buffer, which the kernel would otherwise still transmit.
+pub(crate) fn discard_on_close(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_linger(Some(Duration::ZERO))
 }
 
 /// Accepted sockets inherit these options from the listener.
@@ -99,7 +105,7 @@ pub(crate) fn check_connected(stream: &TcpStream) -> io::Result<bool> {
     }
     match stream.peer_addr() {
         Ok(address) if address == stream.local_addr()? => {
-            SockRef::from(stream).set_linger(Some(Duration::ZERO))?;
+            discard_on_close(stream)?;
             Err(ErrorKind::ConnectionRefused.into())
         }
         Ok(_) => Ok(true),
@@ -276,6 +282,23 @@ mod platform {
         read_tcp_info(stream, CONGESTION_WINDOW_WORD_INDEX)
     }
 
+    /// Returns the bytes in the send buffer, whether or not they were transmitted.
+    pub fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
+        read_buffer_length(stream, libc::TIOCOUTQ)
+    }
+
+    pub fn count_unread_bytes(stream: &TcpStream) -> usize {
+        read_buffer_length(stream, libc::FIONREAD)
+    }
+
+    /// Returns 0 if `request` fails, which it does only for a listening socket.
+    fn read_buffer_length(stream: &TcpStream, request: libc::Ioctl) -> usize {
+        let mut byte_count: c_int = 0;
+        // SAFETY: the descriptor is open, and both requests write one `c_int`.
+        unsafe { libc::ioctl(stream.as_raw_fd(), request, &raw mut byte_count) };
+        byte_count as usize
+    }
+
     fn read_tcp_info(stream: &TcpStream, word_index: usize) -> Option<u32> {
         // The kernel reports `u32::MAX` before the first sample, and an old one omits the field.
         let mut words = [u32::MAX; MIN_RTT_WORD_INDEX + 1];
@@ -307,6 +330,14 @@ mod platform {
     pub fn defer_port_allocation(_: &Socket) {}
 
     pub fn set_retransmission_limits(_: &TcpStream, _: Duration) {}
+
+    pub fn count_unacknowledged_bytes(_: &TcpStream) -> usize {
+        0
+    }
+
+    pub fn count_unread_bytes(_: &TcpStream) -> usize {
+        0
+    }
 
     pub fn get_congestion_window(_: &TcpStream) -> Option<u32> {
         None

@@ -9,6 +9,7 @@ pub struct LaneStatistics {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub connected_peers: u64,
+    /// Connections that were closed for the size or the age of their buffered data.
     pub queue_overflows: u64,
 }
 

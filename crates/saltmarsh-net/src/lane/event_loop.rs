@@ -16,7 +16,7 @@ use crate::control::Control;
 use crate::frame::Frame;
 use crate::key_list::KeyStatus;
 use crate::shared::{Session, WAKER_TOKEN};
-use crate::socket::get_minimum_round_trip;
+use crate::socket::{discard_on_close, get_minimum_round_trip};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const BATCH_TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -303,6 +303,7 @@ impl Lane {
         } else {
             config.keepalive_interval
         };
+        let min_backlog_bytes = config.get_lane(self.kind).receive_buffer_bytes;
         let (mut expired, mut peers_to_ping, mut peers_to_probe) =
             (Vec::new(), Vec::new(), Vec::new());
         for (&peer, connection) in &mut self.connections {
@@ -314,8 +315,16 @@ impl Lane {
             }
             let is_idle = now >= connection.last_message_at + config.sync_idle_timeout
                 && connection.get_buffered_bytes() == 0;
+            let has_obsolete_backlog = self.progressed_at >= Some(connection.established_at)
+                && connection.measure_backlog_age(min_backlog_bytes, now) >= config.backlog_timeout;
             if is_consensus && connection.silence >= config.silence_timeout {
                 expired.push((peer, CloseReason::Silent));
+            } else if has_obsolete_backlog {
+                let result = discard_on_close(&connection.session.stream);
+                expired.push((
+                    peer,
+                    result.map_or_else(CloseReason::Io, |()| CloseReason::BacklogTimeout),
+                ));
             } else if self.kind == LaneKind::Sync && is_idle {
                 expired.push((peer, CloseReason::Idle));
             } else if is_consensus && now >= connection.probe_state.due_at {

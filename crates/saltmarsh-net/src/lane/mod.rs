@@ -49,6 +49,8 @@ enum CloseReason {
     QueueOverflow,
     #[error("the lane exceeded max_buffered_bytes")]
     BufferOverflow,
+    #[error("data has waited for backlog_timeout")]
+    BacklogTimeout,
     #[error("the peer is connected to another process with the local ID")]
     Duplicate,
     #[error("nothing was received for silence_timeout")]
@@ -95,6 +97,8 @@ pub struct Lane {
     key_list_version: u64,
     last_tick_at: Instant,
     round_trips_read_at: Instant,
+    /// The time of the latest [`Self::record_progress`].
+    progressed_at: Option<Instant>,
 }
 
 impl Lane {
@@ -129,6 +133,7 @@ impl Lane {
             key_list_version: 0,
             last_tick_at: now,
             round_trips_read_at: now,
+            progressed_at: None,
         }
     }
 
@@ -185,6 +190,14 @@ impl Lane {
                 .receive_buffer
                 .record_grant(&connection.session.stream, byte_count, now);
         }
+    }
+
+    /// Declares that the owner has advanced, which makes old messages obsolete. From now on, each current
+    /// connection is closed if more than `receive_buffer_bytes` wait in one direction, the oldest of them for
+    /// `backlog_timeout`. Its replacement is exempt until the next call, so that messages which the owner
+    /// needs in order to advance cross a link of any rate.
+    pub fn record_progress(&mut self) {
+        self.progressed_at = Some(Instant::now());
     }
 
     pub fn revoke_grants(&mut self, peer: PeerId) {
@@ -393,7 +406,7 @@ impl Lane {
         }
         if matches!(
             reason,
-            CloseReason::QueueOverflow | CloseReason::BufferOverflow
+            CloseReason::QueueOverflow | CloseReason::BufferOverflow | CloseReason::BacklogTimeout
         ) {
             counters.queue_overflows.add(1);
         }

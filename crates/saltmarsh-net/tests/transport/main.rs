@@ -1,6 +1,7 @@
 //! Tests of the transport over loopback sockets.
 
 mod authentication;
+mod backlog;
 mod configuration;
 mod delivery;
 mod identity;
