@@ -6,9 +6,9 @@
 
 **Cause.** `retire-keys` deleted a voting key without evidence that any backup could do without it.
 
-**Fix.** It deletes voting keys only with `--backup`, a directory outside `data/` whose last block is in an epoch of the current key. Without it, the command deletes
-the transport keys and warns.
+**Fix.** It deletes keys only with `--backup`, a directory outside `data/` whose last block is in an epoch of the current keys. Without it, the command only warns.
 
+A first version kept only the voting keys. The restart could then be signed, but the validators could not connect to each other.
 Letting a later key sign for an earlier epoch was rejected: no verifier could authenticate that key without the lost transition.
 
 **Test.** `restarts_after_the_retired_keys_are_deleted`, which now also covers the refusals.

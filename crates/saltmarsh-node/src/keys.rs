@@ -128,13 +128,8 @@ impl KeyDirectory {
             }))
     }
 
-    /// Deletes the transport keys and, with `includes_voting_keys`, the voting keys before those that
-    /// `member` names. Returns the deleted paths.
-    pub fn remove_retired_keys(
-        &self,
-        member: &Validator,
-        includes_voting_keys: bool,
-    ) -> Result<Vec<PathBuf>> {
+    /// Deletes the generations before those that `member` names, and returns the deleted paths.
+    pub fn remove_retired_keys(&self, member: &Validator) -> Result<Vec<PathBuf>> {
         if self.read_validator_id()?.is_none() {
             write_secret_file(
                 &self.0.join(VALIDATOR_ID_FILE_NAME),
@@ -146,9 +141,6 @@ impl KeyDirectory {
             (VOTING_PREFIX, member.voting_key.as_bytes()),
             (TRANSPORT_PREFIX, &member.transport_key),
         ] {
-            if prefix == VOTING_PREFIX && !includes_voting_keys {
-                continue;
-            }
             let generation = self
                 .find_key(prefix, public_key)?
                 .map_or(0, |(generation, _)| generation);

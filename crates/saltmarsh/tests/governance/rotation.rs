@@ -45,7 +45,7 @@ fn restarts_after_the_retired_keys_are_deleted() {
             .exists()
     };
     workspace.run_command(&format!("{command} retire-keys"));
-    assert!(has_key("voting") && !has_key("transport"));
+    assert!(has_key("voting") && has_key("transport"));
     workspace.assert_failure(&format!("{command} retire-keys --backup old"), "in epoch 0");
     for arguments in [
         "retire-keys --backup validators/0/data",
@@ -56,7 +56,7 @@ fn restarts_after_the_retired_keys_are_deleted() {
     assert!(has_key("voting"));
     workspace.run_command(&format!("{command} backup new"));
     workspace.run_command(&format!("{command} retire-keys --backup new"));
-    assert!(!has_key("voting"));
+    assert!(!has_key("voting") && !has_key("transport"));
     network.cluster.restart_validator(0).unwrap();
     network.wait_until_voting(0, 1);
     network.cluster.kill_validator(1);

@@ -46,8 +46,8 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     Ok(())
 }
 
-/// Fails unless a restart from the backup in `directory` needs no voting key older than that of `member`.
-pub fn check_voting_key(config: &NodeConfig, directory: &Path, member: &Validator) -> Result<()> {
+/// Fails unless a restart from the backup in `directory` needs no keys older than those of `member`.
+pub fn check_keys(config: &NodeConfig, directory: &Path, member: &Validator) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
     let store = BlockStore::open(
@@ -61,8 +61,9 @@ pub fn check_voting_key(config: &NodeConfig, directory: &Path, member: &Validato
         .as_ref()
         .and_then(|set| set.find_member(member.id));
     ensure!(
-        entry.is_some_and(|entry| entry.voting_key == member.voting_key),
-        "{} ends at height {}, in epoch {}, which does not have the voting key that --validators names; export the validators and take a backup again, at least 5 s after the rotation",
+        entry.is_some_and(|entry| entry.voting_key == member.voting_key
+            && entry.transport_key == member.transport_key),
+        "{} ends at height {}, in epoch {}, which does not have the keys that --validators names; export the validators and take a backup again, at least 5 s after the rotation",
         directory.display(),
         tip.height,
         tip.epoch

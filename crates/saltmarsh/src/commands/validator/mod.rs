@@ -50,7 +50,7 @@ enum Action {
         /// The current set, from `saltmarsh export validators`
         #[arg(long, default_value = "validators.json", value_name = "FILE")]
         validators: PathBuf,
-        /// A history backup with a block of the current voting key. Without it, old voting keys are kept
+        /// A history backup with a block of the current keys. Without it, nothing is deleted
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
     },
@@ -115,22 +115,20 @@ fn retire_keys(
 ) -> Result<()> {
     let keys = KeyDirectory::new(&config.key_directory);
     let member = find_own_entry(&keys, validators)?;
-    if let Some(directory) = backup {
-        backup::check_voting_key(config, directory, member)?;
-    }
-    for path in keys.remove_retired_keys(member, backup.is_some())? {
+    let Some(directory) = backup else {
+        print_diagnostic!(
+            "warning: no key was deleted, because a restart from an older history backup needs them; pass a new one of `saltmarsh validator backup` as --backup"
+        );
+        return Ok(());
+    };
+    backup::check_keys(config, directory, member)?;
+    for path in keys.remove_retired_keys(member)? {
         print_line!("Deleted {}", path.display())?;
     }
-    if *keys.read_voting_keys()?[0].public_key() == member.voting_key {
-        return print_line!(
-            "No key that was retired before epoch {} remains",
-            validators.epoch()
-        );
-    }
-    print_diagnostic!(
-        "warning: the retired voting keys remain, because a restart from an older history backup needs them; to delete them, pass a new one of `saltmarsh validator backup` as --backup"
-    );
-    Ok(())
+    print_line!(
+        "No key that was retired before epoch {} remains",
+        validators.epoch()
+    )
 }
 
 /// Writes a configuration to `path` unless one exists.
