@@ -9,9 +9,10 @@
 A row that is then also a payment is refused, unless the field counts of the whole file exclude that shift. Refusing
 every surplus field was rejected, because some exports end each row, but not the header, with a delimiter.
 
-The cost is that a file with rows of unequal length and numbers in an ignored column can now be refused. A split value
-remains undetectable if the export omits trailing empty fields and every row, the split one included, has exactly the
-header's count, unless it leaves a decimal amount in a note.
+The cost is that a file with rows of unequal length and numbers in an ignored column can now be refused. An independent test
+of this fix then split a value in an export that omits trailing empty fields, so that the row had exactly the header's count.
+Such a row is now refused if the shift leaves a decimal amount in a note or reference, or a space before only one number.
+Without either, and without a shorter row, it cannot be told from a correct row.
 
 **Tests.** `refuses_a_row_whose_field_count_allows_another_payment`, and
 `an_export_without_quotes_is_refused_or_read_as_intended`, which generates 10,000 layouts.

@@ -7,8 +7,9 @@ paid 70.00 to account 3 if it preceded the payments, or if a payment was missing
 paid exactly when it should have revealed an error. `does_not_pay_a_total_that_has_numbers_in_both_account_columns` asserted that
 behavior; it now asserts the refusal.
 
-**Fix.** `payment_file/total_candidates.rs` refuses a row whose first label is only a word for "total", whatever its
-amount. It also refuses a row that equals the sum above it, or a first row that equals the sum below it, if it has two of three
+**Fix.** `payment_file/total_candidates.rs` refuses a row with a label that is only a word for "total", whatever its
+amount. An independent test of that rule paid `Total January` in a file that had lost a row, so a first or last row with such a word
+is now refused if it is at least the sum of two or more others. It also refuses a row that equals the sum above it, or a first row that equals the sum below it, if it has two of three
 features: such a word anywhere, the count as its payee, and a sum of several rows. A row that matches a mapping's total is
 checked or refused, unless that pattern's real totals lack a payee. The cost is that a payee named only `Total` needs a longer name.
 

@@ -1374,15 +1374,19 @@ MAX_JSON_SIZE = 2**27
 MAX_CHAIN_SIZE = 2**28
 
 
+def normalize_number(text: str) -> str:
+    """Remove the leading zeros and the final `.0` of a number, unless it is a UUID."""
+    digits = text.removesuffix(".0")
+    return digits.lstrip("0") if re.fullmatch("[0-9]*", digits) and len(digits) != 32 else text
+
+
 def parse_reference(text: str) -> uuid.UUID:
     """Return the UUID that `text` spells, or the one derived from it (docs/payment-files.md)."""
-    text = text.strip()
+    parts = (normalize_number(part.strip()) for part in text.split("\x1f"))
+    text = "\x1f".join(parts)
     hyphenated = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
     if re.fullmatch(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{hyphenated}|\{{{hyphenated}\}}", text):
         return uuid.UUID(text)
-    digits = text.removesuffix(".0")
-    if re.fullmatch("[0-9]*", digits) and len(digits) != 32:
-        text = digits.lstrip("0")
     data = b"SM1:TREF" + unicodedata.normalize("NFKC", text).encode()
     digest = bytearray(hashlib.sha256(data).digest()[:16])
     digest[6] = digest[6] & 0x0F | 0x80  # Version 8.

@@ -123,6 +123,8 @@ class AgreementTests(unittest.TestCase):
     def test_verifiers_derive_the_same_reference_from_text(self):
         uuid_text = "8a562c67-ca16-48ba-b074-65581be6f001"
         spellings = {
+            "000" + "12345678" * 4: ["12345678" * 4],
+            "008\x1f01": ["8\x1f1"],
             "007": ["7.0", " 7 "],
             "M\u00fcller-1": ["Mu\u0308ller-1"],
             uuid_text: [f"{{{uuid_text.upper()}}}", uuid_text.replace("-", "")],
@@ -132,8 +134,8 @@ class AgreementTests(unittest.TestCase):
         arguments = [proof_file, "--genesis", str(Path(self.directory, "devnet/genesis.json"))]
         with self.run_devnet():
             for reference, other_spellings in spellings.items():
-                options = f"--reference {reference} --proof proof.bin"
-                self.run_program(f"transfer --from 0 --to 9 --amount 7 {options}")
+                command = "transfer --from 0 --to 9 --amount 7 --proof proof.bin --reference"
+                self.run_process([PROGRAM, *command.split(), reference])
                 for text in [*spellings, *other_spellings]:
                     status = self.assert_equal_statuses([*arguments, "--expect-reference", text])
                     self.assertEqual(status, 0 if text in (reference, *other_spellings) else 3)

@@ -18,6 +18,8 @@ struct AmbiguousRow {
     field_count: usize,
     /// The row's field count in the second interpretation.
     other_field_count: usize,
+    /// Whether the row's own text shows a split value, whatever the other rows are.
+    has_evidence: bool,
 }
 
 pub struct FieldCountChecker<'a> {
@@ -76,6 +78,7 @@ impl<'a> FieldCountChecker<'a> {
                 line_number: table.line_number,
                 field_count,
                 other_field_count: field_count.saturating_add_signed(-shift),
+                has_evidence: shift > 0 && self.has_one_spaced_number(table),
             });
         }
     }
@@ -105,7 +108,7 @@ impl<'a> FieldCountChecker<'a> {
                 let matching_count = self.row_counts.get(&other_count).unwrap_or(&0);
                 other_count <= column_count || matching_count * 2 > row_count
             };
-            is_possible && !is_uniform
+            row.has_evidence || is_possible && !is_uniform
         });
         self.ambiguous_rows.dedup_by_key(|row| row.line_number);
         self.ambiguous_rows.into_iter().map(move |row| {
@@ -134,6 +137,22 @@ impl<'a> FieldCountChecker<'a> {
             }
         }
         indexes
+    }
+
+    /// Whether a space follows the delimiter before only one of the row's numbers, as in a text.
+    fn has_one_spaced_number(&self, table: &Table<'_>) -> bool {
+        let fields = table.record.iter().enumerate();
+        let mut numbers = fields
+            .filter(|(_, field)| field.starts_with(' ') && self.format.is_number(field.trim()));
+        let (Some((index @ 1.., field)), None) = (numbers.next(), numbers.next()) else {
+            return false;
+        };
+        !field.starts_with("  ")
+            && self
+                .columns
+                .roles
+                .get(index - 1)
+                .is_some_and(|role| !is_numeric(role))
     }
 
     fn list_columns_after(&self, index: usize) -> impl Iterator<Item = (usize, &Role)> {

@@ -91,7 +91,8 @@ impl<'a> StructureChecker<'a> {
         // An unquoted delimiter in an earlier field moves the amount into the next column.
         let next_field = table.get_field(amount_index + 1);
         ensure!(
-            !(self.has_text_after_amount
+            !((self.has_text_after_amount
+                || self.columns.reference_index == Some(amount_index + 1))
                 && quotings.get(amount_index) != Some(&Quoting::Closed)
                 && is_digits(amount)
                 && (table.delimiter != b',' || next_field.contains('.'))
@@ -99,7 +100,8 @@ impl<'a> StructureChecker<'a> {
                     .format
                     .list_decimal_counts(next_field)
                     .any(|count| count >= 2 || count == 1 && self.format.is_complete(next_field))
-                && (table.delimiter == b',' || self.field_counts.can_have_split_text(table))),
+                && (table.delimiter == b',' && self.has_text_after_amount
+                    || self.field_counts.can_have_split_text(table))),
             "the amount is ambiguous: it can be {amount}, or {next_field} if an earlier value contains {:?}; put it in quotes",
             char::from(table.delimiter)
         );

@@ -14,11 +14,12 @@ use super::titles::{Sums, TitleMatch};
 
 /// In English, German, French, Spanish, Italian and Dutch.
 const TOTAL_WORDS: &str = "TOTAL TOTALS SUBTOTAL SUM SUMME GESAMT GESAMTSUMME GESAMTBETRAG ZWISCHENSUMME \
-    SOMME TOTAUX SUMA TOTALE SUBTOTALE SOMMA TOTAAL SUBTOTAAL";
+    SOMME TOTAUX SUMA TOTALE SUBTOTALE SOMMA TOTAAL SUBTOTAAL TRAILER";
 const TOTAL_MODIFIERS: [&str; 3] = ["SUB", "GRAND", "SOUS"];
 const ERROR: &str = "the row can be a payment or the total of other rows; if it is a total, empty its payee field; if it is a payment, change its label or put it in another file";
 
 /// The features of a total that a row has.
+#[derive(Clone, Copy)]
 struct Candidate {
     line_number: usize,
     amount: u64,
@@ -43,6 +44,8 @@ pub struct TotalCandidateChecker<'a> {
     columns: &'a Columns,
     format: AmountFormat<'a>,
     first_row: Option<Candidate>,
+    last_row: Option<Candidate>,
+    has_distinct_total: bool,
     /// The first line that matches each pattern of a total, but was taken for a payment.
     matching_lines: BTreeMap<&'a str, usize>,
     /// The patterns that matched a total without a payee, which a payment cannot be confused with.
@@ -55,6 +58,8 @@ impl<'a> TotalCandidateChecker<'a> {
             columns,
             format,
             first_row: None,
+            last_row: None,
+            has_distinct_total: false,
             matching_lines: BTreeMap::new(),
             distinct_patterns: BTreeSet::new(),
         }
@@ -62,6 +67,7 @@ impl<'a> TotalCandidateChecker<'a> {
 
     /// Adds a title that lacks an account.
     pub fn add_distinct_title(&mut self, title: &TitleMatch<'a>) {
+        self.has_distinct_total |= *title.role == Role::Total;
         self.distinct_patterns.extend(title.pattern);
     }
 
@@ -74,20 +80,19 @@ impl<'a> TotalCandidateChecker<'a> {
         title: Option<&TitleMatch<'a>>,
         mut sums: impl Iterator<Item = Sums>,
     ) -> Result<()> {
-        let mut labels = (table.record.iter().zip(&self.columns.roles))
+        let labels = (table.record.iter().zip(&self.columns.roles))
             .filter(|(_, role)| !matches!(role, Role::Condition(_) | Role::ExecutionDate))
             .map(|(field, _)| {
                 let words = field.split(|character: char| !character.is_alphabetic());
                 words.filter(|word| !word.is_empty() && *word != self.format.currency)
             })
-            .filter(|words| words.clone().next().is_some())
-            .peekable();
-        let is_labeled_total = labels.peek().is_some_and(|words| {
+            .filter(|words| words.clone().next().is_some());
+        let is_labeled_total = labels.clone().any(|words| {
             let is_modifier = |word: &str| {
                 let mut modifiers = TOTAL_MODIFIERS.iter();
                 modifiers.any(|modifier| word.eq_ignore_ascii_case(modifier))
             };
-            let mut words = words.clone().filter(|word| !is_modifier(word));
+            let mut words = words.filter(|word| !is_modifier(word));
             words.next().is_some_and(is_total_word) && words.next().is_none()
         });
         let candidate = Candidate {
@@ -101,6 +106,7 @@ impl<'a> TotalCandidateChecker<'a> {
             ERROR
         );
         self.first_row.get_or_insert(candidate);
+        self.last_row = Some(candidate);
         let total = title.filter(|title| *title.role == Role::Total);
         if let Some(pattern) = total.and_then(|title| title.pattern) {
             let entry = self.matching_lines.entry(pattern);
@@ -111,14 +117,20 @@ impl<'a> TotalCandidateChecker<'a> {
 
     /// Checks what depends on the whole file, whose rows have `file_sums`.
     pub fn check_end(&self, file_sums: Sums) -> Result<()> {
-        if let Some(row) = &self.first_row {
+        // A checked total covers every payment, so none of them is another total.
+        let outer_rows = self.first_row.iter().chain(&self.last_row);
+        for row in outer_rows.filter(|_| !self.has_distinct_total) {
             let other_sums = Sums {
                 paid: file_sums.paid - i128::from(row.amount),
                 paid_count: file_sums.paid_count - 1,
                 ..file_sums
             };
+            // The total of a file that has lost rows exceeds their sum.
+            let is_larger_total = row.has_total_word
+                && other_sums.paid_count > 1
+                && i128::from(row.amount) > other_sums.paid;
             ensure!(
-                !row.can_be_total(other_sums),
+                !is_larger_total && !row.can_be_total(other_sums),
                 "line {}: {ERROR}",
                 row.line_number
             );

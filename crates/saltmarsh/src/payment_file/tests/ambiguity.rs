@@ -26,6 +26,13 @@ fn refuses_a_row_whose_field_count_allows_another_payment() {
         &format!("{header}\n0;Invoices 217; 218;157;2500,00\n"),
         "line 2: the amount is ambiguous",
     );
+    for row in [
+        "0;Invoices 217;218;157;2500,00",
+        "0;Invoices 217; 218;157;2500",
+    ] {
+        let text = format!("payer;note;payee;amount_EUR;EndToEndId\n0;Rent;150;10,00;R-1\n{row}\n");
+        assert_refused(&text, "line 3: the ");
+    }
     assert_refused(
         "payer,payee,amount,name,EndToEndId,note\n0,1,1.00,Ann,E1,\n0,2,1.00,Lee, Bob,E2,\n",
         "line 3: the row has 7 fields",
@@ -115,6 +122,9 @@ fn refuses_a_total_with_both_accounts_at_any_position() {
         "Summe,0,4,90.00,",
         "Total of January,0,17,70.00,",
         ",0,3,70.00,",
+        "Batch total,0,4,90.00,",
+        "T,0,4,9.00,Total",
+        "TRAILER,0,5,70.00,",
     ] {
         for rows in [format!("{row}\n{payments}"), format!("{payments}{row}\n")] {
             assert_refused(&format!("{header}{rows}"), "a payment or the total");
@@ -123,7 +133,7 @@ fn refuses_a_total_with_both_accounts_at_any_position() {
     for row in [
         "Total Energies,0,3,9.00,",
         "Joe,0,103,70.00,",
-        "Joe,0,3,9.00,Total",
+        "Joe,0,3,9.00,Total due",
     ] {
         let file = parse_text(&format!("{header}{payments}{row}\n")).unwrap();
         assert_eq!(file.transfers.len(), 4, "{row}");
