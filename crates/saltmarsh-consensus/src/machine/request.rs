@@ -50,7 +50,7 @@ impl Consensus {
 
     /// Whether f + 1 peers no longer keep the next final block for repair. Later blocks cannot be
     /// executed, and would only take the link from catch-up (C3).
-    fn needs_catch_up(&self) -> bool {
+    pub(super) fn needs_catch_up(&self) -> bool {
         let max_height = self.finalized().height.0 + RECENT_BLOCK_COUNT as u64;
         let statuses = self.peers.list_statuses();
         let distant_peers = statuses.filter(|(_, status)| status.finalized_height.0 > max_height);

@@ -206,6 +206,16 @@ fn blocks_that_are_left_to_catch_up_cause_no_subscription_and_no_request() {
     assert!(fixture.has_certificate(block.get_finalize_vote()));
     fixture.advance_time(5 * REPAIR_DELAY);
     assert_sources(&fixture, 0..13);
-    let mut messages = fixture.take_unicasts().into_iter();
-    assert!(!messages.any(|(_, body)| matches!(body, Body::BlockRequest { .. })));
+    fixture.advance_time(Duration::from_secs(2));
+    assert_sources(&fixture, 0..0);
+    let mut messages = fixture.effects.messages.iter();
+    assert!(!messages.any(|(_, message)| matches!(message.body, Body::BlockRequest { .. })));
+
+    // The blocks of the pause lack their shards, which is no shortage.
+    let header = chain[69].header.clone();
+    fixture
+        .consensus
+        .handle_imported_block(fixture.now, header, None);
+    fixture.advance_time(5 * REPAIR_DELAY);
+    assert_sources(&fixture, 0..13);
 }
