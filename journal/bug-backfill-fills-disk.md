@@ -10,6 +10,8 @@ difference. Backfilled blocks also shared segments with new ones, so none could 
 **Fix.** Backfill downloads no payloads while free space is below twice `storage.min_free_bytes`, except those that the ledger needs. Backfilled blocks
 have their own segments, which are pruned by their own heights.
 
+The pause alone did not suffice on a disk of 140 MB: the account index of one window took the remaining 40 MB. Its build now also stops below `min_free_bytes`.
+
 A pause above `max_payload_bytes` was rejected: the blocks since the older snapshot can exceed that limit permanently.
 
 **Test.** `backfill_pauses_while_disk_space_is_low`.

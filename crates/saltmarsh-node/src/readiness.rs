@@ -13,8 +13,18 @@ use crate::state::NodeState;
 const MIN_STALL_INTERVALS: u64 = 4;
 /// However short the block interval is, an idle chain may wait 400 ms between blocks (L2).
 const MIN_STALL_TIMEOUT_MS: u64 = 2 * NOMINAL_BLOCK_INTERVAL_MS;
+/// The bounds of the space that backfill leaves for new blocks, beyond `storage.min_free_bytes`.
+const MIN_HEADROOM_BYTES: u64 = 16 << 20;
+const MAX_HEADROOM_BYTES: u64 = 1 << 30;
 
 impl NodeState {
+    /// Backfill must not use the space below which submissions are refused.
+    pub fn has_space_for_backfill(&self) -> bool {
+        let min_free_bytes = self.config.storage.min_free_bytes;
+        let headroom_bytes = min_free_bytes.clamp(MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
+        self.free_bytes.load(Ordering::Relaxed) >= min_free_bytes.saturating_add(headroom_bytes)
+    }
+
     /// Returns the reason for refusing submissions, if free space is below the threshold.
     pub fn describe_low_disk_space(&self) -> Option<String> {
         let free_bytes = self.free_bytes.load(Ordering::Relaxed);

@@ -100,7 +100,7 @@ pub(super) fn run_reference_index_loop(node: &NodeState) -> Result<()> {
             continue;
         }
         let (store, mut throttle) = (&node.history, Throttle::new(node));
-        let should_continue = || throttle.finish_step() && node.describe_low_disk_space().is_none();
+        let should_continue = || throttle.finish_step();
         if let Err(error) = store.update_reference_index(should_continue) {
             tracing::warn!(%error, "cannot update the reference index");
             delay = MIN_REPETITION_INTERVAL;
@@ -128,7 +128,7 @@ impl<'a> Throttle<'a> {
         }
     }
 
-    /// Sleeps at the end of a slice. Returns `false` if the node is stopping.
+    /// Sleeps at the end of a slice. Returns `false` if the node is stopping or its disk is nearly full.
     fn finish_step(&mut self) -> bool {
         let elapsed = self.slice_start.elapsed();
         if elapsed >= WORK_SLICE {
@@ -136,7 +136,7 @@ impl<'a> Throttle<'a> {
             sleep_unless_stopping(self.node, elapsed * IDLE_RATIO);
             self.slice_start = Instant::now();
         }
-        !self.node.is_stopping()
+        !self.node.is_stopping() && self.node.describe_low_disk_space().is_none()
     }
 
     fn get_work_time(&self) -> Duration {

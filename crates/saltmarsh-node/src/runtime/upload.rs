@@ -41,7 +41,7 @@ pub(super) fn run_upload_loop(
             retried_at = Instant::now();
             skipped_interval = MAX_SKIPPED_RETRY_INTERVAL.min(2 * skipped_interval);
         }
-        writer.set_low_disk_space(node.describe_low_disk_space().is_some());
+        writer.set_low_disk_space(!node.has_space_for_backfill());
         let result = config
             .find_min_retained_height(&node.services, read_clocks())
             .and_then(|min_retained_height| writer.step(min_retained_height))

@@ -273,7 +273,12 @@ impl BlockStore {
         }
         self.run_write(|writer| {
             let windows = self.reopen_windows(blocks.unwrap_or_default())?;
+            let previous_height = self.get_prune_height();
             self.publish_backfill(layer, headers, blocks);
+            if self.get_prune_height() < previous_height && !self.has_archive() {
+                // Pruning would otherwise discard the regained empty blocks before the first payload.
+                writer.segments.start.end_height = self.get_prune_height().0;
+            }
             self.flush_layers(writer)?;
             self.erase_window_slots(windows)
         })
@@ -318,7 +323,8 @@ impl BlockStore {
         let state = &mut *self.0.state.lock();
         let chain = &mut state.chain;
         if let Some(range) = added_payloads.first()
-            && layer.blocks.values().any(|block| !block.payload.is_empty())
+            && (range.end >= chain.prune_height
+                || layer.blocks.values().any(|block| !block.payload.is_empty()))
         {
             let mut pruned_ranges = chain.pruned_payloads.overlapping(0..range.start);
             let pruned_end = pruned_ranges.next_back().map_or(0, |pruned| pruned.end);

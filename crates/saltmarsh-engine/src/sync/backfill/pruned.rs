@@ -83,6 +83,8 @@ impl Backfill {
         let mut min_height = match self.get_min_timestamp_ms(step.unix_ms, &step.tip) {
             0 => Height(0),
             timestamp_ms => match block_store.find_min_height_by_time(timestamp_ms)? {
+                // The genesis can be much older than its child, and has no payload.
+                Lookup::Available(Height(1)) => Height(0),
                 Lookup::Available(height) => height,
                 // The first retained block is among the missing headers.
                 _ => step
