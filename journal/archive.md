@@ -70,6 +70,19 @@ A lost slot first converged slowly: each repaired header revealed only its two n
 Open: a validator with a new disk still reads the whole archive once to rebuild its catalogs.
 An incremental backup restores the pruned headers from the previous one each time.
 
+## What may delete or hide history
+
+| Place | Condition | Way back |
+|---|---|---|
+| `prune_payloads` removes a segment | The policy selects it by the chain's time, it is below both retained snapshots and, with an archive, its blocks were read from the identified archive since the previous flush | The archive, or peers |
+| `advance_prune_height` marks blocks without a record | They are empty and cataloged; or, without an archive, older than a removed segment | Peers, if the policy retains them |
+| `prune_window` removes headers and finalizations | The same step has read the metadata and those finalizations from the identified archive | The archive, or peers |
+| `move_index_file` removes an index | The same step has read it back | A rebuild |
+| `prune_missing_payloads` leaves a gap to the archive | The policy selects it, and the same step has read its blocks | The archive, or peers |
+| `backfill_headers` marks a gap as pruned | The policy, or f + 1 peers' claims | Peers are asked again, and local segments are searched |
+| A failed read marks data as missing, or suspends a snapshot | Nothing is deleted | Each flush reads it again |
+| A catalog is removed or replaced | It is unreadable, or the ranges of its readable blocks replace it | The writer rebuilds it |
+
 ## What went wrong
 
 - `rclone serve s3` 1.73 answers range requests without status 206, which the client library rejects.
