@@ -15,6 +15,7 @@ use saltmarsh_types::{
 
 use super::segment::SegmentBoundary;
 use crate::envelope::{COMMIT_TAG, DataDirectory};
+use crate::file_system::is_unreadable;
 use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError, reject_newer_format};
 
@@ -254,6 +255,17 @@ impl CommitFiles {
             {
                 (next_sequence, latest) = (sequence + 1, Some(record));
             }
+        }
+        // That indicates a fault of the whole disk, which may end. Recovery would overwrite the files.
+        if contents.iter().all(|contents| is_unreadable(contents)) {
+            let cause = std::io::Error::other(
+                "both commit files fail with I/O errors; restart when the disk works, or delete them if only they are damaged",
+            );
+            return Err(StorageError::from_io(
+                "read",
+                COMMIT_PATHS.join(" and "),
+                cause,
+            ));
         }
         let other_contents = &contents[next_sequence as usize % 2];
         let integrity = match &latest {

@@ -21,6 +21,11 @@ fn is_media_error(error: &io::Error) -> bool {
     )
 }
 
+/// Whether `contents`, the result of a read, are not empty and have no readable page.
+pub(crate) fn is_unreadable(contents: &[u8]) -> bool {
+    !contents.is_empty() && contents.iter().all(|&byte| byte == DAMAGE_BYTE)
+}
+
 /// Fills `buffer` from `offset`. Returns its length, or less at the end of the file.
 fn read_fully(file: &impl FileExt, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
     let mut read_bytes = 0;

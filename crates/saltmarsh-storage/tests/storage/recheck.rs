@@ -1,6 +1,6 @@
 //! Local data returns without peers once it is readable again.
 
-use saltmarsh_storage::{BlockStore, MemoryFileSystem};
+use saltmarsh_storage::{BlockStore, FileSystem, MemoryFileSystem, StorageError};
 use saltmarsh_types::{Epoch, Header};
 
 use crate::chain::{CHAIN, TIP, create_store, open_store};
@@ -82,4 +82,28 @@ fn keeps_an_intact_block_whose_prefix_or_fingerprints_are_damaged() {
         store.scrub(u64::MAX).unwrap();
         assert_eq!(CHAIN.assert_complete(&store), TIP);
     }
+}
+
+#[test]
+fn start_while_the_whole_disk_is_unreadable_does_not_lower_the_tip() {
+    /// The value that a read returns for each byte of a page that fails with EIO.
+    const UNREADABLE_BYTE: u8 = 0xdb;
+    let (file_system, _) = create_store(TIP);
+    let intact = file_system.deep_copy();
+    let toggle_fault = || {
+        for (path, _) in intact.list_files() {
+            for (offset, byte) in (0..).zip(intact.read_file(&path).unwrap().unwrap()) {
+                file_system.corrupt_byte(&path, offset, byte ^ UNREADABLE_BYTE);
+            }
+        }
+    };
+    toggle_fault();
+    assert!(matches!(
+        open_store(&file_system),
+        Err(StorageError::Io { .. })
+    ));
+    toggle_fault();
+    let store = open_store(&file_system).unwrap();
+    assert!(!store.is_tip_lowered());
+    assert_eq!(CHAIN.assert_complete(&store), TIP);
 }
