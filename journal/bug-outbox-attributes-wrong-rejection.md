@@ -16,5 +16,6 @@ this rule, which a step of the clock between storing and resuming can mislead, a
 
 The first version applied that rule only to resumed payments. A running outbox then paid a pending payment although its repetition on another host had been rejected.
 An independent review, by a model, then found that a repeated call did not store its time, and so got an earlier rejection after a restart. It now replaces the row.
+It also found that the rows of two outboxes alternated in their tags, and so were resumed in one batch each, at 2.5 payments/s in version 2. A batch now collects all rows of its tag, or in version 2 of any.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

@@ -5,7 +5,7 @@
 **Cause.** Queue rows had no checksum, and SQLite has none.
 
 **Fix.** Each row has a checksum that also covers the network, the signer and the row's ID. Each outbox stores the XOR of its rows'
-checksums, so a missing row shows too. `open` reports damage once and keeps the intact rows. The file has a rollback journal, because
+checksums, so a missing row shows too. `open` reports damage once and keeps the intact rows, also after a running outbox has replaced the file. The file has a rollback journal, because
 SQLite silently drops a WAL from its first damaged frame on. A write now takes several syncs instead of one; results do not wait for it.
 
 Of 9,144 single bit flips in the used parts of a file with three rows, 3,674 had no effect and 5,470 were reported. None altered or

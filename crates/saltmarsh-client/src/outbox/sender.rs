@@ -59,6 +59,25 @@ impl Backlog {
             .extend(std::iter::from_fn(|| self.receiver.try_recv().ok()));
         &mut self.groups
     }
+
+    /// Takes the first group, and the later ones that fit its batch. Only guarded batches have a tag.
+    fn take_instructions(&mut self, max_count: usize, has_guards: bool) -> Vec<Instruction> {
+        let (mut instructions, mut skipped_groups) = (Vec::new(), Vec::new());
+        let groups = self.receive_groups();
+        let batch_tag = groups[0][0].batch_tag;
+        while let Some(group) =
+            groups.pop_front_if(|group| instructions.len() + group.len() <= max_count)
+        {
+            match has_guards && group[0].batch_tag != batch_tag {
+                true => skipped_groups.push(group),
+                false => instructions.extend(group),
+            }
+        }
+        for group in skipped_groups.into_iter().rev() {
+            groups.push_front(group);
+        }
+        instructions
+    }
 }
 
 impl Sender {
@@ -91,13 +110,8 @@ impl Sender {
             let Ok(mut permits) = self.wait_for_jobs(permits, &mut backlog).await else {
                 return;
             };
-            let (groups, mut instructions) = (backlog.receive_groups(), Vec::new());
-            let batch_tag = groups[0][0].batch_tag;
-            while let Some(group) = groups.pop_front_if(|group| {
-                instructions.len() + group.len() <= max_count && group[0].batch_tag == batch_tag
-            }) {
-                instructions.extend(group);
-            }
+            let instructions = backlog.take_instructions(max_count, has_guards);
+            let batch_tag = instructions[0].batch_tag;
             let weight = instructions
                 .len()
                 .max(MAX_PAYMENTS_IN_FLIGHT / MAX_BATCHES_IN_FLIGHT);

@@ -40,6 +40,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS sessions (id INTEGER PRIMARY KEY, checksum INTEGER) STRICT;
     CREATE TABLE IF NOT EXISTS payment_groups
         (id INTEGER PRIMARY KEY, session_id INTEGER, checksum INTEGER, data BLOB) STRICT;";
+/// Adds a session whose rows are missing, so that the next `open` reports a loss.
+const MARK_LOST_ROWS: &str = "REPLACE INTO sessions VALUES (-1, 1)";
 /// In release 0.3.0, a row's session is its ID shifted by this many bits.
 const SLOT_SHIFT: u32 = 48;
 /// Above those of release 0.3.0. A session's row IDs count up from its own ID.
@@ -117,11 +119,22 @@ impl QueueFile {
             return Ok(());
         }
         let path = self.path.clone();
-        let mut write_file = || {
+        let owner = self.owner;
+        let mut write_file = |first_statement| {
             let lock = DatabaseLock::acquire(&path)?;
-            self.commit_rows(&lock, begin_transaction(&lock)?)
+            let connection = begin_transaction(&lock)?;
+            connection.execute_batch(first_statement)?;
+            self.commit_rows(&lock, connection)
         };
-        write_file().map_err(|error| error.add_path(&path))
+        let result = match write_file("") {
+            Err(error) if error.is_corruption() => {
+                // This moves the intact rows of all sessions to a new file.
+                drop(Self::open(&path, owner));
+                write_file(MARK_LOST_ROWS)
+            }
+            result => result,
+        };
+        result.map_err(|error| error.add_path(&path))
     }
 
     fn compute_checksum(&self, session_id: i64, id: i64, data: &[u8]) -> i64 {

@@ -127,3 +127,17 @@ async fn a_successful_write_includes_the_rows_of_a_failed_one() {
     queue.close().await.unwrap();
     assert_eq!(open_queue(&path, 0).unwrap().1, [1, 2].map(build_payment));
 }
+
+#[tokio::test]
+async fn a_running_outbox_replaces_a_corrupt_file_and_the_next_one_reports_it() {
+    let (_directory, path) = create_directory();
+    let (queue, _) = open_queue(&path, 0).unwrap();
+    store_payments(&queue, &[1]).await.unwrap();
+    let damaged_path = path.with_extension("damaged");
+    fs::write(&damaged_path, [1; 4096]).unwrap();
+    fs::rename(damaged_path, &path).unwrap();
+    store_payments(&queue, &[2]).await.unwrap();
+    queue.close().await.unwrap();
+    assert_corruption(&path, 0);
+    assert_eq!(open_queue(&path, 0).unwrap().1, [1, 2].map(build_payment));
+}

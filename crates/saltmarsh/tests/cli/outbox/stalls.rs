@@ -1,5 +1,6 @@
 //! Payments that cannot be made at present are reported, and continue once they can.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -158,4 +159,28 @@ fn an_outbox_whose_runtime_has_ended_is_closed() {
         create_runtime().block_on(payment),
         Ok(Err(OutboxError::Closed))
     );
+}
+
+#[tokio::test]
+async fn resumes_the_alternating_payments_of_two_outboxes_in_full_batches() {
+    for (version, expected_count) in [(ProtocolVersion::V3, 2), (ProtocolVersion::V2, 1)] {
+        let mut network = Network::generate(1, |spec| spec.protocol_version = version);
+        let outboxes = [
+            open_outbox(&network, "host").await,
+            open_outbox(&network, "host").await,
+        ];
+        for (number, outbox) in (0..10).zip(outboxes.iter().cycle()) {
+            outbox
+                .enqueue_payments(&[build_payment(number)])
+                .await
+                .unwrap();
+        }
+        for outbox in outboxes {
+            outbox.close().await.unwrap();
+        }
+        network.start_validators();
+        let receipts = pay_numbers(&open_outbox(&network, "host").await, 0..10).await;
+        let batch_ids = BTreeSet::from_iter(receipts.iter().map(|paid| paid.receipt.batch_key.id));
+        assert_eq!(batch_ids.len(), expected_count);
+    }
 }
