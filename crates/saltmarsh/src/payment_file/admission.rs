@@ -68,9 +68,12 @@ pub async fn check_file(
     let sent_count = rows.count_sent_rows();
     if !is_resumed {
         rows.load_old_transfers().await?;
-        let history = History::load(input_path, participant)?;
+        let mut history = History::load(input_path, participant)?;
+        history
+            .recover_generated_rows(&rows.outbox, participant)
+            .await?;
         rows.attribute_receipts(&history, None, &OldBatches::default())?;
-        rows.retain_rejections(&history)?;
+        rows.retain_rejections(&history, None)?;
         rows.admit_file(&history, contents.as_ref())?;
     }
     let result = rows.check_references();
@@ -170,7 +173,7 @@ fn has_contents(path: &Path) -> Result<bool> {
     Ok(path.try_exists()? && path.metadata()?.len() > 0)
 }
 
-fn build_identity(participant: &Participant, file: &PaymentFile) -> Identity {
+pub fn build_identity(participant: &Participant, file: &PaymentFile) -> Identity {
     Identity {
         network_id: *participant.client().genesis().network_id(),
         participant: participant.id(),

@@ -4,12 +4,13 @@
 //! batch before it is sent, so the history names the row for which a transfer was made. The current
 //! row is `settled` only if it is that row, or a copy of it.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow};
 use saltmarsh_types::{BatchId, Height, Reference};
 
-use super::file::{PaymentFile, remove_reference};
+use super::file::{DetailsText, PaymentFile, remove_reference};
 use super::history::{EarlierFile, History};
 use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
@@ -51,6 +52,7 @@ struct Evidence<'a> {
     /// A file whose row has other details.
     different_file: Option<&'a EarlierFile>,
     has_different_sender: bool,
+    has_unknown_titles: bool,
 }
 
 impl Evidence<'_> {
@@ -114,11 +116,16 @@ impl Rows<'_> {
                 self.changes.insert(index, change);
                 false
             } else if let Some(other) = evidence.different_file {
-                let change = format!("for a row with other details in {}", other.get_name());
-                self.changes.insert(index, change);
+                if other.is_in_searched_directory {
+                    let change = format!("for a row with other details in {}", other.get_name());
+                    self.changes.insert(index, change);
+                }
                 false
             } else {
-                arguments.accept_already_paid || (is_complete && !file.has_text_reference[index])
+                arguments.accept_already_paid
+                    || (is_complete
+                        && !evidence.has_unknown_titles
+                        && !file.has_text_reference[index])
             };
             receipt.is_repeated =
                 own.is_none_or(|own| Link::new(own, Claim::Open, &receipt) == Link::Absent);
@@ -189,11 +196,11 @@ impl Rows<'_> {
         evidence: &mut [Evidence<'a>],
     ) -> Result<()> {
         let file = self.file;
-        let has_equal_titles = std::cell::LazyCell::new(|| compare_titles(earlier, file));
+        let has_equal_titles = LazyCell::new(|| compare_titles(earlier, file));
         let (mut equal_rows, mut shared_count, mut has_other_payments) = (Vec::new(), 0, false);
         earlier.visit_rows(|row| {
             let Some(index) = row_index.find_row(row) else {
-                has_other_payments |= row.claim != Claim::Unpaid;
+                has_other_payments |= row.claim.may_be_paid();
                 return;
             };
             shared_count += 1;
@@ -210,15 +217,20 @@ impl Rows<'_> {
                 || file.execution_times[index].latest_ms > due_time_ms
                 || !file.has_equal_details(index, row.list_details())
             {
-                evidence[index].different_file = Some(earlier);
+                let known_file = evidence[index].different_file;
+                evidence[index].different_file = known_file
+                    .filter(|file| file.is_in_searched_directory)
+                    .or(Some(earlier));
                 evidence[index].has_different_sender |= link == Link::Sent;
             } else if has_equal_titles.is_some() {
                 equal_rows.push((index, link));
+            } else {
+                evidence[index].has_unknown_titles = true;
             }
         })?;
-        // An undated row such as `RENT` can be equal in two files that are otherwise different.
-        let is_copy = !has_other_payments
-            || (earlier.version_index.is_some() && shared_count == file.transfers.len());
+        // An undated row such as `RENT` can be equal in the files of two months.
+        let is_copy = (earlier.is_in_searched_directory && !has_other_payments)
+            || (earlier.is_version && shared_count == file.transfers.len());
         for (index, link) in equal_rows {
             if is_copy
                 || !file.has_text_reference[index]
@@ -230,34 +242,59 @@ impl Rows<'_> {
         Ok(())
     }
 
-    /// Keeps the rejections of earlier versions of the file final if it was only sorted or extended,
-    /// because such a row may have been paid in another way since.
-    pub fn retain_rejections(&mut self, history: &History) -> Result<()> {
-        if self.rejections.is_empty() {
-            return Ok(());
-        }
-        let indexes = self.file.index_references();
-        let versions = history.files.values();
-        for earlier in versions.filter(|file| file.version_index.is_some()) {
-            let (mut rejections, mut is_contained) = (Vec::new(), true);
-            earlier.visit_rows(|row| match indexes.get(&row.reference) {
-                Some(index) if remove_reference(&self.file.transfers[*index]) == row.transfer => {
-                    rejections.extend(self.rejections.get_key_value(index));
-                }
-                index => is_contained &= index.is_some(),
-            })?;
-            for (&index, &receipt) in rejections {
-                // A restart with data loss can have reused the heights.
-                let is_own = earlier.entry.batches.contains_key(&receipt.batch_id);
-                if is_contained
-                    && (is_own || receipt.height > earlier.entry.instruction.previous_height)
-                    && self.states[index].can_be_sent()
-                {
-                    self.states[index] = RowState::Final(receipt);
-                }
+    /// Keeps the rejections of every version of the file final, because such a row may have been
+    /// paid in another way since.
+    pub fn retain_rejections(
+        &mut self,
+        history: &History,
+        own: Option<&EarlierFile>,
+    ) -> Result<()> {
+        let indexes = LazyCell::new(|| self.index_unpaid_rows(own));
+        let (versions, mut rejections) = (history.files.values(), Vec::new());
+        for earlier in versions.filter(|file| file.is_version) {
+            // A killed run has not stored its rejections.
+            let find_rejection = |index: usize| {
+                let &(height, state) = self.rejections.get(&index)?;
+                (height > earlier.entry.instruction.previous_height).then_some((index, state))
+            };
+            if earlier.entry.manifest.is_none() {
+                rejections.extend(self.rejections.keys().copied().filter_map(find_rejection));
             }
+            earlier.visit_rows(|row| {
+                if let Some(&index) = indexes.get(&row.reference)
+                    && remove_reference(&self.file.transfers[index]) == row.transfer
+                {
+                    rejections.extend(match row.claim {
+                        Claim::Rejected(receipt) => Some((index, RowState::Final(receipt))),
+                        _ => find_rejection(index),
+                    });
+                }
+            })?;
+        }
+        drop(indexes);
+        rejections.retain(|&(index, _)| self.states[index].can_be_sent());
+        if own.is_none() && !rejections.is_empty() {
+            print_diagnostic!(
+                "warning: rows that were rejected in an earlier version of this file stay rejected; to retry them, copy them to a file with another name"
+            );
+        }
+        for (index, state) in rejections {
+            self.states[index] = state;
         }
         Ok(())
+    }
+
+    /// Returns the index of each row that can be sent, by its own and by its generated reference.
+    fn index_unpaid_rows(&self, own: Option<&EarlierFile>) -> HashMap<Reference, usize> {
+        let indexes = (0..self.states.len()).filter(|&index| self.states[index].can_be_sent());
+        let list_entries = |index: usize| {
+            let generated = own.map(|own| own.entry.instruction.generate_reference(index));
+            let references = generated
+                .into_iter()
+                .chain(self.file.transfers[index].reference);
+            references.map(move |reference| (reference, index))
+        };
+        indexes.flat_map(list_entries).collect()
     }
 
     /// Blocks each row that a stored one may have paid in a batch that the record cannot show: one
@@ -273,12 +310,7 @@ impl Rows<'_> {
         if !has_gap && old_batches.batch_ids.is_empty() {
             return Ok(());
         }
-        let mut indexes = self.file.index_references();
-        if let Some(own) = own {
-            let instruction = own.entry.instruction;
-            indexes.extend((0..self.states.len()).map(|i| (instruction.generate_reference(i), i)));
-        }
-        indexes.retain(|_, index| self.states[*index].can_be_sent());
+        let indexes = self.index_unpaid_rows(own);
         let files = match has_gap {
             _ if indexes.is_empty() => Vec::new(),
             true => history.files.values().collect(),
@@ -293,7 +325,7 @@ impl Rows<'_> {
             }
             earlier.visit_rows(|row| {
                 let may_be_paid = match row.claim {
-                    Claim::Unpaid => false,
+                    Claim::Unpaid | Claim::Rejected(_) => false,
                     Claim::Open => can_be_pruned,
                     Claim::Position(batch_id, _) => !old_batches.batch_ids.contains(&batch_id),
                 };
@@ -329,10 +361,16 @@ impl Rows<'_> {
 /// Returns `None` if the titles of `earlier` are unknown and matter. A file without titles, such as
 /// rows that were copied from results, contradicts none.
 pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool> {
-    match &earlier.entry.manifest.as_ref()?.titles {
-        _ if file.detail_titles.is_empty() => Some(true),
-        Some(titles) => Some(titles.is_empty() || *titles == file.detail_titles),
-        None => (earlier.entry.instruction.details_digest == file.compute_details_digest())
-            .then_some(true),
+    let manifest = earlier.entry.manifest.as_ref()?;
+    match &manifest.titles {
+        _ if file.detail_titles.is_empty() || manifest.is_retry => Some(true),
+        Some(titles) => Some(*titles == file.detail_titles),
+        None => {
+            let mut details = DetailsText::new(&file.titles);
+            earlier
+                .visit_rows(|row| details.add_row(row.list_details()))
+                .ok()?;
+            (earlier.entry.instruction.details_digest == details.compute_digest()).then_some(true)
+        }
     }
 }

@@ -311,12 +311,15 @@ impl Columns {
         file.undigested_column = extra_indexes
             .clone()
             .position(|index| Some(index) == self.undigested_index);
+        let details = extra_indexes.skip(file.results_column_count).enumerate();
+        let conditions = details
+            .clone()
+            .filter(|&(_, index)| matches!(self.roles[index], Role::Condition(_)));
+        file.condition_columns = conditions.map(|(column, _)| column).collect();
         for role in [Role::Reference, Role::ReferencePart] {
-            let details = extra_indexes
+            let columns = details
                 .clone()
-                .skip(file.results_column_count)
-                .enumerate();
-            let columns = details.filter(|&(_, index)| self.roles[index] == role);
+                .filter(|&(_, index)| self.roles[index] == role);
             file.reference_columns
                 .extend(columns.map(|(column, _)| column));
         }

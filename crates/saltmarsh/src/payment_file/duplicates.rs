@@ -2,8 +2,7 @@
 //! chain cannot tell, so each row is compared with the stored rows that have its accounts and amount.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use saltmarsh_types::{Reference, Transfer};
@@ -14,11 +13,12 @@ use super::file::{PaymentFile, TimeRange, remove_reference};
 use super::history::{EarlierFile, History};
 use super::instruction::Instruction;
 use super::lookup::Rows;
-use super::manifest::{Claim, ManifestRow};
+use super::manifest::ManifestRow;
 use super::mapping::normalize_name;
+use super::old_results::describe_missing_results;
 use super::row::is_absent_reference;
-use super::spelling::{Format, Spelling, can_equal_title};
-use super::state::RowState;
+use super::spelling::{Spelling, can_equal_title};
+use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
     "or check with `saltmarsh statement` that the rows are unpaid, and pass --allow-duplicate";
@@ -46,7 +46,11 @@ impl Rows<'_> {
         let unpaid = UnpaidRows::new(self);
         for journal in &history.unreadable_journals {
             ensure!(
-                journal.is_forbidden() && unpaid.has_only_stable_references(),
+                journal.is_forbidden()
+                    && unpaid
+                        .row_indexes
+                        .iter()
+                        .all(|&index| unpaid.has_stable_reference(index)),
                 "cannot read the journal {}, whose file may have paid these rows already: {:#}. Make it readable or restore it, {UNKNOWN_ROWS_HELP}. Later files are refused too, until it is readable or moved to another directory",
                 journal.path.display(),
                 journal.error
@@ -74,7 +78,10 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
             !digests
                 .iter()
                 .any(|digest| sibling.digests.contains(digest))
-                || (sibling.has_only_own_references && !instruction.has_generated_references),
+                || (sibling.has_only_own_references && !instruction.has_generated_references)
+                || sibling
+                    .id
+                    .is_some_and(|id| history.files[&id].is_rejected()),
             "{} had exactly the same payments. To resume, use that file name; to pay every row a second time, pass --allow-duplicate",
             sibling.input_path.file_name().unwrap_or_default().display()
         );
@@ -82,150 +89,7 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
     Ok(())
 }
 
-/// A key under which [`UnpaidRows`] finds the values that can equal another one in constant time.
-#[derive(Hash)]
-enum ValueKey<'a> {
-    Exact(&'a str),
-    Lossy(&'a str),
-    /// The first value of each format, since a date in one format can equal any value in another.
-    FirstOfFormat,
-}
-
-/// The rows that a run would send. A *content* is a transfer without its reference.
-struct UnpaidRows<'a> {
-    file: &'a PaymentFile,
-    states: &'a [RowState],
-    /// The row indexes, sorted by content, then by the kind of reference, then by date.
-    row_indexes: Vec<usize>,
-    /// Has the paid rows too.
-    indexes_by_reference: OnceCell<HashMap<Reference, usize>>,
-    /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
-    columns: Vec<OnceCell<Vec<(u64, usize)>>>,
-    hasher: RandomState,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum ReferenceKind {
-    Absent,
-    Text,
-    Uuid,
-}
-
-/// Orders rows by their content, and then by `kind`.
-fn build_sort_key(transfer: &Transfer, kind: ReferenceKind) -> (u32, u32, u64, ReferenceKind) {
-    (transfer.payer.0, transfer.payee.0, transfer.amount, kind)
-}
-
-fn get_sort_key(file: &PaymentFile, index: usize) -> (u32, u32, u64, ReferenceKind) {
-    let kind = match file.transfers[index].reference {
-        None => ReferenceKind::Absent,
-        Some(_) if file.has_text_reference[index] => ReferenceKind::Text,
-        Some(_) => ReferenceKind::Uuid,
-    };
-    build_sort_key(&file.transfers[index], kind)
-}
-
-impl<'a> UnpaidRows<'a> {
-    fn new(rows: &'a Rows<'a>) -> Self {
-        let file = rows.file;
-        let mut row_indexes: Vec<_> = (0..rows.states.len())
-            .filter(|&index| rows.states[index].can_be_sent())
-            .collect();
-        row_indexes.sort_by_key(|&index| {
-            (
-                get_sort_key(file, index),
-                file.execution_times[index].earliest_ms,
-            )
-        });
-        Self {
-            file,
-            states: &rows.states,
-            row_indexes,
-            indexes_by_reference: OnceCell::new(),
-            columns: vec![OnceCell::new(); file.get_detail_names().len()],
-            hasher: RandomState::new(),
-        }
-    }
-
-    /// Whether every user's run derives the same references from the rows, so that the chain alone
-    /// shows that they are unpaid.
-    fn has_only_stable_references(&self) -> bool {
-        let file = self.file;
-        self.row_indexes.iter().all(|&index| {
-            let is_convertible = |&column: &usize| {
-                let value = file.get_detail(index, column);
-                !value.is_ascii() || Spelling::new(value).is_convertible()
-            };
-            match get_sort_key(file, index).3 {
-                ReferenceKind::Absent => false,
-                ReferenceKind::Text => {
-                    !file.has_reference_parts && !file.reference_columns.iter().any(is_convertible)
-                }
-                ReferenceKind::Uuid => true,
-            }
-        })
-    }
-
-    /// Returns the rows with `content` and a kind of reference from `min_kind` to `max_kind`.
-    fn find_rows(
-        &self,
-        content: &Transfer,
-        min_kind: ReferenceKind,
-        max_kind: ReferenceKind,
-    ) -> &[usize] {
-        let [start, end] = [min_kind, max_kind].map(|kind| build_sort_key(content, kind));
-        find_range(
-            &self.row_indexes,
-            |&index| get_sort_key(self.file, index),
-            start,
-            end,
-        )
-    }
-
-    /// Returns rows with `content` whose value in `column` can equal `value`; one at least, if any can.
-    fn find_values(
-        &self,
-        content: &Transfer,
-        column: usize,
-        value: &str,
-    ) -> impl Iterator<Item = usize> {
-        let entries = self.columns[column].get_or_init(|| self.index_column(column));
-        let spelling = Spelling::new(value);
-        let keys = spelling.lossy_keys.iter().map(|key| ValueKey::Exact(key));
-        let hashes: Vec<_> = keys
-            .chain([
-                ValueKey::Exact(&spelling.key),
-                ValueKey::Lossy(&spelling.key),
-            ])
-            .chain((spelling.format != Format::Text).then_some(ValueKey::FirstOfFormat))
-            .map(|key| self.hasher.hash_one((content, key)))
-            .collect();
-        hashes
-            .into_iter()
-            .flat_map(|hash| find_range(entries, |entry| entry.0, hash, hash))
-            .map(|&(_, index)| index)
-            .filter(move |&index| {
-                Spelling::new(self.file.get_detail(index, column)).can_equal(&spelling)
-            })
-    }
-
-    fn index_column(&self, column: usize) -> Vec<(u64, usize)> {
-        let (mut entries, mut formats) = (Vec::new(), HashSet::new());
-        for &index in &self.row_indexes {
-            let content = remove_reference(&self.file.transfers[index]);
-            let spelling = Spelling::new(self.file.get_detail(index, column));
-            let is_first = spelling.format != Format::Text
-                && formats.insert(self.hasher.hash_one((content, &spelling.format)));
-            let keys = spelling.lossy_keys.iter().map(|key| ValueKey::Lossy(key));
-            let keys = keys
-                .chain([ValueKey::Exact(&spelling.key)])
-                .chain(is_first.then_some(ValueKey::FirstOfFormat));
-            entries.extend(keys.map(|key| (self.hasher.hash_one((&content, key)), index)));
-        }
-        entries.sort_unstable();
-        entries
-    }
-
+impl UnpaidRows<'_> {
     /// Fails if `earlier` may have paid one of the rows.
     fn check_file(
         &self,
@@ -238,29 +102,37 @@ impl<'a> UnpaidRows<'a> {
         let has_equal_contents = other.unordered_digest == instruction.unordered_digest;
         let Some(manifest) = &earlier.entry.manifest else {
             let time = TimeRange::from_time(other.max_execution_time_ms);
+            // Such a row's reference would be on the chain, unless it has changed.
+            let is_recognizable = |index| match is_previous || has_equal_contents {
+                true => get_sort_key(file, index).3 == ReferenceKind::Uuid,
+                false => self.has_stable_reference(index),
+            };
             let is_new = |&index: &usize| {
-                get_sort_key(file, index).3 == ReferenceKind::Uuid
-                    || file.execution_times[index].is_after(time)
+                file.execution_times[index].is_after(time)
+                    || (!other.has_generated_references && is_recognizable(index))
             };
             ensure!(
-                !(is_previous || has_equal_contents) || self.row_indexes.iter().all(is_new),
-                "an earlier release may have paid these rows from {name} under other references, and its results file is missing or edited. Restore that, {UNKNOWN_ROWS_HELP}"
+                self.row_indexes.iter().all(is_new),
+                "{}; {UNKNOWN_ROWS_HELP}",
+                describe_missing_results(&name)
             );
             return Ok(());
         };
         let names = manifest.detail_names.iter().flatten();
-        let names: Vec<_> = names.map(|name| normalize_name(name)).collect();
+        let mut names: Vec<_> = names.map(|name| Some(normalize_name(name))).collect();
+        // Columns with one name correspond in their order.
         let find_column = |name: &String| {
+            let name = normalize_name(name);
             names
-                .iter()
-                .position(|other| *other == normalize_name(name))
+                .iter_mut()
+                .position(|other| other.take_if(|other| *other == name).is_some())
         };
         let comparison = Comparison {
             unpaid: self,
             earlier,
             columns: file.get_detail_names().iter().map(find_column).collect(),
             has_details: manifest.detail_names.is_some(),
-            has_equal_titles: compare_titles(earlier, file) == Some(true),
+            has_equal_titles: OnceCell::new(),
             has_other_titles: manifest.titles.as_ref().is_some_and(|titles| {
                 let mut pairs = titles.iter().zip(&file.detail_titles);
                 titles.len() == file.detail_titles.len()
@@ -287,17 +159,6 @@ impl<'a> UnpaidRows<'a> {
     }
 }
 
-/// Returns the `items`, which are sorted by `get_key`, from key `start` to key `end`.
-fn find_range<T, K: Ord>(items: &[T], get_key: impl Fn(&T) -> K, start: K, end: K) -> &[T] {
-    let items = &items[items.partition_point(|item| get_key(item) < start)..];
-    match items.first() {
-        Some(first) if get_key(first) <= end => {
-            &items[..items.partition_point(|item| get_key(item) <= end)]
-        }
-        _ => &[],
-    }
-}
-
 /// Compares the unpaid rows with those of one earlier file.
 struct Comparison<'a> {
     unpaid: &'a UnpaidRows<'a>,
@@ -305,7 +166,7 @@ struct Comparison<'a> {
     /// By detail column: the earlier file's column with that name.
     columns: Vec<Option<usize>>,
     has_details: bool,
-    has_equal_titles: bool,
+    has_equal_titles: OnceCell<bool>,
     /// Whether the titles differ in more than their spelling.
     has_other_titles: bool,
 }
@@ -324,15 +185,15 @@ impl Comparison<'_> {
             .get_or_init(|| file.index_references());
         let (mut duplicates, mut replaced_rows, mut copied_rows) =
             (BTreeSet::new(), Vec::new(), Vec::new());
-        let (mut row_count, mut shares_references) = (0, false);
+        let (mut row_count, mut shares_references, mut has_similar_row) = (0, false, false);
         let mut copy_counts = HashMap::<Transfer, usize>::new();
         self.earlier.visit_rows(|row| {
-            row_count += usize::from(row.claim != Claim::Unpaid);
+            row_count += usize::from(row.claim.may_be_paid());
             let is_shared = references.contains_key(&row.reference);
             shares_references |= is_shared;
             let find_rows =
                 |min_kind, max_kind| unpaid.find_rows(&row.transfer, min_kind, max_kind);
-            if is_shared || row.claim == Claim::Unpaid || find_rows(Absent, Uuid).is_empty() {
+            if is_shared || !row.claim.may_be_paid() || find_rows(Absent, Uuid).is_empty() {
                 return;
             }
             let is_due = |index: &usize| !self.is_later(*index, row);
@@ -343,15 +204,37 @@ impl Comparison<'_> {
             );
             replaced_rows.extend(find_rows(Text, Text).first().copied().filter(is_due));
             let is_unreferenced = self.earlier.entry.instruction.is_generated(row.reference);
-            let candidates = find_rows(Absent, if is_unreferenced { Uuid } else { Absent });
-            if is_unreferenced && !self.has_details {
+            let max_kind = if is_unreferenced { Uuid } else { Absent };
+            let candidates = find_rows(Absent, max_kind);
+            // Release 0.1.0 or 0.2.0 can have ignored any reference.
+            if is_unreferenced
+                && !self.has_details
+                && self.earlier.entry.instruction.records_batches
+            {
                 duplicates.extend(find_rows(Text, Uuid).first().copied().filter(is_due));
             }
-            if !candidates.is_empty() && self.has_similar_details(row) {
+            if !candidates.is_empty() {
                 let count = copy_counts.entry(row.transfer).or_default();
-                if let Some(index) = candidates.get(*count).copied().filter(is_due) {
-                    copied_rows.push(index);
-                    *count += 1;
+                // The earliest row of a kind decides, whatever the order of the stored ones.
+                let earliest_rows = [Absent, Text, Uuid]
+                    .into_iter()
+                    .filter(|&kind| kind <= max_kind)
+                    .filter_map(|kind| find_rows(kind, kind).first());
+                if let Some(next) = candidates.get(*count)
+                    && let Some(index) = [next]
+                        .into_iter()
+                        .chain(earliest_rows)
+                        .copied()
+                        .find(is_due)
+                {
+                    let is_similar = self.has_similar_details(row);
+                    if is_similar || self.has_equal_date(index, row) {
+                        copied_rows.push(index);
+                        *count += 1;
+                    }
+                    has_similar_row |= is_similar;
+                    duplicates
+                        .extend((is_similar && self.is_identified(index, row)).then_some(index));
                 }
             }
         })?;
@@ -359,8 +242,11 @@ impl Comparison<'_> {
         if is_previous || (has_equal_contents && shares_references) {
             duplicates.extend(replaced_rows);
         }
-        // Unrelated files can share some payments, but an edited copy shares most.
-        if 2 * copied_rows.len() > file.transfers.len().min(row_count) {
+        // Unrelated files can share some rows such as `Rent`, but an edited copy shares most.
+        // One payment that recurs on its date with another note is no evidence of a copy.
+        if 2 * copied_rows.len() > file.transfers.len().min(row_count)
+            && (has_similar_row || copied_rows.len() > 1)
+        {
             duplicates.extend(copied_rows);
         }
         Ok(duplicates)
@@ -371,26 +257,47 @@ impl Comparison<'_> {
     fn is_later(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let file = self.unpaid.file;
         file.execution_times[index].is_after(row.execution_time)
-            && !(self.has_equal_titles && file.has_equal_details(index, row.list_details()))
+            && !(file.has_equal_details(index, row.list_details())
+                && *self
+                    .has_equal_titles
+                    .get_or_init(|| compare_titles(self.earlier, file) == Some(true)))
+    }
+
+    /// The row with `index` must not be later than `row`.
+    fn has_equal_date(&self, index: usize, row: &ManifestRow<'_>) -> bool {
+        let time = self.unpaid.file.execution_times[index];
+        (1..=time.latest_ms).contains(&row.execution_time.earliest_ms)
+    }
+
+    /// Whether the row with `index` shares a date, or a value with a digit such as `Invoice 17`, with `row`.
+    fn is_identified(&self, index: usize, row: &ManifestRow<'_>) -> bool {
+        self.has_equal_date(index, row)
+            || self.list_shared_values(row).any(|(column, value)| {
+                value.contains(|character: char| character.is_ascii_digit())
+                    && self.unpaid.has_value(&row.transfer, column, value)
+            })
+    }
+
+    /// Returns each nonempty value of `row` whose column the file has, with that column's index.
+    fn list_shared_values<'r>(
+        &self,
+        row: &ManifestRow<'r>,
+    ) -> impl Iterator<Item = (usize, &'r str)> {
+        let columns = self.columns.iter().enumerate();
+        columns
+            .filter_map(|(column, &other_column)| Some((column, row.get_detail(other_column?))))
+            .filter(|(column, value)| {
+                !is_absent_reference(value) && !self.unpaid.file.condition_columns.contains(column)
+            })
     }
 
     /// Whether no title or column distinguishes `row` from the unpaid rows with its content.
     fn has_similar_details(&self, row: &ManifestRow<'_>) -> bool {
-        let has_value = |column, value| {
-            self.unpaid
-                .find_values(&row.transfer, column, value)
-                .next()
-                .is_some()
-        };
+        let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
         !self.has_other_titles
             && self
-                .columns
-                .iter()
-                .enumerate()
-                .all(|(column, other_column)| {
-                    let value = other_column.map_or("", |column| row.get_detail(column));
-                    value.is_empty() || has_value(column, value) || has_value(column, "")
-                })
+                .list_shared_values(row)
+                .all(|(column, value)| has_value(column, value) || has_value(column, ""))
     }
 
     /// Returns unpaid rows with the content of `row` whose references consist of its values, as

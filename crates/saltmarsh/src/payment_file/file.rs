@@ -51,6 +51,8 @@ pub struct PaymentFile {
     /// The details from which text references are derived, with the reference column first.
     pub reference_columns: Vec<usize>,
     pub has_reference_parts: bool,
+    /// The details that permit a payment, such as a status.
+    pub condition_columns: Vec<usize>,
     /// The index in `extra_names` of a column that [`Self::compute_details_digest`] omits.
     pub undigested_column: Option<usize>,
     /// `extra_names.len()` fields per transfer.
@@ -61,7 +63,7 @@ pub struct PaymentFile {
     pub skipped_fields: StringRecord,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
-    /// The distinct `titles` that are not totals, in sorted order.
+    /// The distinct `titles` in sorted order, without the numbers of totals.
     pub detail_titles: Vec<String>,
     pub truncation: Option<Truncation>,
 }
@@ -141,17 +143,33 @@ impl PaymentFile {
 
     /// Covers the titles and each row's values that are not sent, in any order of the columns.
     pub fn compute_details_digest(&self) -> Digest {
-        // No field contains NUL.
-        let mut text = self.titles.join("\n") + "\0";
+        let mut details = DetailsText::new(&self.titles);
         for row_index in 0..self.transfers.len() {
             let fields = self.list_extra_fields(row_index).enumerate();
             let fields = fields.filter(|&(index, _)| Some(index) != self.undigested_column);
-            for value in sort_details(fields.map(|(_, field)| field)) {
-                text.extend([value, "\0"]);
-            }
-            text.push('\0');
+            details.add_row(fields.map(|(_, field)| field));
         }
-        hash_parts(&[b"SM1:PAYD", text.as_bytes()])
+        details.compute_digest()
+    }
+}
+
+/// The input of [`PaymentFile::compute_details_digest`]. No field contains NUL.
+pub struct DetailsText(String);
+
+impl DetailsText {
+    pub fn new(titles: &[String]) -> Self {
+        Self(titles.join("\n") + "\0")
+    }
+
+    pub fn add_row<'a>(&mut self, fields: impl Iterator<Item = &'a str>) {
+        for value in sort_details(fields) {
+            self.0.extend([value, "\0"]);
+        }
+        self.0.push('\0');
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        hash_parts(&[b"SM1:PAYD", self.0.as_bytes()])
     }
 }
 

@@ -5,9 +5,9 @@
 //! or restoration of either copy hides nothing.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -18,15 +18,17 @@ use saltmarsh_types::{Digest, Reference};
 
 use super::import::list_directories;
 use super::journal::{Contents, Entry, Identity, Journal, get_journal_path, list_journals};
-use super::manifest::{ManifestRow, decode_rows};
+use super::manifest::{Claim, ManifestRow, decode_rows};
 
 /// An instruction, with the batches and the latest manifest of all its copies.
 pub struct EarlierFile {
     pub entry: Entry,
     /// The journal that has the manifest.
     journal_path: PathBuf,
-    /// Its index in the current file's journal, if it is a version of that file.
-    pub version_index: Option<usize>,
+    /// Whether it is in the current file's journal.
+    pub is_version: bool,
+    /// Whether it is or was in the current file's directory, or in an imported one.
+    pub is_in_searched_directory: bool,
 }
 
 impl EarlierFile {
@@ -42,6 +44,14 @@ impl EarlierFile {
         self.entry
             .read_rows(path)
             .with_context(|| format!("cannot read the journal {}", path.display()))
+    }
+
+    /// Whether all its rows are known to be rejected.
+    pub fn is_rejected(&self) -> bool {
+        let manifest = self.entry.manifest.as_ref();
+        let mut is_rejected = manifest.is_some_and(|manifest| manifest.detail_names.is_some());
+        let result = self.visit_rows(|row| is_rejected &= matches!(row.claim, Claim::Rejected(_)));
+        result.is_ok() && is_rejected
     }
 
     /// Passes no row without a manifest.
@@ -64,7 +74,7 @@ impl UnreadableJournal {
     }
 }
 
-/// Keeps other runs from adding an instruction until it is dropped, so that of two concurrent
+/// Keeps the host's other runs from adding an instruction until it is dropped, so that of two concurrent
 /// copies the second sees the first.
 pub struct History {
     /// By [`Instruction::first_reference`](super::instruction::Instruction).
@@ -73,10 +83,12 @@ pub struct History {
     /// The other files that have a journal in the current file's directory.
     pub siblings: Vec<Sibling>,
     copy_directory: PathBuf,
-    _locks: [File; 2],
+    _lock: File,
 }
 
 pub struct Sibling {
+    /// Its key in [`History::files`].
+    pub id: Option<Reference>,
     pub input_path: PathBuf,
     /// The ordered and the unordered digest of its payments, as far as they are known.
     pub digests: Vec<Digest>,
@@ -90,10 +102,25 @@ pub fn find_state_path(participant: &Participant, extension: &str) -> Result<Pat
     Ok(find_state_directory()?.join(name))
 }
 
-fn lock_directory(directory: &Path) -> Result<File> {
-    File::open(directory)
+fn lock_path(path: &Path) -> Result<File> {
+    File::open(path)
         .and_then(|file| file.lock().map(|()| file))
-        .with_context(|| format!("cannot lock {}", directory.display()))
+        .with_context(|| format!("cannot lock {}", path.display()))
+}
+
+/// Extends the lock of [`History`] to runs with other state directories, and must precede it. It
+/// does not lock the directory itself, which a caller such as `flock DIRECTORY` can hold.
+pub fn lock_input_directory(input_path: &Path) -> Result<File> {
+    let path = input_path.with_file_name(".saltmarsh.lock");
+    match File::create_new(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        result => {
+            let file = result.with_context(|| format!("cannot create {}", path.display()))?;
+            // Other users must open it. Some file systems have no permissions.
+            let _ = file.set_permissions(Permissions::from_mode(0o644));
+        }
+    }
+    lock_path(&path)
 }
 
 impl History {
@@ -125,10 +152,7 @@ impl History {
             files: BTreeMap::new(),
             unreadable_journals: Vec::new(),
             siblings: Vec::new(),
-            _locks: [
-                lock_directory(&copy_directory)?,
-                lock_directory(&input_directory)?,
-            ],
+            _lock: lock_path(&copy_directory)?,
             copy_directory: copy_directory.clone(),
         };
         let directories = list_directories(&input_directory, participant)?;
@@ -159,6 +183,10 @@ impl History {
                 }
             }
         }
+        for file in history.files.values_mut() {
+            let input_path = PathBuf::from(file.get_name());
+            file.is_in_searched_directory |= directories.contains(&input_path.with_file_name(""));
+        }
         // The journal beside a file replaces its damaged copy.
         history.unreadable_journals.retain(|journal| {
             let name = journal.path.file_stem().unwrap_or_default();
@@ -172,12 +200,15 @@ impl History {
         for entry in &contents.entries {
             self.add_entry(path, entry.clone());
         }
-        if !path.starts_with(&self.copy_directory) {
-            self.convert_old_runs(&path.with_extension(""), contents)?;
+        if path.starts_with(&self.copy_directory) {
+            return Ok(());
         }
-        for (index, id) in contents.list_ids().enumerate().filter(|_| is_own) {
-            let file = self.files.entry(id);
-            file.and_modify(|file| file.version_index = Some(index));
+        self.convert_old_runs(&path.with_extension(""), contents)?;
+        for id in contents.list_ids() {
+            self.files.entry(id).and_modify(|file| {
+                file.is_version |= is_own;
+                file.is_in_searched_directory = true;
+            });
         }
         Ok(())
     }
@@ -188,7 +219,8 @@ impl History {
             let file = EarlierFile {
                 entry,
                 journal_path: journal_path.into(),
-                version_index: None,
+                is_version: false,
+                is_in_searched_directory: false,
             };
             self.files.insert(id, file);
             return;
@@ -207,6 +239,7 @@ impl History {
             .and_then(|id| self.files.get(&id));
         let instruction = file.map(|file| file.entry.instruction);
         self.siblings.push(Sibling {
+            id: instruction.map(|instruction| instruction.first_reference),
             input_path: journal_path.with_extension(""),
             digests: match instruction.or(contents.get_instruction()) {
                 Some(instruction) => {

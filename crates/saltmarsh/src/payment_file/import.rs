@@ -23,7 +23,7 @@ use super::history::{History, find_state_path};
 use super::journal::{JournalReader, get_journal_path, list_journals, list_own_journals};
 use super::mapping::normalize_name;
 use super::old_batches::OldBatches;
-use super::old_results::OldResults;
+use super::old_results::{OldResults, describe_missing_results};
 use super::row::{check_reference, is_absent_reference};
 use super::state::RowState;
 
@@ -168,7 +168,21 @@ pub async fn import_directory(
             format!("cannot import {}, whose references may be paid already; make it readable, restore it, or move it to another directory", path.display())
         })?;
     }
-    History::load_directory(directory, None, participant)?.copy_all_files()?;
+    let mut history = History::load_directory(directory, None, participant)?;
+    history.recover_generated_rows(outbox, participant).await?;
+    let unknown_files = history
+        .files
+        .values()
+        .filter(|file| file.entry.manifest.is_none());
+    let (mut unknown_names, directory) = (
+        unknown_files.map(|file| file.get_name()),
+        directory.canonicalize()?,
+    );
+    let unknown_name = unknown_names.find(|name| Path::new(name).parent() == Some(&directory));
+    history.copy_all_files()?;
+    if let Some(name) = unknown_name {
+        bail!("{}", describe_missing_results(&name));
+    }
     import
         .failures
         .into_iter()

@@ -206,11 +206,15 @@ impl<'a> FileParser<'a> {
             if account_count < 2 {
                 self.total_candidates.add_distinct_title(&title);
             }
-            let text = title.pattern.map(|_| join_words(record));
-            self.file.titles.extend(text.clone());
-            self.file
-                .detail_titles
-                .extend(text.filter(|_| *title.role != Role::Total));
+            if title.pattern.is_some() {
+                let text = join_words(record);
+                let is_label =
+                    |word: &&str| *title.role != Role::Total || !self.format.is_number(word);
+                self.file
+                    .detail_titles
+                    .push(join_words(text.split(' ').filter(is_label)));
+                self.file.titles.push(text);
+            }
             return self
                 .title_checker
                 .check_row(&title, record, table.line_number);

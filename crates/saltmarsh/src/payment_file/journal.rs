@@ -58,6 +58,7 @@ impl Identity {
             revision: 0,
             detail_names: Some(file.get_detail_names().into()),
             titles: Some(file.detail_titles.clone()),
+            is_retry: file.results_column_count > 0,
             size_bytes: encoding.len() as u64,
             checksum: crc32fast::hash(encoding),
         }

@@ -32,8 +32,8 @@ pub struct Rows<'a> {
     conflicts: Vec<(usize, PaymentReceipt)>,
     /// By row index: how a row differs from the payment that its reference identifies.
     pub changes: BTreeMap<usize, String>,
-    /// By row index: the rejection of another file's attempt.
-    pub rejections: BTreeMap<usize, RowReceipt>,
+    /// By row index: the state that the last rejection of its reference would give the row.
+    pub rejections: BTreeMap<usize, (Height, RowState)>,
     /// The highest height of any receipt that was found.
     pub max_height: Height,
     pub old_transfers: OldTransfers,
@@ -148,8 +148,12 @@ impl<'a> Rows<'a> {
                     payment == build_payment(&self.file.transfers[index], payment.reference);
                 let row_receipt = RowReceipt::new(&receipt, is_previous);
                 if !receipt.outcome.is_settled() && (is_previous || !is_equal) {
-                    self.rejections
-                        .extend(is_equal.then_some((index, row_receipt)));
+                    let state = if is_equal {
+                        RowState::Final(row_receipt)
+                    } else {
+                        RowState::Conflict
+                    };
+                    self.rejections.insert(index, (row_receipt.height, state));
                     continue;
                 }
                 self.states[index] = if is_equal {

@@ -7,6 +7,7 @@ use saltmarsh_types::{BatchId, NetworkId, ParticipantId, Reference, Transfer};
 use serde::{Deserialize, Serialize};
 
 use super::file::{PaymentFile, TimeRange};
+use super::state::RowReceipt;
 
 /// The fields of a row that precede its details.
 const FIXED_FIELD_COUNT: usize = 7;
@@ -24,6 +25,9 @@ pub struct Manifest {
     pub detail_names: Option<Vec<String>>,
     /// [`PaymentFile::detail_titles`], which earlier releases did not store.
     pub titles: Option<Vec<String>>,
+    /// Whether the rows were copied from a results file, which has no titles.
+    #[serde(default)]
+    pub is_retry: bool,
     pub size_bytes: u64,
     pub checksum: u32,
 }
@@ -31,12 +35,20 @@ pub struct Manifest {
 /// Which transfer, if any, pays a row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Claim {
-    /// The row was rejected, or its reference belongs to another payment.
+    /// The row's reference belongs to another payment.
     Unpaid,
+    /// The payment record keeps only a reference's last rejection, and can be lost.
+    Rejected(RowReceipt),
     /// The transfer with its reference in any batch that its instruction has sent or will send.
     Open,
     /// The transfer with this batch ID and index, which another instruction or release sent.
     Position(BatchId, u16),
+}
+
+impl Claim {
+    pub fn may_be_paid(self) -> bool {
+        matches!(self, Self::Open | Self::Position(..))
+    }
 }
 
 pub struct ManifestRow<'a> {
@@ -53,6 +65,7 @@ impl<'a> ManifestRow<'a> {
         let claim = match record.get(4)? {
             "unpaid" => Claim::Unpaid,
             "open" => Claim::Open,
+            text if text.starts_with('{') => Claim::Rejected(serde_json::from_str(text).ok()?),
             text => {
                 let (batch_id, index) = text.split_once(' ')?;
                 Claim::Position(batch_id.parse().ok()?, index.parse().ok()?)
@@ -100,6 +113,7 @@ pub fn encode_rows(
             match claim {
                 Claim::Unpaid => "unpaid".into(),
                 Claim::Open => "open".into(),
+                Claim::Rejected(receipt) => serde_json::to_string(&receipt)?,
                 Claim::Position(batch_id, index) => format!("{batch_id} {index}"),
             },
             time.earliest_ms.to_string(),

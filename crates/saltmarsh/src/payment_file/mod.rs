@@ -36,6 +36,7 @@ mod table;
 mod tests;
 mod titles;
 mod total_candidates;
+mod unpaid_rows;
 mod values;
 
 use std::io::{BufWriter, Write};

@@ -5,16 +5,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
+use saltmarsh_client::Participant;
+use saltmarsh_client::outbox::{Outbox, PAYMENTS_PER_BATCH};
 use saltmarsh_types::{Digest, Height, Reference};
 
+use super::admission::build_identity;
 use super::date::find_latest_reading;
 use super::file::{PaymentFile, TimeRange, compute_unordered_digest};
 use super::history::History;
 use super::instruction::{Instruction, derive_first_reference};
-use super::journal::{Contents, Entry, get_journal_path};
+use super::journal::{Contents, Entry, Identity, get_journal_path};
 use super::manifest::{Claim, encode_rows};
 use super::results::{find_results_path, get_results_path, read_results};
-use super::state::RowState;
+use super::state::{RowReceipt, RowState};
 
 #[derive(Default)]
 pub struct OldResults {
@@ -34,7 +37,8 @@ impl OldResults {
                 .push(transfer.with_context(|| format!("{} was edited", path.display()))?);
             file.extra_fields.extend(row.list_extra_fields());
             claims.push(match (row.get_field("status"), row.get_position()) {
-                ("rejected" | "unconfirmed", _) => Claim::Unpaid,
+                ("rejected", _) => row.get_rejection().map_or(Claim::Unpaid, Claim::Rejected),
+                ("unconfirmed", _) => Claim::Unpaid,
                 (_, Some((batch_id, index))) => Claim::Position(batch_id, index),
                 _ => Claim::Open,
             });
@@ -105,7 +109,57 @@ pub fn matches_old_run(input_path: &Path, file: &PaymentFile) -> Result<bool> {
     Ok(is_equal)
 }
 
+pub fn describe_missing_results(input_name: &str) -> String {
+    format!(
+        "the rows that an earlier release paid from {input_name} are unknown, because its results file is missing or edited. Restore that, run the unchanged file again, or move its journal to another directory"
+    )
+}
+
 impl History {
+    /// Adds manifests without details for the finished runs of release 0.3.0 that have neither results
+    /// nor references. The record has their rows, under consecutive references.
+    pub async fn recover_generated_rows(
+        &mut self,
+        outbox: &Outbox,
+        participant: &Participant,
+    ) -> Result<()> {
+        let unknown_files: Vec<_> = self
+            .files
+            .values()
+            .filter(|file| {
+                file.entry.manifest.is_none() && file.entry.instruction.has_generated_references
+            })
+            .map(|file| (PathBuf::from(file.get_name()), file.entry.instruction))
+            .collect();
+        for (input_path, instruction) in unknown_files {
+            let mut results = OldResults::default();
+            for start_index in (0..).step_by(PAYMENTS_PER_BATCH) {
+                if results.claims.len() < start_index {
+                    break;
+                }
+                let references = (start_index..)
+                    .take(PAYMENTS_PER_BATCH)
+                    .map(|index| instruction.generate_reference(index));
+                for paid in outbox
+                    .find_payments(&Vec::from_iter(references))
+                    .await?
+                    .into_iter()
+                    .flatten()
+                {
+                    results.file.transfers.push(paid.payment.into());
+                    results.claims.push(
+                        RowState::Final(RowReceipt::new(&paid.receipt, false)).get_claim(|_| false),
+                    );
+                }
+            }
+            if compute_unordered_digest(&results.file.transfers) == instruction.unordered_digest {
+                let identity = build_identity(participant, &results.file);
+                self.store_results(&input_path, identity, instruction, &mut results, None)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the manifests that the journal of `input_path` lacks, as far as its results allow.
     pub(super) fn convert_old_runs(
         &mut self,
@@ -164,7 +218,13 @@ impl History {
             max_execution_time_ms: signing_times.max().unwrap_or(0),
             ..Instruction::new(&results.file, Height(0))
         };
-        self.store_results(input_path, contents, instruction, &mut results, revision)
+        self.store_results(
+            input_path,
+            contents.identity,
+            instruction,
+            &mut results,
+            revision,
+        )
     }
 
     /// Converts a run of release 0.3.0, and the version of the file that preceded it.
@@ -193,7 +253,13 @@ impl History {
         // Without results, the instruction has no manifest, which marks its rows as unknown.
         let results = OldResults::read_file(&input_path.with_extension("results.csv"));
         if let Some(mut results) = results.ok().filter(|results| is_expected(&results.file)) {
-            self.store_results(input_path, contents, instruction, &mut results, Some(0))?;
+            self.store_results(
+                input_path,
+                contents.identity,
+                instruction,
+                &mut results,
+                Some(0),
+            )?;
         }
         let previous_id = derive_first_reference(id.0.as_bytes());
         let previous_path = input_path.with_extension("previous-results.csv");
@@ -206,7 +272,13 @@ impl History {
                 records_batches: false,
                 ..Instruction::new(&results.file, Height(0))
             };
-            self.store_results(&previous_path, contents, previous, &mut results, Some(0))?;
+            self.store_results(
+                &previous_path,
+                contents.identity,
+                previous,
+                &mut results,
+                Some(0),
+            )?;
         }
         Ok(())
     }
@@ -215,7 +287,7 @@ impl History {
     fn store_results(
         &mut self,
         input_path: &Path,
-        contents: &Contents,
+        identity: Identity,
         instruction: Instruction,
         OldResults { file, claims }: &mut OldResults,
         revision: Option<u64>,
@@ -224,13 +296,10 @@ impl History {
         file.execution_times = vec![time; claims.len()];
         let references = (0..claims.len()).map(|index| instruction.get_reference(file, index));
         let encoding = encode_rows(file, references.zip(claims.iter().copied()))?;
-        let mut manifest = contents
-            .identity
-            .build_manifest(input_path, file, &encoding);
+        let mut manifest = identity.build_manifest(input_path, file, &encoding);
         (manifest.revision, manifest.titles) = (revision.unwrap_or(0), None);
         manifest.detail_names.take_if(|_| revision.is_none());
         let entry = Entry::new(instruction, Some(manifest));
-        self.store_copy(contents.identity, &entry, &encoding)
-            .map(drop)
+        self.store_copy(identity, &entry, &encoding).map(drop)
     }
 }

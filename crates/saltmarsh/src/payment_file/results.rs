@@ -8,11 +8,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use csv::StringRecord;
 use saltmarsh_api::files::sync_parent_directory;
-use saltmarsh_types::{BatchId, Reference, Transfer};
+use saltmarsh_types::{BatchId, Height, Reference, Transfer};
 
 use super::file::PaymentFile;
 use super::journal::list_journals;
-use super::state::RowState;
+use super::state::{RowReceipt, RowState};
 use super::table::Table;
 use crate::files::read_file;
 use crate::output::format_timestamp;
@@ -236,6 +236,20 @@ impl ResultsRow<'_> {
             .parse()
             .ok()
             .zip(self.get_field("index").parse().ok())
+    }
+
+    pub fn get_rejection(&self) -> Option<RowReceipt> {
+        let (batch_id, index) = self.get_position()?;
+        let time: jiff::Timestamp = self.get_field("time").parse().ok()?;
+        Some(RowReceipt {
+            batch_id,
+            index,
+            height: Height(self.get_field("height").parse().ok()?),
+            timestamp_ms: time.as_millisecond().try_into().ok()?,
+            outcome: serde_json::from_value(self.get_field("reason").into()).ok()?,
+            is_repeated: false,
+        })
+        .filter(|receipt| !receipt.outcome.is_settled())
     }
 
     pub fn list_extra_names(&self) -> impl Iterator<Item = &str> {

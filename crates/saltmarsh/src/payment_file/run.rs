@@ -15,7 +15,7 @@ use saltmarsh_client::outbox::{OutboxError, OutboxOptions, PAYMENTS_PER_BATCH};
 use super::admission::{check_journal_absence, lock_journal};
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
-use super::history::History;
+use super::history::{History, lock_input_directory};
 use super::import::{build_payment, check_executions};
 use super::instruction::Instruction;
 use super::journal::{Entry, Journal, Record};
@@ -81,13 +81,22 @@ impl<'a> Run<'a> {
         check_executions(&rows.outbox, &old_batches).await?;
         let gap_end = rows.outbox.get_gap_end().await?;
 
+        let _directory_lock = instruction
+            .is_none()
+            .then(|| lock_input_directory(input_path))
+            .transpose()?;
         let mut history = History::load(input_path, participant)?;
+        if own_id.is_none() {
+            history
+                .recover_generated_rows(&rows.outbox, participant)
+                .await?;
+        }
         if journal.is_none() {
             check_journal_absence(input_path)?;
         }
         let own = own_id.and_then(|id| history.files.get(&id));
         rows.attribute_receipts(&history, own, &old_batches)?;
-        rows.retain_rejections(&history)?;
+        rows.retain_rejections(&history, own)?;
         let has_unpaid_rows = rows.states.iter().any(RowState::can_be_sent);
         rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
         let instruction = instruction.map_or_else(|| rows.admit_file(&history, contents), Ok)?;

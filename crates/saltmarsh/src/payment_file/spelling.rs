@@ -3,7 +3,7 @@
 
 use super::amount::is_digits;
 use super::date::parse_month_name;
-use super::row::is_scientific;
+use super::row::{is_absent_reference, is_scientific};
 
 /// Spreadsheets keep this many digits of a number.
 const SIGNIFICANT_DIGITS: usize = 15;
@@ -30,7 +30,8 @@ pub struct Spelling {
 
 impl Spelling {
     pub fn new(text: &str) -> Self {
-        let text = saltmarsh_client::normalize_number(text);
+        let text =
+            saltmarsh_client::normalize_number(if is_absent_reference(text) { "" } else { text });
         let (format, key) = classify_text(text);
         let mut lossy_keys = Vec::new();
         if format == Format::Integer && key.len() > SIGNIFICANT_DIGITS {
@@ -138,7 +139,7 @@ fn classify_text(text: &str) -> (Format, String) {
     }
     let format = match (has_other_number, word_count, numbers.len()) {
         _ if is_scientific(&text) => Format::Scientific,
-        (false, 0, 2..) => {
+        (false, 0, 2..) if pattern.matches('Y').count() <= 1 => {
             numbers.sort_unstable();
             return (Format::Date(pattern), format!("{numbers:?}"));
         }
@@ -198,6 +199,7 @@ mod tests {
             ("INV-99", "INV-100", false),
             ("SEPA-99", "SEPA-100", false),
             ("RENT", "RENT-2", false),
+            ("2026-0412", "88231", false),
             ("999", "1000", false),
             ("202601280000025678", "202601280000025679", false),
         ] {

@@ -22,7 +22,7 @@ pub enum RowState {
     Final(RowReceipt),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct RowReceipt {
     pub batch_id: BatchId,
     pub index: u16,
@@ -30,6 +30,7 @@ pub struct RowReceipt {
     pub timestamp_ms: u64,
     pub outcome: Outcome,
     /// Whether another file or command paid the row's reference.
+    #[serde(skip)]
     pub is_repeated: bool,
 }
 
@@ -69,7 +70,7 @@ impl RowState {
         match *self {
             Self::Unsent | Self::Unknown | Self::Unverifiable => Claim::Open,
             Self::Conflict | Self::Unconfirmed(_) => Claim::Unpaid,
-            Self::Final(receipt) if !receipt.outcome.is_settled() => Claim::Unpaid,
+            Self::Final(receipt) if !receipt.outcome.is_settled() => Claim::Rejected(receipt),
             Self::Final(receipt) if is_own_batch(receipt.batch_id) => Claim::Open,
             Self::Final(RowReceipt {
                 batch_id, index, ..

@@ -107,6 +107,26 @@ fn refuses_an_edited_copy_without_references_in_any_directory() {
 }
 
 #[test]
+fn refuses_one_repeated_row_without_a_reference_if_a_number_or_date_identifies_it() {
+    let network = Network::start(1);
+    let rows = [
+        "0,700,1,,Invoice 17,",
+        "0,700,2,,,2020-01-01",
+        "0,700,4,,Rent,",
+    ];
+    pay_rows(&network, "january.csv", &rows.join("|")).assert_result(0, "");
+    for (row, expected) in rows.into_iter().zip([1, 1, 0]) {
+        pay_rows(
+            &network,
+            "february.csv",
+            &format!("{row}|0,700,1,,Invoice 18,|0,700,2,,,2020-02-01|0,701,1,,,"),
+        )
+        .assert_result(expected, "");
+    }
+    assert_paid_amount(&network, 14);
+}
+
+#[test]
 fn refuses_a_copy_beside_a_journal_with_any_damage() {
     let network = Network::start(1);
     pay_rows(&network, "payroll.csv", "0,700,1,,,").assert_result(0, "");
@@ -153,6 +173,12 @@ fn refuses_recurring_references_under_other_titles() {
             .assert_result(1, "with other details");
         pay_titles(path, &format!("Run January|Due {time}"), extension)
             .assert_result(1, "before its execution date");
+        pay_titles(
+            path,
+            "Run January|Due 2020-01-28",
+            "0,700,2,E2,,|Sum February,,3",
+        )
+        .assert_result(1, "with other details");
     }
     pay_titles("payroll.csv", "Run January|Due 2020-01-28", extension).assert_result(0, "");
     assert_paid_amount(&network, 3);
@@ -240,6 +266,12 @@ fn does_not_settle_an_equal_undated_row_of_an_otherwise_different_file() {
     )
     .assert_result(0, "");
     let rows = format!("{common_rows}|0,700,8,INV-3,,");
+    pay_rows(
+        &network,
+        "other/february.csv",
+        &format!("{common_rows}|0,700,4,INV-2,,"),
+    )
+    .assert_result(8, "2 unconfirmed");
     for path in ["february.csv", "february.csv", "copy.csv"] {
         let counts = &pay_rows(&network, &format!("{path} --json"), &rows).parse_json(8)["rows"];
         assert_eq!(
@@ -287,4 +319,125 @@ fn gives_files_that_differ_in_their_extension_their_own_results() {
         .assert_result(0, &format!("PAYMENTS.00{amount}.results.csv"));
     }
     assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn keeps_a_rejection_final_after_a_rejected_correction_and_in_a_shortened_file() {
+    let network = Network::start(1);
+    let rows = "1,700,1,INV-1,,|0,700,100001,INV-2,,";
+    pay_rows(&network, "payments.csv", rows).assert_result(3, "");
+    pay_rows(&network, "corrected.csv", "0,701,100001,INV-2,,").assert_result(3, "");
+    network.get_json("transfer --from 9 --to 0 --amount 1");
+    for rows in [rows, "0,700,100001,INV-2,,|1,700,2,INV-3,,"] {
+        pay_rows(&network, "payments.csv", rows).assert_result(3, "");
+    }
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn refuses_a_copy_that_loses_or_gains_its_references() {
+    let network = Network::start(1);
+    for (amount, [first, second]) in [(1, ["A", "NOTPROVIDED"]), (2, ["NOTPROVIDED", "B"])] {
+        pay_rows(
+            &network,
+            &format!("{amount}.csv"),
+            &format!("0,700,{amount},{first},Paper,"),
+        )
+        .assert_result(0, "");
+        pay_rows(
+            &network,
+            "copy.csv",
+            &format!("0,700,{amount},{second},Paper,|0,700,4,C,Ink,"),
+        )
+        .assert_result(1, "1 rows may be paid");
+    }
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn pays_a_file_while_its_caller_locks_the_directory() {
+    let network = Network::start(1);
+    write_lines(
+        &network,
+        "inbox/payments.csv",
+        &format!("{HEADER}|0,700,1,,,"),
+    );
+    let directory = fs::File::open(network.get_path("inbox")).unwrap();
+    directory.lock().unwrap();
+    let mut command = build_command(
+        network.directory.path(),
+        "transfer --file inbox/payments.csv",
+    );
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    crate::support::wait_until(|| run.try_wait().unwrap().is_some());
+    assert!(run.wait().unwrap().success());
+}
+
+#[test]
+fn refuses_an_identical_copy_with_descending_dates_or_repeated_column_names() {
+    let network = Network::start(1);
+    for (name, lines) in [
+        (
+            "dates",
+            format!("{HEADER}|0,700,1,,,2020-02-01|0,700,1,,,2020-01-01"),
+        ),
+        (
+            "columns",
+            "payer,payee,amount_minor_units,note,note|0,700,2,Paper,Smith".into(),
+        ),
+    ] {
+        write_lines(&network, "mapping.toml", "columns.'column 5' = 'ignore'");
+        for (directory, expected_code, expected_text) in
+            [("a", 0, ""), ("b", 1, "rows may be paid already")]
+        {
+            let path = format!("{directory}/{name}.csv");
+            write_lines(&network, &path, &lines);
+            network
+                .run_command(&format!("transfer --file {path} --mapping mapping.toml"))
+                .assert_result(expected_code, expected_text);
+        }
+    }
+    assert_paid_amount(&network, 4);
+}
+
+#[test]
+fn refuses_a_second_export_with_another_status_or_with_other_notes_on_the_same_date() {
+    let network = Network::start(1);
+    write_lines(
+        &network,
+        "mapping.toml",
+        "columns.note.pay = ['Approved', 'Released']",
+    );
+    for (arguments, rows) in [
+        ("status.csv --mapping mapping.toml", "0,700,1,,Approved,"),
+        (
+            "date.csv",
+            "0,700,2,,Approved,2020-01-01|0,700,4,,Approved,2020-01-01",
+        ),
+    ] {
+        pay_rows(&network, &format!("a/{arguments}"), rows).assert_result(0, "");
+        pay_rows(
+            &network,
+            &format!("b/{arguments}"),
+            &rows.replace("Approved", "Released"),
+        )
+        .assert_result(1, "rows may be paid already");
+    }
+    for path in ["rejected.csv", "retry.csv"] {
+        pay_rows(&network, path, "0,700,999999,,,").assert_result(3, "");
+    }
+    assert_paid_amount(&network, 7);
+}
+
+/// The second file has the same bytes as a copy of the first, which must succeed.
+#[test]
+#[should_panic(expected = "an unpaid row is settled")]
+fn does_not_settle_a_new_payroll_that_equals_the_previous_one_in_every_field() {
+    let network = Network::start(1);
+    pay_rows(&network, "january.csv", "0,700,1,EMP-1,Salary,").assert_result(0, "");
+    let output = pay_rows(&network, "february.csv --json", "0,700,1,EMP-1,Salary,");
+    assert!(
+        !output.stdout.contains(r#""already_paid_count": 1"#),
+        "an unpaid row is settled"
+    );
 }

@@ -121,6 +121,8 @@ struct Scenario {
     last_number: u64,
     /// The copies of an instruction protect against the loss of either, but not of both.
     loses_state: bool,
+    /// Whether the rows of a file of release 0.3.0 were lost, so that any file can repeat them.
+    has_unknown_rows: bool,
     journal_backups: Vec<(PathBuf, Vec<u8>)>,
     /// The payments of the runs that did not state that they sent nothing.
     submitted_payments: HashSet<Payment>,
@@ -215,10 +217,12 @@ impl Scenario {
     }
 
     /// The import of a directory fails once the results of an old run are missing.
-    fn import_journals(&self) {
+    fn import_journals(&mut self) {
         for directory in DIRECTORIES {
-            self.network
+            let output = self
+                .network
                 .run_command(&format!("import-journals {directory}"));
+            self.has_unknown_rows |= output.stderr.contains("its results file is missing");
         }
     }
 
@@ -290,7 +294,10 @@ impl Scenario {
             self.import_journals();
         }
         if self.random.random() {
-            assert!(matches!(self.run_file(&file), 0 | 3));
+            assert!(matches!(
+                (self.run_file(&file), self.has_unknown_rows),
+                (0 | 3, _) | (1, true)
+            ));
         }
         self.files.push(file);
     }
@@ -438,6 +445,7 @@ fn reports_what_the_chain_has_and_pays_nothing_twice() {
             files: Vec::new(),
             last_number: 0,
             loses_state: seed % 2 == 0,
+            has_unknown_rows: false,
             journal_backups: Vec::new(),
             submitted_payments: HashSet::new(),
             reports: Vec::new(),

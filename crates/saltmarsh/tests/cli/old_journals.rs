@@ -480,3 +480,23 @@ async fn refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_i
         "the ignored reference was paid again"
     );
 }
+
+#[tokio::test]
+async fn does_not_settle_a_row_under_a_title_that_an_old_run_did_not_store() {
+    let (network, uuid) = (Network::start(1), "8a562c67-ca16-48ba-b074-65581be6f001");
+    execute_batch(
+        &network,
+        &write_old_run(&network, generate_batch_id(), "UETR", [uuid, ""]),
+    )
+    .await;
+    fs::write(
+        network.get_path("mapping.toml"),
+        "titles.'Payroll *' = 'ignore'",
+    )
+    .unwrap();
+    let text = format!("Payroll February\n{}", format_file("UETR", &[(0, uuid)]));
+    fs::write(network.get_path("old/february.csv"), text).unwrap();
+    network
+        .run_command("transfer --file old/february.csv --mapping mapping.toml")
+        .assert_result(8, "1 unconfirmed");
+}

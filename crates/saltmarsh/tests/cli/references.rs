@@ -221,8 +221,7 @@ fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled(
     };
     pay_month("1/payroll.csv", "January", "").assert_result(0, "");
     pay_month("1/copy.csv", "January", "").assert_result(0, "sent nothing");
-    // As on another host. Neither its own journal nor that of a copy confirms the row.
-    fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    // Neither its own results nor those of a copy confirm the row.
     for path in ["2/payroll.csv", "2/payroll.csv", "2/copy.csv"] {
         let counts = &pay_month(path, "February", "--json").parse_json(8)["rows"];
         assert_eq!(

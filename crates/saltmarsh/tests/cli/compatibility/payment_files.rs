@@ -75,3 +75,25 @@ fn refuses_a_file_with_rewritten_references_with_or_without_its_results() {
         fixture.assert_balance(702, INITIAL_BALANCE + 2);
     }
 }
+
+#[test]
+fn refuses_an_edited_copy_of_a_file_without_references_or_results() {
+    let fixture = Fixture::start("0.3.0");
+    let text = fixture.read_file("payments.csv") + "3,701,7.00,Invoice 18\n";
+    fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
+    pay_text(&fixture, "copy.csv", &text).assert_result(1, "2 rows may be paid already");
+    pay_text(&fixture, "new.csv", &text.replace("701", "702")).assert_result(0, "");
+
+    let fixture = Fixture::start(ARCHIVE);
+    fs::remove_file(fixture.directory.join("interrupted.results.csv")).unwrap();
+    for output in [
+        run_command(&fixture.directory, "import-journals ."),
+        pay_text(
+            &fixture,
+            "copy.csv",
+            "payer,payee,amount_minor_units\n0,704,1\n",
+        ),
+    ] {
+        output.assert_result(1, "its results file is missing");
+    }
+}

@@ -1,0 +1,170 @@
+//! An index of the rows that a run would send, by their content and by the spelling of their values.
+
+use std::cell::OnceCell;
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+
+use saltmarsh_types::{Reference, Transfer};
+
+use super::file::{PaymentFile, remove_reference};
+use super::lookup::Rows;
+use super::spelling::{Format, Spelling};
+use super::state::RowState;
+
+/// A key under which [`UnpaidRows`] finds the values that can equal another one in constant time.
+#[derive(Hash)]
+enum ValueKey<'a> {
+    Exact(&'a str),
+    Lossy(&'a str),
+    /// The first value of each format, since a date in one format can equal any value in another.
+    FirstOfFormat,
+}
+
+/// The rows that a run would send. A *content* is a transfer without its reference.
+pub struct UnpaidRows<'a> {
+    pub file: &'a PaymentFile,
+    pub states: &'a [RowState],
+    /// The row indexes, sorted by content, then by the kind of reference, then by date.
+    pub row_indexes: Vec<usize>,
+    /// Has the paid rows too.
+    pub indexes_by_reference: OnceCell<HashMap<Reference, usize>>,
+    /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
+    columns: Vec<OnceCell<Vec<(u64, usize)>>>,
+    hasher: RandomState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReferenceKind {
+    Absent,
+    Text,
+    Uuid,
+}
+
+/// Orders rows by their content, and then by `kind`.
+fn build_sort_key(transfer: &Transfer, kind: ReferenceKind) -> (u32, u32, u64, ReferenceKind) {
+    (transfer.payer.0, transfer.payee.0, transfer.amount, kind)
+}
+
+pub fn get_sort_key(file: &PaymentFile, index: usize) -> (u32, u32, u64, ReferenceKind) {
+    let kind = match file.transfers[index].reference {
+        None => ReferenceKind::Absent,
+        Some(_) if file.has_text_reference[index] => ReferenceKind::Text,
+        Some(_) => ReferenceKind::Uuid,
+    };
+    build_sort_key(&file.transfers[index], kind)
+}
+
+impl<'a> UnpaidRows<'a> {
+    pub fn new(rows: &'a Rows<'a>) -> Self {
+        let file = rows.file;
+        let mut row_indexes: Vec<_> = (0..rows.states.len())
+            .filter(|&index| rows.states[index].can_be_sent())
+            .collect();
+        row_indexes.sort_by_key(|&index| {
+            (
+                get_sort_key(file, index),
+                file.execution_times[index].earliest_ms,
+            )
+        });
+        Self {
+            file,
+            states: &rows.states,
+            row_indexes,
+            indexes_by_reference: OnceCell::new(),
+            columns: vec![OnceCell::new(); file.get_detail_names().len()],
+            hasher: RandomState::new(),
+        }
+    }
+
+    /// Whether every run derives the same reference from the row, so that the chain alone shows that
+    /// it is unpaid.
+    pub fn has_stable_reference(&self, index: usize) -> bool {
+        let file = self.file;
+        let is_convertible = |&column: &usize| {
+            let value = file.get_detail(index, column);
+            !value.is_ascii() || Spelling::new(value).is_convertible()
+        };
+        match get_sort_key(file, index).3 {
+            ReferenceKind::Absent => false,
+            ReferenceKind::Text => {
+                !file.has_reference_parts && !file.reference_columns.iter().any(is_convertible)
+            }
+            ReferenceKind::Uuid => true,
+        }
+    }
+
+    /// Returns the rows with `content` and a kind of reference from `min_kind` to `max_kind`.
+    pub fn find_rows(
+        &self,
+        content: &Transfer,
+        min_kind: ReferenceKind,
+        max_kind: ReferenceKind,
+    ) -> &[usize] {
+        let [start, end] = [min_kind, max_kind].map(|kind| build_sort_key(content, kind));
+        find_range(
+            &self.row_indexes,
+            |&index| get_sort_key(self.file, index),
+            start,
+            end,
+        )
+    }
+
+    /// Returns rows with `content` whose value in `column` can equal `value`; one at least, if any can.
+    pub fn find_values(
+        &self,
+        content: &Transfer,
+        column: usize,
+        value: &str,
+    ) -> impl Iterator<Item = usize> {
+        let entries = self.columns[column].get_or_init(|| self.index_column(column));
+        let spelling = Spelling::new(value);
+        let keys = spelling.lossy_keys.iter().map(|key| ValueKey::Exact(key));
+        let hashes: Vec<_> = keys
+            .chain([
+                ValueKey::Exact(&spelling.key),
+                ValueKey::Lossy(&spelling.key),
+            ])
+            .chain((spelling.format != Format::Text).then_some(ValueKey::FirstOfFormat))
+            .map(|key| self.hasher.hash_one((content, key)))
+            .collect();
+        hashes
+            .into_iter()
+            .flat_map(|hash| find_range(entries, |entry| entry.0, hash, hash))
+            .map(|&(_, index)| index)
+            .filter(move |&index| {
+                Spelling::new(self.file.get_detail(index, column)).can_equal(&spelling)
+            })
+    }
+
+    pub fn has_value(&self, content: &Transfer, column: usize, value: &str) -> bool {
+        self.find_values(content, column, value).next().is_some()
+    }
+
+    fn index_column(&self, column: usize) -> Vec<(u64, usize)> {
+        let (mut entries, mut formats) = (Vec::new(), HashSet::new());
+        for &index in &self.row_indexes {
+            let content = remove_reference(&self.file.transfers[index]);
+            let spelling = Spelling::new(self.file.get_detail(index, column));
+            let is_first = spelling.format != Format::Text
+                && formats.insert(self.hasher.hash_one((content, &spelling.format)));
+            let keys = spelling.lossy_keys.iter().map(|key| ValueKey::Lossy(key));
+            let keys = keys
+                .chain([ValueKey::Exact(&spelling.key)])
+                .chain(is_first.then_some(ValueKey::FirstOfFormat));
+            entries.extend(keys.map(|key| (self.hasher.hash_one((&content, key)), index)));
+        }
+        entries.sort_unstable();
+        entries
+    }
+}
+
+/// Returns the `items`, which are sorted by `get_key`, from key `start` to key `end`.
+fn find_range<T, K: Ord>(items: &[T], get_key: impl Fn(&T) -> K, start: K, end: K) -> &[T] {
+    let items = &items[items.partition_point(|item| get_key(item) < start)..];
+    match items.first() {
+        Some(first) if get_key(first) <= end => {
+            &items[..items.partition_point(|item| get_key(item) <= end)]
+        }
+        _ => &[],
+    }
+}
