@@ -212,20 +212,30 @@ impl BlockStore {
         let ranges = pruned_headers.into_iter();
         for start in ranges.flat_map(|range| range.step_by(IndexWindow::BLOCK_COUNT as usize)) {
             let heights = get_window_heights(start);
-            let headers = heights.clone().map(|height| previous.read_header(height));
-            let headers = convert_to_lookup(headers.collect::<ReadResult<Vec<_>>>())?;
-            if let Lookup::Available(headers) = headers
+            if previous.is_header_pruned(Height(start)) {
+                continue;
+            }
+            let child = previous.get_header(Height(heights.end))?.into_option();
+            let last_digest = previous
+                .get_block_digest(Height(heights.end - 1))?
+                .into_option();
+            if let Some(last_digest) = last_digest.or(child.map(|child| child.parent))
                 && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(start))?
-                && catalog.summary.last_block_digest == headers[headers.len() - 1].compute_digest()
+                && catalog.summary.last_block_digest == last_digest
             {
                 let windows = &self.get_archive_files().windows;
                 windows.erase_slot(start / IndexWindow::BLOCK_COUNT)?;
                 self.record_corrupt_window(start);
                 self.write_catalog(&catalog)?;
-                for path in previous.list_checkpoint_paths(heights)? {
+                for path in previous.list_checkpoint_paths(heights.clone())? {
                     add_file(&path)?;
                 }
-                self.backfill_headers_of_missing_payloads(&headers)?;
+                let headers =
+                    heights.map(|height| Ok(previous.get_header(Height(height))?.into_option()));
+                for run in headers.collect::<Result<Vec<_>>>()?.split(Option::is_none) {
+                    let headers = Vec::from_iter(run.iter().flatten().cloned());
+                    self.backfill_headers_of_missing_payloads(&headers)?;
+                }
             }
         }
         Ok(())

@@ -229,3 +229,24 @@ fn finalization_of_a_reversed_chain_is_not_kept() {
         assert!(!path.exists());
     }
 }
+
+#[test]
+fn backup_keeps_the_neighbors_of_a_damaged_header_in_a_pruned_window() {
+    let mut fixture = DiskFixture::create();
+    let blocks = [(); 2].map(|()| fixture.append_window()).concat();
+    drop(fixture.back_up("previous", None));
+    fixture.append_window();
+    fixture.index_and_prune();
+    assert!(fixture.store.is_header_pruned(Height(1023)));
+    let path = fixture.get_path("previous/blocks/headers");
+    fs::write(&path, flip_bit(&fs::read(&path).unwrap(), 10_000)).unwrap();
+    let summary = fixture.try_backup("data", true, Some("previous")).unwrap();
+    let is_local = |block: &&Arc<ExecutedBlock>| {
+        summary
+            .local_heights
+            .iter()
+            .any(|range| range.contains(&block.header.height))
+    };
+    assert_eq!(blocks.iter().filter(is_local).count(), blocks.len() - 1);
+    assert!(!summary.is_complete);
+}
