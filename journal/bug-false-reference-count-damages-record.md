@@ -13,5 +13,6 @@ highest stated count, and no longer counted stored payments whose blocks were pr
 **Failed attempt.** Requiring a confirmed count for every repair stopped a client with exactly f + 1 endpoints, of which
 one lied. Such a client repairs up to the highest count.
 
-**Tests.** `finds_a_payment_below_a_position_that_a_false_count_has_advanced`,
+**Tests.** The first also passes without the comparison, because the proof of the record's anchors raises `min_height`.
+`finds_a_payment_below_a_position_that_a_false_count_has_advanced`,
 `an_overstated_count_does_not_invalidate_a_record_of_pruned_payments`.

@@ -24,3 +24,7 @@ heights agree, and otherwise further rounds of up to 2f + 1. History that fewer 
 **Tests.** `nearest_validator_cannot_falsify_state_statements_or_blocks`,
 `nearest_validator_cannot_empty_or_stall_a_default_feed`, `nearest_validator_cannot_hide_the_latest_epoch_or_height`,
 `confirms_a_balance_that_changes_in_every_block_with_its_height`.
+
+**First version.** With exactly f + 1 endpoints, one validator's `account_not_found` ended the read with that error; it is
+now `Unconfirmed`. Nearer endpoints without a token could end a read before the one with a token answered. See
+`one_of_two_endpoints_cannot_deny_an_account` and `reads_from_the_only_validator_for_which_it_is_configured`.

@@ -96,6 +96,13 @@ impl Poll {
         }
     }
 
+    /// Whether none has answered, and a quorum has refused the tokens that the client has for them.
+    fn is_refused(&self, client: &Client) -> bool {
+        let has_access = |validator: &&_| client.shared.dispatch.pool.has_access(**validator);
+        self.answered.is_empty()
+            && self.refused.iter().filter(has_access).count() >= client.validator_set().quorum()
+    }
+
     fn build_timeout_error(self, client: &Client) -> ClientError {
         let last_error = match self.answered.len() {
             0 => self.last_error,
@@ -209,7 +216,7 @@ impl Client {
                 pool.adopt_urls(|_| true);
                 return Ok(());
             }
-            if attempts.is_empty() {
+            if attempts.is_empty() || (has_grace_elapsed && poll.is_refused(self)) {
                 let unconfirmed = ClientError::Unconfirmed {
                     actual: 0,
                     required: self.get_confirmation_count(),
@@ -234,9 +241,6 @@ impl Client {
             if error.is_definitive() {
                 poll.refused.insert(endpoint.validator);
                 poll.refusals.push(error.clone());
-                if poll.answered.is_empty() && poll.refused.len() >= self.validator_set().quorum() {
-                    return Err(error);
-                }
             } else if mode == PollMode::Strict {
                 let backoff = (2 * delay.unwrap_or_default()).min(POLL_LIFETIME);
                 let delay = get_retry_delay(&error).max(backoff);

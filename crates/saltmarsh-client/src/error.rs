@@ -73,7 +73,7 @@ pub enum ClientError {
     Unconfirmed { actual: usize, required: usize },
     /// Occurs as the `last_error` of a timeout.
     #[error(
-        "{answer_count} of {endpoint_count} validators answer, which is too few to confirm the current validator set"
+        "{answer_count} of {endpoint_count} validators answer, which is too few to confirm the current validator set; to trust one validator for a read, pin it or pass --validator"
     )]
     UnknownEpoch {
         answer_count: usize,

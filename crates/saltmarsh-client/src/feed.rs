@@ -2,7 +2,7 @@
 //! ledger order.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltmarsh_api::{
@@ -53,6 +53,8 @@ pub struct Feed {
     confirmation: Confirmation,
     /// The source of the last page, if that was the only one and ended early.
     short_page_source: Option<ValidatorId>,
+    /// The validators to whose first retained block the cursor has been moved.
+    retention_sources: BTreeSet<ValidatorId>,
 }
 
 impl Client {
@@ -69,6 +71,7 @@ impl Client {
                 false => Confirmation::Configured,
             },
             short_page_source: None,
+            retention_sources: BTreeSet::new(),
         }
     }
 }
@@ -113,6 +116,23 @@ impl Feed {
             self.fill_buffer(should_wait).await?;
         }
         Ok(std::mem::take(&mut self.buffer).into())
+    }
+
+    /// After `history_pruned`, moves the cursor to the next height at which the history of a validator
+    /// starts. Returns `false` if there is none. The next page can still be pruned.
+    pub async fn skip_pruned_blocks(&mut self) -> Result<bool, ClientError> {
+        let starts = self.client.list_history_starts().await?;
+        let (shared_height, _) = starts[self.client.get_confirmation_count().min(starts.len()) - 1];
+        // A faulty validator could state ever new heights below those of all honest ones.
+        let start = starts.into_iter().find(|&(height, validator)| {
+            height > self.options.cursor.height
+                && (height >= shared_height || !self.retention_sources.contains(&validator))
+        });
+        if let Some((height, validator)) = start {
+            self.retention_sources.insert(validator);
+            self.options.cursor = Cursor::from_height(height);
+        }
+        Ok(start.is_some())
     }
 
     async fn fill_buffer(&mut self, should_wait: bool) -> Result<(), ClientError> {

@@ -89,16 +89,32 @@ impl<T> Race<'_, T> {
         })
     }
 
-    /// Returns the error that ends the read if no further validator answers. That is one which an
-    /// honest validator has stated, or the most common one if too few validators remain.
+    /// Returns the error that ends the read if no further validator answers. There is one if an honest
+    /// validator has stated it, or if too few validators remain for a result.
     fn find_refusal(&self, client: &Client, has_timed_out: bool) -> Option<ClientError> {
-        let error = find_most_common(&self.definitive_errors)?;
         let is_hopeless =
             self.definitive_errors.len() + self.required_count > self.confirming.len();
-        let is_confirmed = count_matches(&self.definitive_errors, error)
-            >= client.get_confirmation_count()
-            && (has_timed_out || !self.retry.has_untried_validator(&self.confirming));
-        (is_hopeless || is_confirmed).then(|| error.clone())
+        // Validators for which the client has no token say nothing about the others.
+        let mut errors = self.definitive_errors.clone();
+        errors.retain(|error| {
+            !matches!(error, ClientError::Api { validator, response }
+                if is_access_error(response.code) && !client.shared.dispatch.pool.has_access(*validator))
+        });
+        let Some(error) = find_most_common(&errors) else {
+            return self
+                .definitive_errors
+                .first()
+                .filter(|_| is_hopeless)
+                .cloned();
+        };
+        let actual = count_matches(&errors, error);
+        let required = client.get_required_count(Confirmation::Configured);
+        let is_exhausted = has_timed_out || !self.retry.has_untried_validator(&self.confirming);
+        if actual < required && !error.code().is_some_and(is_validator_specific) {
+            return (is_hopeless && is_exhausted)
+                .then_some(ClientError::Unconfirmed { actual, required });
+        }
+        (is_hopeless || (is_exhausted && actual >= required)).then(|| error.clone())
     }
 }
 
@@ -313,7 +329,10 @@ impl Client {
                     // Unless enough validators have refused, an unavailable one may still answer.
                     if !is_optional && let Some(error) = race.find_refusal(self, false) {
                         let is_abandoned = are_others_silent && timely.is_empty();
-                        if attempts.len() < missing_count || is_abandoned {
+                        // An open attempt can also confirm an unconfirmed error.
+                        let is_decided = error.is_definitive()
+                            && attempts.len() + race.results.len() < race.required_count;
+                        if attempts.is_empty() || is_decided || is_abandoned {
                             return Err(error);
                         }
                         if probed_count != attempts.len() {

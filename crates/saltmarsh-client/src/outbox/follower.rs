@@ -6,13 +6,12 @@
 
 mod verification;
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogResponse, paths};
-use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
+use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion};
 use tokio::time::Instant;
 
 use super::anchor::{Anchor, build_policy};
@@ -295,7 +294,7 @@ impl Follower {
         state: &mut SyncState,
     ) -> Result<(), OutboxError> {
         let mut feed = self.open_feed(gap_start.height, false);
-        let (mut sources, mut first_height) = (BTreeSet::new(), None);
+        let mut first_height = None;
         // A page ends before a pruned block, and empty blocks are never pruned.
         loop {
             if feed.cursor().height > end_height {
@@ -308,9 +307,7 @@ impl Follower {
             match feed.next_page(false).await {
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     let pruned_height = feed.cursor().height;
-                    let height = self
-                        .find_retained_height(pruned_height, &mut sources)
-                        .await?;
+                    let height = skip_pruned_blocks(&mut feed).await?;
                     // No count can show that a pruned block below the log has no payment.
                     if pruned_height < self.get_log_start()
                         || state
@@ -357,7 +354,6 @@ impl Follower {
     /// Adds the payments up to `end_height`, and returns whether it skipped pruned blocks.
     async fn read_feed(&self, end_height: Height, should_merge: bool) -> Result<bool, OutboxError> {
         let (mut open_feed, mut is_pruned) = (None::<Feed>, false);
-        let mut sources = BTreeSet::new();
         loop {
             // Another process can move the record's position at any time.
             let start_height = self.find_payments(Vec::new()).await?.guard.height;
@@ -370,9 +366,7 @@ impl Follower {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     is_pruned = true;
-                    let first_height = self
-                        .find_retained_height(start_height.next(), &mut sources)
-                        .await?;
+                    let first_height = skip_pruned_blocks(feed).await?;
                     if start_height.next() < self.get_log_start() {
                         self.record_gap(
                             start_height,
@@ -448,23 +442,12 @@ impl Follower {
             .max_by_key(|(end, _)| end.reference_count)
             .unwrap_or_default())
     }
+}
 
-    /// Returns the lowest height above `pruned_height` at which a validator's history starts, and
-    /// adds that validator to `sources`. Those could state ever new false heights, so theirs count only
-    /// if an honest validator's history starts no later.
-    async fn find_retained_height(
-        &self,
-        pruned_height: Height,
-        sources: &mut BTreeSet<ValidatorId>,
-    ) -> Result<Height, OutboxError> {
-        let starts = self.client.list_history_starts().await?;
-        let index = self.client.get_confirmation_count().min(starts.len()) - 1;
-        let is_usable = |&&(height, validator): &&(Height, ValidatorId)| {
-            height > pruned_height && (height >= starts[index].0 || !sources.contains(&validator))
-        };
-        let start = starts.iter().find(is_usable);
-        let &(height, validator) = start.ok_or(OutboxError::HistoryPruned)?;
-        sources.insert(validator);
-        Ok(height)
+/// Returns the height at which `feed` continues.
+async fn skip_pruned_blocks(feed: &mut Feed) -> Result<Height, OutboxError> {
+    match feed.skip_pruned_blocks().await? {
+        true => Ok(feed.cursor().height),
+        false => Err(OutboxError::HistoryPruned),
     }
 }

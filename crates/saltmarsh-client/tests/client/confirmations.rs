@@ -170,7 +170,7 @@ async fn confirms_a_balance_that_changes_in_every_block_with_its_height() {
 #[tokio::test]
 async fn reads_from_the_only_validator_for_which_it_is_configured() {
     for endpoint_count in [1, 4] {
-        let fixture = Fixture::start_with(&[0; 4], |options| {
+        let fixture = Fixture::start_with(&[80, 0, 0, 0], |options| {
             options.endpoints.truncate(endpoint_count);
             options.endpoints[0].token = Some("token".into());
         })
@@ -193,6 +193,20 @@ async fn reads_from_the_only_validator_for_which_it_is_configured() {
             .find_transfers(parse_reference("other"))
             .await
             .unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn one_of_two_endpoints_cannot_deny_an_account() {
+    let fixture =
+        Fixture::start_with(&[0, 80, 0, 0], |options| options.endpoints.truncate(2)).await;
+    let code = ErrorCode::AccountNotFound;
+    for (denial_count, expected) in [(1, None), (2, Some(code))] {
+        fixture
+            .network
+            .set_behavior(0..denial_count, Behavior::Refuse(code));
+        let error = fixture.client.get_account(PAYEE).await.unwrap_err();
+        assert_eq!(error.code(), expected, "{error}");
     }
 }
 

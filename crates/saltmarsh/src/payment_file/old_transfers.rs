@@ -99,8 +99,9 @@ impl OldTransfers {
             progress_bar.set_position(feed.cursor().height.0);
             let entries = match feed.next_page(false).await {
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    let first_height = client.get_status().await?.first_available_height;
-                    feed = open_feed(first_height.max(feed.cursor().height.next()));
+                    if !feed.skip_pruned_blocks().await? {
+                        return Err(error.into());
+                    }
                     continue;
                 }
                 result => result?,

@@ -279,3 +279,35 @@ async fn new_client_ignores_the_wrong_api_url_of_a_past_epoch() {
     }
     network.get_json("transfer --from 0 --to 1 --amount 1");
 }
+
+#[tokio::test]
+async fn proves_blocks_and_headers_from_genesis_on() {
+    let network = Network::start(1);
+    let participant = load_participant(&network, 0);
+    for _ in 0..3 {
+        let _ = participant
+            .send_transfer(build_transfer(0, 1, 1))
+            .await
+            .unwrap();
+    }
+    let client = participant.client();
+    let pinned = client.pin_validator(saltmarsh_types::ValidatorId(0));
+    let headers = client
+        .get_headers(Default::default(), 3)
+        .await
+        .unwrap()
+        .headers;
+    assert_eq!(headers.len(), 3);
+    for height in headers
+        .iter()
+        .map(|entry| entry.header.height)
+        .chain([client.min_height()])
+    {
+        let actual = client.get_block(height, true).await.unwrap();
+        let expected = pinned.get_block(height, true).await.unwrap();
+        assert_eq!(
+            (actual.header, actual.batches),
+            (expected.header, expected.batches)
+        );
+    }
+}
