@@ -10,6 +10,9 @@ the validator's intact one. Only a full audit showed it.
 **Fix.** The backup scrubs its result, copies each damaged block from the previous backup or the validator, and reports the rest as a gap. Other
 files are linked only if their contents are equal.
 
+A review of that fix, by a model, found that the validator's damaged record could supersede a linked one when the backup was next opened. Such a block is now copied
+(`damaged_record_does_not_supersede_that_of_the_previous_backup`).
+
 **Cost.** Every backup now reads all of its history once, including the linked files.
 
 **Test.** `backup_takes_each_block_from_an_intact_copy`.

@@ -175,6 +175,11 @@ impl BlockStore {
             let first_id = writer.segments.start.segment_id;
             // These blocks are in segments whose IDs this store uses.
             let mut unadoptable = RangeSet::new();
+            // A damaged record in a later segment would supersede the adopted one.
+            for segment_id in first_id..writer.segments.end.segment_id {
+                let heights = segment::scan_segment(&self.0.directory, segment_id)?.into_keys();
+                heights.for_each(|height| adopted.remove(get_unit_range(height)));
+            }
             let mut unlocated = adopted.clone();
             for segment_id in previous_start.segment_id..previous_end.segment_id {
                 let mut locations = segment::scan_segment(&previous.0.directory, segment_id)?;

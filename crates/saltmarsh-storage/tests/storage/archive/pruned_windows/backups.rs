@@ -251,3 +251,24 @@ fn backup_keeps_the_neighbors_of_a_damaged_header_in_a_pruned_window() {
     assert_eq!(blocks[..2047].iter().filter(is_local).count(), 2046);
     assert!(!summary.is_complete);
 }
+
+#[test]
+fn damaged_record_does_not_supersede_that_of_the_previous_backup() {
+    let mut fixture = DiskFixture::create();
+    let blocks = [(); 2].map(|()| fixture.append_window()).concat();
+    let previous = fixture.open_without_archive("previous");
+    previous.append_blocks(&blocks, None).unwrap();
+    previous.flush().unwrap();
+    drop(fixture.back_up("own", None));
+    let store = fixture.open_without_archive("own");
+    store.prune_payloads(POLICY, Height(1700)).unwrap();
+    let path = fixture.get_path("own/segments/0000000001.segment");
+    fs::write(&path, flip_bit(&fs::read(&path).unwrap(), 200)).unwrap();
+    let header = &blocks[1600].header;
+    assert!(store.get_block(header.height).unwrap() == Lookup::Corrupt);
+    store
+        .backfill_headers(std::slice::from_ref(header))
+        .unwrap();
+    let backup = fixture.back_up("next", Some("previous"));
+    assert!(backup.get_block(header.height).unwrap().is_available());
+}
