@@ -333,7 +333,8 @@ impl Scenario {
         match self.random.random_range(0..8) {
             0 => drop(fs::remove_file(file.path.with_extension("results.csv"))),
             1 if self.loses_state => {
-                fs::remove_dir_all(self.network.get_path(STATE_DIRECTORY)).unwrap();
+                // A run that was killed early has created none.
+                let _ = fs::remove_dir_all(self.network.get_path(STATE_DIRECTORY));
                 self.import_journals();
             }
             1 => {
