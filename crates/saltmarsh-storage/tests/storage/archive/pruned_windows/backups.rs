@@ -269,6 +269,12 @@ fn damaged_record_does_not_supersede_that_of_the_previous_backup() {
     store
         .backfill_headers(std::slice::from_ref(header))
         .unwrap();
-    let backup = fixture.back_up("next", Some("previous"));
+    assert!(
+        fixture
+            .try_backup("own", false, Some("previous"))
+            .unwrap()
+            .is_complete
+    );
+    let backup = fixture.open_without_archive("next");
     assert!(backup.get_block(header.height).unwrap().is_available());
 }
