@@ -152,6 +152,14 @@ fn reports_pruned_payloads() {
         .unwrap();
     let report = assert_findings(&workspace, "", &[("pruned", 1, 8), ("unverified", 1, 16)]);
     assert_eq!(report["transfer_count"], 44);
+    assert_eq!(report["is_damaged"], false);
+
+    std::fs::remove_dir_all(workspace.get_path("data/snapshots")).unwrap();
+    let expected = [("pruned", 1, 8), ("unverified", 1, 30), ("corrupt", 30, 30)];
+    assert_eq!(
+        assert_findings(&workspace, "", &expected)["is_damaged"],
+        true
+    );
 }
 
 #[test]

@@ -231,6 +231,15 @@ fn run_audit(
     )?;
     headers::check_unreplayed_blocks(&history, &mut report)?;
     report.finish();
+    if directory.is_some() && !report.passed && !report.is_damaged && report.supply.is_none() {
+        let description = "no intact snapshot in snapshots/ follows the gaps, so the tip's state cannot be restored";
+        report.add_finding(Finding::new(
+            FindingKind::Corrupt,
+            report.tip_height,
+            description,
+        ));
+        report.finish();
+    }
     if let Some(state) = state.filter(|_| report.passed) {
         state.save_result(&report, &chain, checkpoint)?;
     }
