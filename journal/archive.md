@@ -76,7 +76,7 @@ An incremental backup restores the pruned headers from the previous one each tim
 |---|---|---|
 | `prune_payloads` removes a segment | The policy selects it by the chain's time, it is below both retained snapshots and, with an archive, its blocks were read from the identified archive since the previous flush | The archive, or peers |
 | `advance_prune_height` marks blocks without a record | They are empty and cataloged; or, without an archive, older than a removed segment | Peers, if the policy retains them |
-| `prune_window` removes headers and finalizations | The same step has read the metadata and those finalizations from the identified archive | The archive, or peers |
+| `prune_window` removes headers and finalizations | The same step has read the metadata, the empty blocks and those finalizations from the identified archive | The archive, or peers |
 | `move_index_file` removes an index | The same step has read it back | A rebuild |
 | `prune_missing_payloads` leaves a gap to the archive | The policy selects it, and the same step has read its blocks | The archive, or peers |
 | `backfill_headers` marks a gap as pruned | The policy, or f + 1 peers' claims | Peers are asked again, and local segments are searched |

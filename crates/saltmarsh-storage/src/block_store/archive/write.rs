@@ -251,7 +251,10 @@ impl ArchiveWriter {
             (list_pending(&local_heights, &self.incomplete_heights).next()).map(Task::Upload),
             (index_files.find(|file| !self.failed_heights.contains(&file.first_height)))
                 .map(Task::MoveIndexFile),
-            (self.select_window_to_prune(state, min_retained_height)).map(Task::PruneWindow),
+            (self
+                .list_prunable_windows(state, min_retained_height)
+                .next())
+            .map(Task::PruneWindow),
             (list_pending(&absent_heights, &self.unrecoverable_heights).next_back())
                 .map(Task::Recover),
             (list_pending(&missing_heights, &self.unrecoverable_heights).next_back())
@@ -284,18 +287,18 @@ impl ArchiveWriter {
         archive.selected_segments.iter().find(is_pending).cloned()
     }
 
-    /// Returns the heights of a window that has one catalog file and no local payload.
-    fn select_window_to_prune(
+    /// Returns the heights of each window that has one catalog file and no local payload.
+    fn list_prunable_windows(
         &self,
         state: &State,
         min_retained_height: Height,
-    ) -> Option<Range<u64>> {
+    ) -> impl Iterator<Item = Range<u64>> {
         let end_height = min_retained_height.min(state.durable_tip.height).0;
         let catalogs = state.archive.catalogs.iter();
         catalogs
             .map(|(&start, &end)| start..end)
-            .take_while(|heights| heights.end <= end_height)
-            .find(|heights| {
+            .take_while(move |heights| heights.end <= end_height)
+            .filter(|heights| {
                 *heights == get_window_heights(heights.start)
                     && state.chain.are_payloads_pruned(heights.clone())
                     && !self.incomplete_heights.overlaps(heights)
@@ -427,6 +430,13 @@ impl ArchiveWriter {
                 .overlaps(heights);
             upload.archive_window(self.is_backfill_stalled || !has_gap)?;
             upload.prune_missing_payloads(&absent_heights)?;
+            // A later step would have to read the blocks again.
+            let is_prunable = self
+                .list_prunable_windows(&self.store.0.state.lock(), min_retained_height)
+                .any(|window| window == *heights);
+            if is_prunable {
+                upload.prune_window()?;
+            }
         } else if upload.window.list_block_heights().is_empty() {
             // One more listing excludes every window that the archive lacks.
             let listed_heights = self.list_archived_heights()?;

@@ -62,6 +62,9 @@ pub(super) fn append_empty_blocks(store: &BlockStore, view: u64, tip_height: u64
     while parent.height.0 < tip_height {
         let mut block = Arc::unwrap_or_clone(build_child_block(&parent, &mut frontier, Vec::new()));
         block.header.view = View(view);
+        block.header.timestamp_ms = parent
+            .timestamp_ms
+            .max(CHAIN.genesis.fields().timestamp_ms + view);
         block.header.checkpoint_height = block.header.height;
         block.digest = block.header.compute_digest();
         parent = block.header.clone();
@@ -116,5 +119,26 @@ fn replaces_a_reversed_chain_and_keeps_copies_of_its_objects() {
                 .any(|other| *other == contents),
             "{name}"
         );
+    }
+}
+
+#[test]
+fn validator_with_a_reversed_chain_changes_no_object_of_the_current_one() {
+    // The current chain's first window has a certificate only in the first case.
+    for certified_heights in [&[500, 1100][..], &[1100]] {
+        let objects = Arc::<TestObjects>::default();
+        let [reversed, current] =
+            [(); 2].map(|()| Fixture::open(MemoryFileSystem::new(), objects.clone()));
+        for height in [700, 1500] {
+            append_empty_blocks(&reversed.store, height, height);
+        }
+        for &height in certified_heights {
+            append_empty_blocks(&current.store, 3000 + height, height);
+        }
+        current.run_writer().unwrap();
+        let expected = objects.objects.lock().clone();
+        let result = reversed.run_writer();
+        assert!(*objects.objects.lock() == expected);
+        assert!(result.unwrap_err().to_string().contains("later chain"));
     }
 }

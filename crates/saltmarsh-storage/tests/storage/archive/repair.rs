@@ -266,3 +266,18 @@ fn new_disk_reads_each_archived_block_once() {
         .sum();
     assert!(objects.read_bytes.load(Relaxed) <= max_bytes as u64);
 }
+
+#[test]
+fn repairs_archived_empty_blocks_before_pruning_their_headers() {
+    let fixture = Fixture::open(MemoryFileSystem::new(), Arc::default());
+    identity::append_empty_blocks(&fixture.store, 1, TIP as u64);
+    fixture.run_writer().unwrap();
+    let expected = fixture.objects.objects.lock().clone();
+    fixture.objects.edit_objects(".blocks", |contents| {
+        flip_bit(contents, contents.len() - 500)
+    });
+    fixture.archive_and_prune().unwrap();
+    assert!(fixture.store.is_header_pruned(Height(1)));
+    fixture.objects.remove_objects("replaced/");
+    assert!(*fixture.objects.objects.lock() == expected);
+}

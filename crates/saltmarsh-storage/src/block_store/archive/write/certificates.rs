@@ -6,11 +6,11 @@ use saltmarsh_types::{
 
 use super::upload::{Upload, ignore_archive_error};
 use crate::block_store::archive::window::{
-    FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_object_name,
+    FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_directory, get_object_name,
 };
 use crate::block_store::commit::get_unit_range;
 use crate::block_store::lookup::{ReadError, ReadResult};
-use crate::{Lookup, Result};
+use crate::{Lookup, Result, StorageError};
 
 impl Upload {
     /// Stores the permanent finalizations of the consecutive `headers` in ascending order, and
@@ -100,27 +100,67 @@ impl Upload {
     }
 
     /// Whether `finalization` is of a block that cannot be in this chain, and not merely damaged.
+    /// Fails if it is this store's chain that appears to be reversed.
     fn is_reversed(&mut self, finalization: &Finalization) -> Result<bool> {
         let (header, tip) = (&finalization.header, self.store.get_tip());
+        let stored = self.store.get_header(header.height)?.into_option();
         let is_conflicting = match header.height > tip.height {
-            true => (header.epoch, header.view) <= (tip.epoch, tip.view),
-            false => {
-                let stored = self.store.get_header(header.height)?.into_option();
-                stored.is_some_and(|stored| stored != *header)
+            true => {
+                (header.epoch, header.view) <= (tip.epoch, tip.view)
+                    || header.timestamp_ms < tip.timestamp_ms
             }
+            false => stored.as_ref().is_some_and(|stored| stored != header),
         };
-        if !is_conflicting {
+        if !is_conflicting || !self.is_intact(finalization)? {
             return Ok(false);
         }
+        match header.timestamp_ms > tip.timestamp_ms {
+            true => Err(self.build_later_chain_error()),
+            false => Ok(true),
+        }
+    }
+
+    /// Another chain can have other validator sets, so a second copy of the header suffices.
+    fn is_intact(&mut self, finalization: &Finalization) -> Result<bool> {
+        let header = &finalization.header;
         let validators = self.store.get_validator_set(header.epoch)?.into_option();
         if validators.is_some_and(|set| VerifiedFinalization::new(finalization, &set).is_ok()) {
-            // A restart continues in a higher view, so otherwise this store has the reversed chain.
-            return Ok((header.epoch, header.view) <= (tip.epoch, tip.view));
+            return Ok(true);
         }
         let archived = self
             .window
             .find_header(header.height.0, header.compute_digest());
         Ok(ignore_archive_error(archived)?.flatten().is_some())
+    }
+
+    /// Fails if the window has a block below the tip with a later timestamp than the tip's. A restart
+    /// has then reversed this store's chain, and its objects must not replace those of the current one.
+    pub fn check_chain_is_latest(&mut self) -> Result<()> {
+        let tip = self.store.get_tip();
+        for heights in self.window.list_described_heights() {
+            let mut read_header = |height| -> Result<_> {
+                Ok(ignore_archive_error(self.window.get_header(height))?
+                    .and_then(Lookup::into_option))
+            };
+            let last_height = Height(heights.end - 1);
+            // The child's digest of it shows that the header is not damaged.
+            if let Some(child) = read_header(last_height)?
+                && let Some(header) = read_header(last_height.previous())?
+                && child.parent == header.compute_digest()
+                && header.height <= tip.height
+                && header.timestamp_ms > tip.timestamp_ms
+                && self.store.get_block_digest(last_height)?
+                    != Lookup::Available(child.compute_digest())
+            {
+                return Err(self.build_later_chain_error());
+            }
+        }
+        Ok(())
+    }
+
+    fn build_later_chain_error(&self) -> StorageError {
+        let reason = "it has blocks of a later chain than this validator's, which a restart with data loss may have reversed";
+        StorageError::archive(&get_directory(self.heights.start), reason)
     }
 
     pub fn has_certificate_above_tip(&self) -> bool {

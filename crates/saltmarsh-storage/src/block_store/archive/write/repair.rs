@@ -33,6 +33,11 @@ impl Upload {
         metadata.ok_or(ReadError::Corrupt)
     }
 
+    pub fn is_block_readable(&mut self, metadata: &Metadata, height: u64) -> Result<bool> {
+        let block = ignore_archive_error(self.window.read_block(metadata, height))?;
+        Ok(matches!(block, Some(Ok(block)) if block.verify_contents().is_ok()))
+    }
+
     /// Reads the blocks at `heights` through their catalogs, and returns those for which that fails.
     fn list_unreadable_heights(&mut self, heights: &RangeSet<u64>) -> Result<RangeSet<u64>> {
         let mut unreadable_heights = heights.clone();
@@ -46,8 +51,7 @@ impl Upload {
                 continue;
             };
             for height in clip_ranges(heights, &range).into_iter().flatten() {
-                let block = ignore_archive_error(self.window.read_block(&metadata, height))?;
-                if matches!(block, Some(Ok(block)) if block.verify_contents().is_ok()) {
+                if self.is_block_readable(&metadata, height)? {
                     unreadable_heights.remove(get_unit_range(height));
                 }
             }

@@ -16,7 +16,7 @@ use crate::block_store::archive::window::{
     BLOCKS_SUFFIX, METADATA_SUFFIX, TOMBSTONE, get_object_name,
 };
 use crate::block_store::archive::{ArchiveWindow, get_window_heights};
-use crate::block_store::commit::get_unit_range;
+use crate::block_store::commit::{get_unit_range, subtract_ranges};
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
 use crate::block_store::segment::compute_fingerprint;
 use crate::{BlockStore, IndexWindow, Lookup, ObjectStore, Result, StorageError};
@@ -40,6 +40,7 @@ pub(super) struct Upload {
     should_verify: bool,
     /// Whether a listed object of blocks is accepted if it has the expected size.
     trusts_sizes: bool,
+    is_chain_checked: bool,
 }
 
 /// Returns `None` if the object store has failed.
@@ -69,6 +70,7 @@ impl Upload {
             pruned_headers: None,
             should_verify: true,
             trusts_sizes: false,
+            is_chain_checked: false,
         };
         upload.check_identity()?;
         Ok(upload)
@@ -149,12 +151,24 @@ impl Upload {
         Ok(true)
     }
 
-    /// Prunes the window after reading back its metadata and certificates. Returns `false` if some
-    /// of that data is missing or damaged.
+    /// Prunes the window after reading back its metadata, empty blocks and certificates. Returns
+    /// `false` if some of that data is missing or damaged.
     pub fn prune_window(&mut self) -> Result<bool> {
         let mut verify_and_prune = || {
             let catalog = self.store.read_catalog(self.heights.start)?;
             let metadata = self.read_metadata(&catalog)?;
+            // The header of an empty block is its last local copy.
+            let empty_headers = metadata
+                .headers
+                .iter()
+                .filter(|header| header.payload_size == 0);
+            let empty_heights = empty_headers.map(|header| get_unit_range(header.height.0));
+            let heights = subtract_ranges(&empty_heights.collect(), &self.verified_heights);
+            for height in heights.into_iter().flatten() {
+                if !self.is_block_readable(&metadata, height)? {
+                    return Err(ReadError::Corrupt);
+                }
+            }
             let checkpoint_heights = self.store_certificates(&metadata.headers)?;
             self.check_identity()?;
             Ok(self
@@ -303,19 +317,22 @@ impl Upload {
         contents: Bytes,
         is_valid: impl Fn(Bytes) -> bool,
     ) -> Result<()> {
-        if let Some(stored) = ignore_archive_error(self.window.read_object(name))?.flatten() {
-            if is_valid(stored.clone()) {
-                return Ok(());
-            }
-            if !stored.is_empty() && stored != TOMBSTONE {
-                let copy_name = format!("replaced/{name}.{}", hash_bytes(&stored));
-                tracing::warn!(
-                    name,
-                    copy_name,
-                    "replacing an object in the archive that is damaged or of a reversed chain"
-                );
-                self.objects.write_object(&copy_name, stored)?;
-            }
+        let stored = ignore_archive_error(self.window.read_object(name))?.flatten();
+        if stored.clone().is_some_and(&is_valid) {
+            return Ok(());
+        }
+        if !self.is_chain_checked {
+            self.check_chain_is_latest()?;
+            self.is_chain_checked = true;
+        }
+        if let Some(stored) = stored.filter(|stored| !stored.is_empty() && stored != TOMBSTONE) {
+            let copy_name = format!("replaced/{name}.{}", hash_bytes(&stored));
+            tracing::warn!(
+                name,
+                copy_name,
+                "replacing an object in the archive that is damaged or of a reversed chain"
+            );
+            self.objects.write_object(&copy_name, stored)?;
         }
         self.window.write_object(name, contents)?;
         if self.should_verify && !self.window.read_object(name)?.is_some_and(is_valid) {
