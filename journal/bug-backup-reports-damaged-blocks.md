@@ -11,7 +11,8 @@ the validator's intact one. Only a full audit showed it.
 files are linked only if their contents are equal.
 
 A review of that fix, by a model, found that the validator's damaged record could supersede a linked one when the backup was next opened. Such a block is now copied
-(`damaged_record_does_not_supersede_that_of_the_previous_backup`).
+(`damaged_record_does_not_supersede_that_of_the_previous_backup`). It also found that a damaged checkpoint finalization was copied, which failed the audit. That optional file is now
+taken from the other source, or omitted (`backup_replaces_or_omits_a_damaged_checkpoint_finalization`).
 
 **Cost.** Every backup now reads all of its history once, including the linked files.
 

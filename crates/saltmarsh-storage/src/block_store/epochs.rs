@@ -145,6 +145,27 @@ impl BlockStore {
         }
     }
 
+    /// Replaces each damaged checkpoint finalization with an intact one of `sources`, or else removes it.
+    pub(super) fn repair_checkpoint_finalizations(&self, sources: &[&Self]) -> Result<()> {
+        let directory = &self.0.directory;
+        for index in directory.list_numbers(FINALIZATION_DIRECTORY, CHECKPOINT_SUFFIX)? {
+            let key = FinalizationKey::Checkpoint(index);
+            if self.read_finalization(key)?.is_some() {
+                continue;
+            }
+            directory.file_system.remove_file(&key.get_path())?;
+            for source in sources {
+                if let Some(finalization) = source.read_finalization(key)?
+                    && self.get_header(finalization.header.height)?
+                        == Lookup::Available(finalization.header.clone())
+                {
+                    self.backfill_finalization(finalization)?;
+                }
+            }
+        }
+        directory.file_system.sync_directory(FINALIZATION_DIRECTORY)
+    }
+
     /// Removes the finalizations above the tip that no commit covers. A crash or a backup of a
     /// running validator leaves them, and a restart with data loss can reverse their blocks.
     pub(super) fn remove_uncommitted_finalizations(&self, chain: &ChainState) -> Result<()> {

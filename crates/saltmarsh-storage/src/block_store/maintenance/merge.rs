@@ -76,6 +76,7 @@ impl BlockStore {
                 }
             }
             if self.list_missing_ranges() == missing {
+                self.repair_checkpoint_finalizations(sources)?;
                 return self.flush().map(drop);
             }
         }

@@ -278,3 +278,18 @@ fn damaged_record_does_not_supersede_that_of_the_previous_backup() {
     let backup = fixture.open_without_archive("next");
     assert!(backup.get_block(header.height).unwrap().is_available());
 }
+
+#[test]
+fn backup_replaces_or_omits_a_damaged_checkpoint_finalization() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(fixture.back_up("previous", None));
+    fixture.append_window();
+    for entry in fs::read_dir(fixture.get_path("data/finalizations")).unwrap() {
+        fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    let backup = fixture.back_up("next", Some("previous"));
+    let [first, second] =
+        [1024, 2048].map(|height| backup.get_checkpoint_finalization(Height(height)).unwrap());
+    assert!(first.is_available() && second == Lookup::Missing);
+}
