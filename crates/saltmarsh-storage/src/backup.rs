@@ -247,28 +247,33 @@ impl BackupWriter<'_> {
         if store.list_missing_ranges().is_empty()
             && !self.list_paths(snapshot_store::DIRECTORY)?.is_empty()
         {
-            let last_range = summary
-                .local_heights
-                .last()
-                .filter(|range| *range.end() == tip_height);
-            let min_height = last_range.map_or(tip_height, |range| range.start().previous());
             let snapshots = SnapshotStore::open(file_system, *genesis.network_id())?;
             check_argument!(
-                min_height == Height(0) || has_intact_snapshot(&snapshots, min_height),
+                can_restore_ledger(&store, &snapshots),
                 OPERATION,
-                "the blocks up to height {min_height} are pruned, and every later snapshot is damaged or was replaced during the copy; repeat the backup after the next checkpoint"
+                "blocks are pruned, and every later snapshot is damaged or was replaced during the copy; repeat the backup after the next checkpoint"
             );
         }
         Ok(summary)
     }
 }
 
-fn has_intact_snapshot(snapshots: &SnapshotStore, min_height: Height) -> bool {
+/// Whether `store` has every block after the genesis, or after an intact one of `snapshots`.
+pub fn can_restore_ledger(store: &BlockStore, snapshots: &SnapshotStore) -> bool {
+    let tip_height = store.get_tip().height;
+    let last_range = store
+        .list_stored_ranges(false)
+        .pop()
+        .filter(|range| *range.end() == tip_height);
+    let min_height = last_range.map_or(tip_height, |range| range.start().previous());
     let heights = snapshots.list_heights().into_iter();
-    heights
-        .filter(|&height| height >= min_height)
-        .filter_map(|height| snapshots.pin_snapshot(height))
-        .any(|snapshot| (0..snapshot.chunk_count()).all(|index| snapshot.read_chunk(index).is_ok()))
+    min_height == Height(0)
+        || heights
+            .filter(|&height| height >= min_height)
+            .filter_map(|height| snapshots.pin_snapshot(height))
+            .any(|snapshot| {
+                (0..snapshot.chunk_count()).all(|index| snapshot.read_chunk(index).is_ok())
+            })
 }
 
 /// Returns the copied size. The files are overwritten in place, so they are read until two reads agree.

@@ -15,7 +15,7 @@ mod frame;
 mod snapshot_store;
 mod wal;
 
-pub use backup::{BackupSize, BackupSummary, back_up_history};
+pub use backup::{BackupSize, BackupSummary, back_up_history, can_restore_ledger};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::archive::{
     ArchiveWindow, ArchiveWriter, ArchivedSnapshot, MAX_OBJECT_BYTES, ObjectFault, ObjectStore,

@@ -55,6 +55,11 @@ fn restarts_after_the_retired_keys_are_deleted() {
     }
     assert!(has_key("voting"));
     workspace.run_command(&format!("{command} backup new"));
+    std::os::unix::fs::symlink("new", workspace.get_path("new.partial")).unwrap();
+    workspace.assert_failure(
+        &format!("{command} retire-keys --backup new.partial"),
+        "unfinished",
+    );
     workspace.run_command(&format!("{command} retire-keys --backup new"));
     assert!(!has_key("voting") && !has_key("transport"));
     network.cluster.restart_validator(0).unwrap();

@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use saltmarsh_node::{NodeConfig, read_json};
-use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, back_up_history};
+use saltmarsh_storage::{
+    BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore, back_up_history,
+    can_restore_ledger,
+};
 use saltmarsh_types::{Height, Validator};
 
 pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
@@ -50,11 +53,14 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
 pub fn check_keys(config: &NodeConfig, directory: &Path, member: &Validator) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
-    let store = BlockStore::open(
-        file_system,
-        &read_json(&config.genesis_file)?,
-        BlockStoreConfig::default(),
-    )?;
+    let genesis = read_json(&config.genesis_file)?;
+    let store = BlockStore::open(file_system.clone(), &genesis, BlockStoreConfig::default())?;
+    let snapshots = SnapshotStore::open(file_system, *genesis.network_id())?;
+    ensure!(
+        directory.extension() != Some("partial".as_ref()) && can_restore_ledger(&store, &snapshots),
+        "no network can restart from {}: it is unfinished, or lacks an intact snapshot or a later block",
+        directory.display()
+    );
     let tip = store.get_tip();
     let validators = store.get_validator_set(tip.epoch)?.into_option();
     let entry = validators
