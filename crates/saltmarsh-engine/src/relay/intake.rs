@@ -1,6 +1,6 @@
 //! Takes peers' batches and offers, and bounds what each peer can make this validator spend.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, SubmitError};
@@ -37,6 +37,8 @@ struct PeerUsage {
     requests: VecDeque<BatchRequest>,
     /// The lane's grants for duplicates, except for those requested with [`Pace::Granted`].
     duplicate_bytes: TokenBucket,
+    /// The duplicates that the peer forwarded without a request.
+    unasked_duplicate_bytes: TokenBucket,
 }
 
 impl PeerUsage {
@@ -105,8 +107,13 @@ impl Intake {
             .consume_tokens(size_bytes, step.now);
     }
 
-    /// Verifies `batches` into the mempool.
-    pub fn insert_batches(&mut self, step: &mut Step, peer: ValidatorId, batches: &[Batch]) {
+    /// Verifies `batches` into the mempool. Returns those that earned no read grant and are not needed later.
+    pub fn insert_batches<'a>(
+        &mut self,
+        step: &mut Step,
+        peer: ValidatorId,
+        batches: &'a [Batch],
+    ) -> Vec<&'a Batch> {
         let (usage, size_bytes) = (self.peers.entry(peer).or_default(), count_bytes(batches));
         let inbound_bytes = self
             .inbound_bytes
@@ -120,7 +127,7 @@ impl Intake {
         } else {
             Source::Peer
         };
-        let (mut refusals, mut invalid_count) = (Vec::new(), 0);
+        let (mut refusals, mut duplicates, mut invalid_count) = (Vec::new(), Vec::new(), 0);
         for chunk in batches.chunks(VERIFICATION_CHUNK_LENGTH) {
             for (batch, admission) in
                 chunk
@@ -134,20 +141,19 @@ impl Intake {
                         BatchError::InvalidSignature(_) | BatchError::InvalidPossessionProof(_)
                     ))
                 ));
-                if step.is_leader
-                    && matches!(
-                        admission.result,
-                        Err(SubmitError::Overloaded { .. }
-                            | SubmitError::Invalid(BatchError::NotYetValid { .. }))
-                    )
-                {
+                let is_refused = matches!(
+                    admission.result,
+                    Err(SubmitError::Overloaded { .. }
+                        | SubmitError::Invalid(BatchError::NotYetValid { .. }))
+                );
+                if step.is_leader && is_refused {
                     refusals.push(BatchRequest {
                         key: batch.key(),
                         pace: Pace::Deferred,
                     });
                 }
                 match usage.earn_read_grant(step, batch, &admission) {
-                    0 => {}
+                    0 => duplicates.extend((!is_refused).then_some(batch)),
                     byte_count => step.output.read_grants.push((peer, byte_count)),
                 }
                 if !was_verified(&admission) {
@@ -175,6 +181,22 @@ impl Intake {
             step.output
                 .invalid_signature_counts
                 .push((peer, invalid_count));
+        }
+        duplicates
+    }
+
+    /// Tells `peer` the participants of the forwarded `duplicates` that exceed its limit. Otherwise a participant
+    /// that submits each batch to every validator would exhaust the lane's read budget, and delay all others.
+    pub fn report_duplicates(&mut self, step: &mut Step, peer: ValidatorId, duplicates: &[&Batch]) {
+        let usage = self.peers.entry(peer).or_default();
+        let bucket = usage
+            .unasked_duplicate_bytes
+            .set_limit(step.limits.unasked_duplicates(), step.now);
+        let excess = duplicates
+            .iter()
+            .filter(|batch| !bucket.try_consume_tokens(batch.encoding().len(), step.now));
+        for participant in BTreeSet::from_iter(excess.map(|batch| batch.key().participant)) {
+            step.send_message(peer, RelayMessage::Duplicates(participant));
         }
     }
 

@@ -78,6 +78,17 @@ impl RelayLimits {
             .max(self.equal_share().burst) as usize
     }
 
+    /// The duplicates that one validator may send to another unasked: 8 KB/s. Those of all validators and the
+    /// copies for witnesses together stay below the C / 4 that the batch lane reads without grants.
+    pub fn unasked_duplicates(self) -> RateLimit {
+        self.build_limit(self.equal_share().per_second / 8, 1.0)
+    }
+
+    /// How long a leader's first report of duplicates stops the forwarding of a participant's batches: 1.2 s.
+    pub fn min_forwarding_pause(self) -> Duration {
+        self.base_timeout * 2
+    }
+
     /// The chain's bytes over which that fraction is averaged: 3 MB.
     pub fn averaging_bytes(self) -> f64 {
         self.build_limit(self.capacity, 0.5).burst as f64

@@ -3,8 +3,8 @@
 use saltmarsh_ledger::QueueSize;
 use saltmarsh_types::codec::{write_bytes, write_list, write_varint};
 use saltmarsh_types::{
-    Batch, BatchKey, Decode, DecodeError, Encode, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, Reader,
-    impl_struct_codec,
+    Batch, BatchKey, Decode, DecodeError, Encode, MAX_PAYLOAD_BYTES, MAX_TRANSFERS, ParticipantId,
+    Reader, impl_struct_codec,
 };
 
 /// Every batch of a message starts within this many bytes.
@@ -20,6 +20,8 @@ const FORWARDED_TAG: u8 = 3;
 const SHARED_TAG: u8 = 5;
 const OFFERS_TAG: u8 = 6;
 pub(super) const REQUESTS_TAG: u8 = 7;
+/// Release 0.3.0 discards this message.
+const DUPLICATES_TAG: u8 = 8;
 
 /// A batch that its sender holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -103,6 +105,8 @@ pub enum RelayMessage {
     Offers(Vec<Offer>),
     /// From a leader: the offered batches that it lacks.
     Requests(Vec<BatchRequest>),
+    /// From a leader: it already had the batches of this participant that the recipient forwarded unasked.
+    Duplicates(ParticipantId),
 }
 
 impl RelayMessage {
@@ -117,6 +121,7 @@ impl RelayMessage {
             SHARED_TAG => "shared_batches",
             OFFERS_TAG => "batch_offers",
             REQUESTS_TAG => "batch_requests",
+            DUPLICATES_TAG => "batch_duplicates",
             _ => "batches",
         }
     }
@@ -127,13 +132,14 @@ impl RelayMessage {
             Self::Shared(_) => SHARED_TAG,
             Self::Offers(_) => OFFERS_TAG,
             Self::Requests(_) => REQUESTS_TAG,
+            Self::Duplicates(_) => DUPLICATES_TAG,
         }
     }
 
     pub fn batches(&self) -> &[Batch] {
         match self {
             Self::Forwarded(batches) | Self::Shared(batches) => batches,
-            Self::Offers(_) | Self::Requests(_) => &[],
+            Self::Offers(_) | Self::Requests(_) | Self::Duplicates(_) => &[],
         }
     }
 }
@@ -150,6 +156,7 @@ impl Encode for RelayMessage {
             }
             Self::Offers(offers) => write_list(output, offers),
             Self::Requests(requests) => write_list(output, requests),
+            Self::Duplicates(participant) => participant.encode(output),
         }
     }
 }
@@ -161,6 +168,7 @@ impl Decode for RelayMessage {
             SHARED_TAG => Self::Shared(read_batches(reader)?),
             OFFERS_TAG => Self::Offers(reader.read_list("offer_count", MAX_OFFER_COUNT)?),
             REQUESTS_TAG => Self::Requests(reader.read_list("request_count", MAX_OFFER_COUNT)?),
+            DUPLICATES_TAG => Self::Duplicates(reader.read()?),
             tag => return Err(DecodeError::unsupported("relay message type", tag)),
         })
     }

@@ -2,7 +2,7 @@
 
 use saltmarsh_engine::RelayMessage;
 use saltmarsh_ledger::Admission;
-use saltmarsh_types::ValidatorIndex;
+use saltmarsh_types::{ParticipantId, ValidatorIndex};
 
 use crate::network::{DELAY_MS, Network};
 
@@ -127,4 +127,71 @@ fn backlog_is_forwarded_within_a_window_and_a_small_participant_bypasses_it() {
     let small = network.submit_batch(5, 1, 1);
     network.run_for(100 + 3 * DELAY_MS);
     assert!(network.nodes[0].mempool.contains_batch(&small.key()));
+}
+
+/// Submits one new batch of participant 0 to every node.
+fn submit_to_all_nodes(network: &mut Network, transfer_count: usize) {
+    let batch = network.sign_batch(0, transfer_count);
+    for node in &network.nodes {
+        node.mempool.submit_batch(&batch, network.now_ms).unwrap();
+    }
+}
+
+/// The batch lane reads duplicates at a quarter of the capacity, and other batches wait behind any excess.
+#[test]
+fn batches_that_are_submitted_to_every_validator_stay_within_the_read_budget() {
+    const BLOCK_COUNT: usize = 100;
+    const INTERVAL_MS: u64 = 200;
+    // With one batch per block, each is the only one in every mempool.
+    for (batches_per_block, transfer_count) in [(4, 250), (1, 1000)] {
+        let mut network = Network::new(16);
+        for _ in 0..BLOCK_COUNT {
+            for _ in 0..batches_per_block {
+                submit_to_all_nodes(&mut network, transfer_count);
+            }
+            assert_eq!(network.propose_honestly(INTERVAL_MS), 0);
+        }
+        let capacity = network.keys.genesis.parameters().max_payload_bytes_per_s;
+        let max_bytes = (capacity / 4 * INTERVAL_MS / 1000) as usize * BLOCK_COUNT;
+        for recipient in [0, 1] {
+            let received = network
+                .sent
+                .iter()
+                .filter(|sent| sent.recipient == recipient);
+            let batches = received.flat_map(|sent| sent.message.batches());
+            let size_bytes: usize = batches.map(|batch| batch.encoding().len()).sum();
+            assert!(
+                size_bytes <= max_bytes,
+                "node {recipient} received {size_bytes} duplicate bytes, more than {max_bytes}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_the_leader_can_pause_forwarding_and_only_for_the_named_participant_and_a_while() {
+    let mut network = Network::new(16);
+    let is_forwarded = |network: &mut Network, participant| {
+        let batch = network.submit_batch(5, participant, 1);
+        network.run_for(10);
+        network.count_copies(&batch, 0) == 1
+    };
+    let report = RelayMessage::Duplicates(ParticipantId(0));
+    network.deliver_message(1, 5, &report);
+    assert!(is_forwarded(&mut network, 0));
+    network.deliver_message(0, 5, &report);
+    assert!(!is_forwarded(&mut network, 0));
+    assert!(is_forwarded(&mut network, 1));
+    network.run_for(100 + 3 * DELAY_MS);
+    assert_eq!(network.nodes[0].mempool.get_statistics().batch_count, 3);
+    assert_eq!(network.propose_honestly(1000), 0);
+    assert!(is_forwarded(&mut network, 0));
+}
+
+#[test]
+fn leader_does_not_escape_a_verdict_by_reporting_duplicates() {
+    let mut network = Network::new(16);
+    network.deliver_message(0, 5, &RelayMessage::Duplicates(ParticipantId(0)));
+    network.submit_batch(5, 0, 1);
+    assert_eq!(network.propose_batches(500, &[]), 15);
 }

@@ -94,6 +94,7 @@ fn decoder_is_canonical_and_bounded() {
     for message in [
         RelayMessage::Forwarded(vec![batch.clone(); 2]),
         RelayMessage::Offers(vec![offer; 2]),
+        RelayMessage::Duplicates(batch.key().participant),
         RelayMessage::Requests(vec![BatchRequest {
             key: batch.key(),
             pace: Pace::Deferred,
