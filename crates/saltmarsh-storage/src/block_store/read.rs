@@ -171,22 +171,18 @@ impl BlockStore {
         convert_to_lookup(heights.map(|heights| Height(*heights.start())))
     }
 
-    /// Like [`Self::find_batch`] for the blocks with a timestamp in `validity_ms`, which has every
-    /// time at which `key` can execute. Returns [`Lookup::AboveTip`] unless the tip is later.
-    pub fn find_batch_by_time(
+    /// Returns heights that include every block with a timestamp in `validity_ms`, or [`Lookup::AboveTip`]
+    /// unless the tip is later.
+    pub fn find_heights_by_time(
         &self,
-        key: BatchKey,
         validity_ms: RangeInclusive<u64>,
-    ) -> Result<Lookup<Option<FoundBatch>>> {
+    ) -> Result<Lookup<RangeInclusive<Height>>> {
         let find_heights = || {
             let start = *self.find_candidates_by_time(*validity_ms.start())?.start();
             let end = *self.find_candidates_by_time(validity_ms.end() + 1)?.end();
             Ok(Height(start)..=Height(end).previous())
         };
-        match find_heights() {
-            Ok(heights) => self.find_batch(key, heights),
-            Err(error) => convert_to_lookup(Err(error)),
-        }
+        convert_to_lookup(find_heights())
     }
 
     /// Returns the result of [`Self::find_height_by_time`] or, if that header is pruned, the heights
@@ -239,12 +235,31 @@ impl BlockStore {
         key: BatchKey,
         heights: RangeInclusive<Height>,
     ) -> Result<Lookup<Option<FoundBatch>>> {
-        let mut result = Ok(None);
-        let (mut height, end_height) = (heights.start().0, heights.end().0.saturating_add(1));
-        if let Some(found) = self.find_archived_outlier(key, height..end_height)? {
-            return Ok(Lookup::Available(Some(found)));
+        let mut run_step = self.start_batch_search(key, heights);
+        loop {
+            if let Some(lookup) = run_step() {
+                return lookup;
+            }
         }
-        while height <= heights.end().0 {
+    }
+
+    /// Returns a function that runs the next step of [`Self::find_batch`], and returns the result in the last one.
+    /// A step decodes at most one local block. A participant can choose a key whose fingerprint is in every block.
+    pub fn start_batch_search(
+        &self,
+        key: BatchKey,
+        heights: RangeInclusive<Height>,
+    ) -> impl FnMut() -> Option<Result<Lookup<Option<FoundBatch>>>> {
+        let (mut height, end_height) = (heights.start().0, heights.end().0.saturating_add(1));
+        let outlier = self.find_archived_outlier(key, height..end_height);
+        let (mut outlier, mut first_error) = (outlier.transpose(), None);
+        move || {
+            if let Some(found) = outlier.take() {
+                return Some(found.map(|found| Lookup::Available(Some(found))));
+            }
+            if height > heights.end().0 {
+                return Some(convert_to_lookup(first_error.take().map_or(Ok(None), Err)));
+            }
             let search = match self.find_batch_in_block(key, height) {
                 Err(ReadError::Pruned) => self.find_archived_batch(key, height..end_height),
                 search => search.map(|found| (found, height + 1)),
@@ -252,7 +267,7 @@ impl BlockStore {
             match search {
                 Ok((None, end_height)) => height = end_height,
                 Err(error @ (ReadError::Pruned | ReadError::Missing | ReadError::Corrupt)) => {
-                    result = result.and(Err(error));
+                    first_error.get_or_insert(error);
                     let State { chain, archive, .. } = &*self.0.state.lock();
                     let gap = chain
                         .pruned_payloads
@@ -263,12 +278,14 @@ impl BlockStore {
                     height = gap_end.min(starts.find(|&start| start > height).unwrap_or(gap_end));
                 }
                 Err(ReadError::AboveTip) => {
-                    return convert_to_lookup(result.and(Err(ReadError::AboveTip)));
+                    return Some(convert_to_lookup(Err(first_error
+                        .take()
+                        .unwrap_or(ReadError::AboveTip))));
                 }
-                search => return convert_to_lookup(search.map(|(found, _)| found)),
+                search => return Some(convert_to_lookup(search.map(|(found, _)| found))),
             }
+            None
         }
-        convert_to_lookup(result)
     }
 
     fn find_batch_in_block(&self, key: BatchKey, height: u64) -> ReadResult<Option<FoundBatch>> {

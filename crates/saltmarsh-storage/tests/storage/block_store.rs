@@ -164,6 +164,15 @@ fn reports_absent_batch_only_for_complete_range() {
 }
 
 #[test]
+fn batch_search_returns_to_its_caller_after_each_block() {
+    let (_, store) = create_store(TIP);
+    let key = CHAIN.blocks[18].batches[0].key();
+    let mut run_step = store.start_batch_search(key, Height(10)..=Height(30));
+    assert!((10..18).all(|_| run_step().is_none()));
+    assert!(matches!(run_step(), Some(Ok(Lookup::Available(Some(_))))));
+}
+
+#[test]
 fn refuses_store_of_other_network() {
     let (file_system, _) = create_store(TIP);
     let genesis = TestNetwork::new(&TestConfig {

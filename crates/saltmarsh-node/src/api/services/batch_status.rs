@@ -74,7 +74,10 @@ impl StatusRequest {
             }
             ExecutionStatus::OutsideWindow => true,
         };
-        let search = (!needs_disk).then(|| reader.find_batch(self.key));
+        let search = match needs_disk {
+            true => None,
+            false => Some(reader.find_batch(self.key).await),
+        };
         let is_large = matches!(&search, Some(Ok(BatchSearch::Executed(found)))
             if found.block.batches[found.batch_index].transfers().len() > self.transfer_count + MAX_EXTRA_INLINE_OUTCOMES);
         if let Some(search) = search.filter(|_| !is_large) {
@@ -83,10 +86,11 @@ impl StatusRequest {
         // A queued job retains neither the reader nor the block.
         let (context, height) = (reader.context.clone(), reader.height());
         drop(reader);
-        let read =
-            move |reader: &ChainReader| self.encode_status(reader, reader.find_batch(self.key));
+        let read = move |reader: ChainReader| async move {
+            self.encode_status(&reader, reader.find_batch(self.key).await)
+        };
         // The box keeps the futures of the frequent, fast requests small.
-        Box::pin(context.read_history(Some(height), read)).await
+        Box::pin(context.run_history_job(Some(height), false, read)).await
     }
 
     fn encode_status(

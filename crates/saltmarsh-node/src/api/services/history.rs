@@ -155,7 +155,8 @@ impl ChainReader {
         })
     }
 
-    pub fn find_batch(&self, key: BatchKey) -> ApiResult<BatchSearch> {
+    /// Yields after each block if `key` is outside the ledger's window, and otherwise never.
+    pub async fn find_batch(&self, key: BatchKey) -> ApiResult<BatchSearch> {
         const SUBJECT: &str = "blocks that may contain the batch";
         let store = self.block_store();
         match self.state().find_batch(&key).status {
@@ -175,7 +176,15 @@ impl ChainReader {
                     .genesis()
                     .parameters()
                     .get_validity_range(&key.id);
-                let lookup = store.find_batch_by_time(key, validity);
+                let heights =
+                    self.require_available(store.find_heights_by_time(validity), SUBJECT)?;
+                let mut run_step = store.start_batch_search(key, heights);
+                let lookup = loop {
+                    if let Some(lookup) = run_step() {
+                        break lookup;
+                    }
+                    tokio::task::yield_now().await;
+                };
                 Ok(self
                     .require_available(lookup, SUBJECT)?
                     .map_or(BatchSearch::Expired, BatchSearch::Executed))

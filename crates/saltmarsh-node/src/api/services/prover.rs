@@ -64,7 +64,7 @@ impl<'a> Prover<'a> {
         });
         let mut permit = self.reader.context.reserve_memory(0)?;
         for claim in claims {
-            self.add_claim(claim)?;
+            self.add_claim(claim).await?;
             permit.add_units(CLAIM_MEMORY_BYTES + std::mem::take(&mut self.unreserved_bytes))?;
             tokio::task::yield_now().await;
         }
@@ -72,19 +72,22 @@ impl<'a> Prover<'a> {
     }
 
     /// Adds `claim` if the request's access token may see it.
-    fn add_claim(&mut self, claim: ClaimRequest) -> ApiResult<()> {
+    async fn add_claim(&mut self, claim: ClaimRequest) -> ApiResult<()> {
         match claim {
             ClaimRequest::Transfer {
                 participant,
                 batch_id: id,
                 index,
-            } => self.add_transfer(BatchKey { id, participant }, index.into()),
+            } => {
+                self.add_transfer(BatchKey { id, participant }, index.into())
+                    .await
+            }
             ClaimRequest::Batch {
                 participant,
                 batch_id: id,
             } => {
                 self.reader.context.authorize_participant(participant)?;
-                let found = self.require_batch(BatchKey { id, participant })?;
+                let found = self.require_batch(BatchKey { id, participant }).await?;
                 self.add_batch(&found)
             }
             ClaimRequest::Block { height } => {
@@ -118,8 +121,8 @@ impl<'a> Prover<'a> {
             .map_err(ApiError::from_internal_error)
     }
 
-    fn add_transfer(&mut self, key: BatchKey, index: usize) -> ApiResult<()> {
-        let found = self.require_batch(key);
+    async fn add_transfer(&mut self, key: BatchKey, index: usize) -> ApiResult<()> {
+        let found = self.require_batch(key).await;
         // Whoever is no party to the transfer must not learn whether the batch exists.
         if !found
             .as_ref()
@@ -247,13 +250,13 @@ impl<'a> Prover<'a> {
             })
     }
 
-    fn require_batch(&mut self, key: BatchKey) -> ApiResult<Arc<FoundBatch>> {
+    async fn require_batch(&mut self, key: BatchKey) -> ApiResult<Arc<FoundBatch>> {
         if let Some((last_key, found)) = &self.last_batch
             && *last_key == key
         {
             return Ok(found.clone());
         }
-        match self.reader.find_batch(key)? {
+        match self.reader.find_batch(key).await? {
             BatchSearch::Executed(found) => {
                 Ok(self.last_batch.insert((key, Arc::new(found))).1.clone())
             }

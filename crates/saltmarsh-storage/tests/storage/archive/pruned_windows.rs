@@ -43,7 +43,11 @@ fn finds_pruned_blocks_by_time_and_proves_a_batch_with_at_most_three_requests() 
             ] {
                 fixture.objects.request_count.store(0, Relaxed);
                 let reader = fixture.open_reader();
-                let lookup = reader.find_batch_by_time(key, validity_ms).unwrap();
+                let heights = reader.find_heights_by_time(validity_ms).unwrap();
+                let Lookup::Available(heights) = heights else {
+                    panic!("{heights:?}")
+                };
+                let lookup = reader.find_batch(key, heights).unwrap();
                 assert!(lookup.into_option().flatten().unwrap().block == *block);
                 assert_header(&reader, header, &BLOCKS[TIP].header);
                 assert!(fixture.objects.request_count.load(Relaxed) <= 3);
