@@ -4,8 +4,8 @@
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, MAX_TRANSFERS, Outcome, ValidatorSet, View, encode_payload,
-    hash_receipts,
+    Batch, Block, Digest, Header, MAX_TRANSFERS, Operation, Outcome, ParticipantId,
+    ValidatorChange, ValidatorSet, View, encode_payload, hash_receipts,
 };
 
 use crate::admission::{PayloadChecker, is_governance, verify_signatures};
@@ -68,6 +68,17 @@ pub(crate) fn complete_header(
     receipts_tree
 }
 
+/// Whether `batch`, which is valid in its block, sets the authority's keys.
+fn replaces_authority(batch: &Batch) -> bool {
+    match ValidatorChange::from_batch(batch) {
+        Some(Ok(ValidatorChange::Membership { proposal, .. })) => proposal.authority.is_some(),
+        _ => {
+            batch.key().participant == ParticipantId::AUTHORITY
+                && matches!(batch.operation(), Some(Operation::SetAuthority(_)))
+        }
+    }
+}
+
 /// Every method stores nothing, leaves `shard_root` zero and `leader_state` empty, and raises `timestamp_ms` to the
 /// parent's. It returns `None` if the block's state root is unfinished, `parent` is unknown, or
 /// `view` is not above the parent's.
@@ -75,7 +86,8 @@ impl Ledger {
     /// Builds a child of `parent` from the batches in `mempool`, whose tip `parent` becomes.
     ///
     /// The batches total at most `max_payload_bytes`, except that governance batches do not count.
-    /// The payload never exceeds `max_block_bytes`.
+    /// The payload never exceeds `max_block_bytes`. No batch of the authority follows its replacement, although
+    /// validation checks it against `parent` and would accept it.
     pub fn build_block(
         &self,
         parent: &Digest,
@@ -91,13 +103,22 @@ impl Ledger {
             max_payload_bytes,
             |state, add_batch| {
                 let max_block_bytes = state.parameters().max_block_bytes as usize;
+                let mut is_authority_replaced = false;
+                let mut add_unless_revoked = |candidate: &VerifiedBatch| {
+                    let batch = candidate.batch();
+                    let is_revoked = is_authority_replaced
+                        && batch.key().participant == ParticipantId::AUTHORITY;
+                    let is_added = !is_revoked && add_batch(candidate);
+                    is_authority_replaced |= is_added && replaces_authority(batch);
+                    is_added
+                };
                 mempool.fill_block(
                     self,
                     state,
                     view,
                     timestamp_ms,
                     max_payload_bytes.min(max_block_bytes),
-                    add_batch,
+                    &mut add_unless_revoked,
                 )
             },
         )

@@ -299,6 +299,52 @@ fn replacement_by_validators_overrides_the_authority_in_the_same_block_and_appli
 }
 
 #[test]
+fn honest_leader_proposes_no_batch_of_the_authority_after_its_replacement() {
+    for is_replaced_by_validators in [false, true] {
+        let (mut fixture, old_keys) = start_quorum(&build_config());
+        let (mempool, new_keys) = (fixture.create_mempool(), build_keys("second"));
+        let set_keys = |keys: &TestAuthority| {
+            approve_operation(
+                &fixture,
+                &old_keys,
+                Operation::SetAuthority(keys.authority.clone()),
+            )
+        };
+        let replacement = match is_replaced_by_validators {
+            true => build_replacement(&fixture, &new_keys.authority),
+            false => set_keys(&new_keys),
+        };
+        let (issuance, payment) = (
+            approve_issuance(&fixture, &old_keys),
+            fixture.sign_sized_batch(0, 1),
+        );
+        for batch in [&replacement, &issuance, &set_keys(&old_keys), &payment] {
+            mempool.submit_batch(batch, fixture.now_ms).unwrap();
+        }
+        let block = fixture.propose_block(&fixture.get_head(), &mempool);
+        assert_eq!(block.batches, [replacement, payment]);
+        assert_eq!(fixture.propose_block(&block.digest, &mempool).batches, []);
+    }
+}
+
+/// Expected failure: the fix changes validity or outcomes, so it needs a new protocol version.
+#[test]
+#[should_panic(expected = "a proposal of the replaced authority settled")]
+fn faulty_leader_cannot_execute_a_proposal_after_the_replacement_of_its_authority() {
+    let (mut fixture, old_keys) = start_quorum(&build_config());
+    let operation = Operation::SetAuthority(build_keys("second").authority);
+    let batches = [
+        approve_operation(&fixture, &old_keys, operation),
+        approve_issuance(&fixture, &old_keys),
+    ];
+    let outcomes = fixture.finalize_batches(&batches);
+    assert_ne!(
+        outcomes, [Settled; 2],
+        "a proposal of the replaced authority settled"
+    );
+}
+
+#[test]
 fn earlier_protocol_versions_accept_no_new_entry() {
     let keys = build_keys("first");
     for protocol_version in [ProtocolVersion::V1, ProtocolVersion::V2] {
