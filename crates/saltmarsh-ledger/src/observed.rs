@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use saltmarsh_types::{Digest, ExecutedBlock};
+use saltmarsh_types::{CLOCK_RESOLUTION_MS, Digest, ExecutedBlock};
 
 use crate::admission::{check_admission, is_governance};
 use crate::state::BlockState;
@@ -44,7 +44,10 @@ impl ObservedBlock {
                 Ok(()) => {
                     id_time_ms.min(valid_from_ms + state.parameters().view_timeout_ms) <= now_ms
                 }
-                Err(BatchError::NotYetValid { .. }) => id_time_ms <= now_ms,
+                // An honest leader's timestamp is at most `max_clock_skew_ms` after its peers' truncated clocks.
+                Err(BatchError::NotYetValid { .. }) => {
+                    id_time_ms.max(valid_from_ms + CLOCK_RESOLUTION_MS) <= now_ms
+                }
                 Err(_) => false,
             }
     }

@@ -11,6 +11,8 @@ use crate::{
 
 /// The block interval at which a number of blocks in the parameters has its intended duration.
 pub const NOMINAL_BLOCK_INTERVAL_MS: u64 = 400;
+/// Validators advertise their clocks in whole seconds.
+pub const CLOCK_RESOLUTION_MS: u64 = 1000;
 /// A shorter checkpoint interval, as in a test network, counts blocks whatever their rate.
 const MIN_TIMED_CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
 /// A batch of 4,000 transfers is smaller under every signature scheme.

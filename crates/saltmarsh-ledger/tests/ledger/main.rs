@@ -9,6 +9,7 @@ mod governance;
 mod guards;
 mod hash_scheme;
 mod mempool;
+mod omission;
 mod random_chains;
 mod suspension;
 mod validation;

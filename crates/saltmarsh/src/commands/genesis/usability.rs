@@ -2,13 +2,11 @@
 //! is permanent, so the ceremony refuses them.
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_types::{Genesis, Parameters};
+use saltmarsh_types::{CLOCK_RESOLUTION_MS, Genesis, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
 
 use crate::commands::validator::descriptor::{parse_api_url, parse_peer_address};
 use crate::output::format_timestamp;
 
-/// Synchronized clocks on different networks differ by tens of milliseconds.
-const MIN_CLOCK_SKEW_MS: u64 = 100;
 /// Even on a local network, a vote waits for syncs and for the execution of a block.
 const MIN_VIEW_TIMEOUT_MS: u64 = 100;
 /// A batch must survive the age of the certified time in its ID, and a failed leader.
@@ -38,8 +36,8 @@ pub fn check_usability(genesis: &Genesis) -> Result<()> {
 fn check_timing(parameters: &Parameters) -> Result<()> {
     let skew_ms = parameters.max_clock_skew_ms;
     ensure!(
-        skew_ms >= MIN_CLOCK_SKEW_MS,
-        "max_clock_skew_ms {skew_ms} is below {MIN_CLOCK_SKEW_MS}, so validators would refuse each other's blocks"
+        skew_ms >= CLOCK_RESOLUTION_MS,
+        "max_clock_skew_ms {skew_ms} is below {CLOCK_RESOLUTION_MS}, the resolution with which validators compare clocks, so new batches would wait for the block time"
     );
     check_view_timeout(parameters)?;
     check_batch_ttl(parameters, skew_ms)
@@ -67,8 +65,10 @@ fn check_view_timeout(parameters: &Parameters) -> Result<()> {
     Ok(())
 }
 
+/// An idle network proposes at the nominal interval, even if `block_interval_ms` is lower.
 fn get_max_batch_delay_ms(parameters: &Parameters) -> u64 {
-    MIN_TTL_VIEWS * (parameters.block_interval_ms + parameters.view_timeout_ms)
+    let interval_ms = parameters.block_interval_ms.max(NOMINAL_BLOCK_INTERVAL_MS);
+    MIN_TTL_VIEWS * (interval_ms + parameters.view_timeout_ms)
 }
 
 /// Checks that batches can execute before they expire, although block time is `skew_ms` ahead.
@@ -84,7 +84,26 @@ fn check_batch_ttl(parameters: &Parameters, skew_ms: u64) -> Result<()> {
     };
     ensure!(
         ttl_ms >= min_ttl_ms,
-        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, which is {skew_term}{MIN_TTL_VIEWS} * (block_interval_ms + view_timeout_ms), so batches would expire before they execute"
+        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, which is {skew_term}{MIN_TTL_VIEWS} * (max(block_interval_ms, {NOMINAL_BLOCK_INTERVAL_MS}) + view_timeout_ms), so batches would expire before they execute"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_ttl_must_cover_the_block_interval_of_an_idle_network() {
+        for (batch_ttl_ms, is_accepted) in [(1400, false), (2999, false), (3000, true)] {
+            let parameters = Parameters {
+                batch_ttl_ms,
+                block_interval_ms: 0,
+                view_timeout_ms: 100,
+                max_clock_skew_ms: 1000,
+                ..Parameters::default()
+            };
+            assert_eq!(check_timing(&parameters).is_ok(), is_accepted);
+        }
+    }
 }
