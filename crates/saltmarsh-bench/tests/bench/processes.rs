@@ -346,6 +346,34 @@ fn rejects_invalid_blocks() {
 }
 
 #[test]
+fn survives_combined_byzantine_behaviors_with_short_terms() {
+    let assignments = [(0, 7), (1, 8), (2, 9), (3, 9), (4, 7), (5, 8), (6, 8)];
+    let overrides: Vec<_> = assignments
+        .iter()
+        .flat_map(|(index, validator)| {
+            [
+                format!("fault.{index}.validators={validator}"),
+                format!("fault.{index}.at_s=0"),
+            ]
+        })
+        .chain([
+            "network.validators=10".into(),
+            "network.term_duration_ms=100".into(),
+            "phase.0.duration_s=20".into(),
+        ])
+        .collect();
+    let run = run_workload(
+        "byzantine",
+        &Vec::from_iter(overrides.iter().map(String::as_str)),
+    );
+    assert!(
+        run.read_log(0)
+            .contains("signed conflicting votes validator=7")
+    );
+    assert!(run.get_counter("refused_repair_requests") > 0);
+}
+
+#[test]
 fn survives_combined_byzantine_behaviors() {
     // Three leaders in turn become faulty. The first two are replaced before the next onset.
     let assignments = [(0, 0), (1, 1), (2, 2), (3, 2), (4, 0), (5, 1), (6, 1)];
@@ -361,7 +389,7 @@ fn survives_combined_byzantine_behaviors() {
         .chain([
             "network.validators=10".into(),
             LONG_TERMS.into(),
-            "phase.0.duration_s=16".into(),
+            "phase.0.duration_s=20".into(),
         ])
         .collect();
     let run = run_workload(

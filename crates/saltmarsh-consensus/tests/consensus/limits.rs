@@ -165,14 +165,17 @@ fn responses_with_a_repeated_shard_are_not_retained() {
 /// The quota charges each stored part for its own size only.
 #[test]
 fn parts_of_a_proposal_do_not_retain_the_senders_shard() {
-    let mut fixture = Fixture::start_voter();
-    let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
-    let mut proposal = fixture.build_proposal(&block);
-    proposal.leader_vote.shard = Some(Shard {
-        data: vec![0; 2 << 20].into(),
-        ..block.dispersal.get_shard(block.leader).unwrap()
-    });
-    assert!(!fixture.retains_buffer_of(block.leader, Body::Proposal(proposal)));
+    for (size_bytes, is_oversized) in [(2 << 20, false), (6 << 20, true)] {
+        let mut fixture = Fixture::start_voter();
+        let block = fixture.build_block(&fixture.genesis, 2, PAYLOAD);
+        let mut proposal = fixture.build_proposal(&block);
+        proposal.leader_vote.shard = Some(Shard {
+            data: vec![0; size_bytes].into(),
+            ..block.dispersal.get_shard(block.leader).unwrap()
+        });
+        assert!(!fixture.retains_buffer_of(block.leader, Body::Proposal(proposal)));
+        assert_eq!(fixture.take_offenses().len(), usize::from(is_oversized));
+    }
 }
 
 #[test]

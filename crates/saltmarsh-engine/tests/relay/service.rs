@@ -107,16 +107,18 @@ fn leader_whose_queue_is_full_defers_a_forwarded_batch() {
     );
 }
 
-#[test]
-fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
+fn serve_backlog_fairly(interval_ms: u64) {
     let mut network = Network::new(151);
     for node in 1..=100 {
         network.submit_batch(node, 0, 1000);
     }
-    // The shortest pipeline admits a block every 75 ms.
     for _ in 0..40 {
         network.submit_batch(101, 1, 10);
-        assert_eq!(network.propose_honestly(75), 0);
+        assert_eq!(
+            network.propose_honestly(interval_ms),
+            0,
+            "a fair leader is suspected"
+        );
     }
     assert!(
         network.nodes[0]
@@ -126,6 +128,19 @@ fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
             .transfer_count
             < 1000
     );
+}
+
+/// The shortest pipeline admits a block every 75 ms.
+#[test]
+fn leader_that_serves_a_backlog_fairly_is_not_suspected() {
+    serve_backlog_fairly(75);
+}
+
+/// Expected failure: this leader serves less than the sixth of the capacity that the service rule demands.
+#[test]
+#[should_panic(expected = "a fair leader is suspected")]
+fn leader_that_serves_a_backlog_fairly_every_100_ms_is_not_suspected() {
+    serve_backlog_fairly(100);
 }
 
 #[test]
@@ -267,15 +282,35 @@ fn governance_batch_has_no_latency_budget() {
     assert_eq!(network.propose_batches(3000, &[batch]), 0);
 }
 
+fn assert_verdicts_on_omission(timeout_ms: u64, delay_ms: u64, verdict_count: usize) {
+    let mut network = Network::new(16);
+    network.nodes[5].channel.lock().timeout = Duration::from_millis(timeout_ms);
+    network.muted_nodes.insert(5);
+    network.submit_batch(5, 0, 1);
+    assert_eq!(
+        network.propose_batches(delay_ms, &[]),
+        verdict_count,
+        "wrong number of verdicts"
+    );
+}
+
 #[test]
 fn tolerance_grows_while_the_timeout_is_raised() {
-    for (timeout_ms, delay_ms, verdict_count) in [(600, 300, 1), (1200, 1100, 0), (1200, 1300, 1)] {
-        let mut network = Network::new(16);
-        network.nodes[5].channel.lock().timeout = Duration::from_millis(timeout_ms);
-        network.muted_nodes.insert(5);
-        network.submit_batch(5, 0, 1);
-        assert_eq!(network.propose_batches(delay_ms, &[]), verdict_count);
+    for (timeout_ms, delay_ms, verdict_count) in [
+        (600, 300, 1),
+        (1200, 300, 0),
+        (1200, 1100, 0),
+        (1200, 1300, 1),
+    ] {
+        assert_verdicts_on_omission(timeout_ms, delay_ms, verdict_count);
     }
+}
+
+/// Expected failure: twice the timeout gives a censor five times the tolerance.
+#[test]
+#[should_panic(expected = "wrong number of verdicts")]
+fn tolerance_is_proportional_to_the_current_timeout() {
+    assert_verdicts_on_omission(1200, 500, 1);
 }
 
 #[test]
@@ -301,17 +336,47 @@ fn tolerance_grows_after_a_late_step_of_the_batch_thread() {
     assert_eq!(network.propose_batches(1500, &[]), 1);
 }
 
-#[test]
-fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
+fn assert_no_queueing_time(block_count: usize, padders: [u32; 3]) {
     let mut network = Network::new(16);
     let batch = network.submit_batch(5, 0, 1000);
-    for _ in 0..6 {
-        let padding = [0, 1, 2].map(|padder| network.sign_batch(padder, 1000));
+    for _ in 0..block_count {
+        let padding = padders.map(|padder| network.sign_batch(padder, 1000));
         network.propose_batches(300, &padding);
     }
     network.finality_delay_ms = 50;
-    assert_eq!(network.propose_batches(100, &[batch]), 15);
+    assert_eq!(
+        network.propose_batches(100, &[batch]),
+        15,
+        "wrong number of verdicts"
+    );
     assert_eq!(network.propose_honestly(10_000), 15);
+}
+
+#[test]
+fn leader_that_withholds_a_batch_gets_no_queueing_time_for_it() {
+    assert_no_queueing_time(6, [0, 1, 2]);
+}
+
+/// Expected failure: not every validator suspects this leader.
+#[test]
+#[should_panic(expected = "wrong number of verdicts")]
+fn leader_that_withholds_a_batch_for_five_blocks_gets_no_queueing_time_for_it() {
+    assert_no_queueing_time(5, [1, 2, 3]);
+}
+
+fn assert_verdicts_on_latency(inclusion_ms: u64, finality_ms: u64, verdict_count: usize) {
+    let mut network = Network::new(16);
+    network.propose_honestly(400);
+    network.submit_batch(5, 0, 1);
+    network.finality_delay_ms = finality_ms;
+    assert_eq!(
+        network.propose_honestly(inclusion_ms),
+        verdict_count,
+        "wrong number of verdicts"
+    );
+    assert_eq!(network.propose_honestly(10_000), verdict_count);
+    network.start_term(0);
+    assert_eq!(network.propose_honestly(400), 0);
 }
 
 #[test]
@@ -319,15 +384,15 @@ fn inclusion_and_finality_share_one_budget_whose_excess_counts_for_the_whole_ter
     for (inclusion_ms, finality_ms, verdict_count) in
         [(400, 700, 0), (800, 300, 0), (800, 700, 1), (850, 700, 15)]
     {
-        let mut network = Network::new(16);
-        network.propose_honestly(400);
-        network.submit_batch(5, 0, 1);
-        network.finality_delay_ms = finality_ms;
-        assert_eq!(network.propose_honestly(inclusion_ms), verdict_count);
-        assert_eq!(network.propose_honestly(10_000), verdict_count);
-        network.start_term(0);
-        assert_eq!(network.propose_honestly(400), 0);
+        assert_verdicts_on_latency(inclusion_ms, finality_ms, verdict_count);
     }
+}
+
+/// Expected failure: a witness's budget starts when its copy arrives, so only one validator has a verdict.
+#[test]
+#[should_panic(expected = "wrong number of verdicts")]
+fn every_validator_suspects_a_leader_that_finalizes_a_batch_after_1500_ms() {
+    assert_verdicts_on_latency(800, 700, 15);
 }
 
 #[test]

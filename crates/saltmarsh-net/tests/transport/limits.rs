@@ -229,8 +229,8 @@ fn grant_lets_only_its_peer_exceed_the_rates_and_resumes_a_throttled_connection(
     assert!(!network.has_disconnected(0, BATCH, 1));
 }
 
-#[test]
-fn new_connection_does_not_renew_the_burst() {
+/// Node 1 uses most of its share of the burst, reconnects, and sends as much again.
+fn reconnect_with_debt() -> Network {
     let mut network = start_throttling_mesh(200_000);
     network.assert_delivery(1, 0, BATCH, &[1; 60_000]);
     drop(network.take_node(1));
@@ -238,6 +238,27 @@ fn new_connection_does_not_renew_the_burst() {
     network.start_node(1);
     network.wait_for_mesh();
     assert!(network.get_lane(1, BATCH).send(PeerId(0), &[2; 60_000]));
+    network
+}
+
+/// Expected failure: a peer with debt leaves the next one only a quarter of the burst.
+#[test]
+#[should_panic(expected = "the peer without debt was throttled")]
+fn peer_without_debt_gets_as_much_of_the_burst_as_the_first_one() {
+    let mut network = reconnect_with_debt();
+    network.poll_for(Duration::from_millis(500));
+    assert!(network.get_lane(2, BATCH).send(PeerId(0), &[3; 60_000]));
+    network.poll_for(Duration::from_secs(1));
+    assert_eq!(
+        network.get_messages(0, BATCH, 2).len(),
+        1,
+        "the peer without debt was throttled"
+    );
+}
+
+#[test]
+fn new_connection_does_not_renew_the_burst() {
+    let mut network = reconnect_with_debt();
     network.assert_delivery(2, 0, BATCH, &[3; 40_000]);
     network.poll_for(Duration::from_millis(200));
     assert!(

@@ -1,5 +1,7 @@
 //! Short scenarios on four regions. Latencies are in virtual time, so they are deterministic.
 
+mod strict_bounds;
+
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};

@@ -1,0 +1,104 @@
+//! The bounds without the allowances of the parent module, and known violations of them.
+//!
+//! Each test with `should_panic` is an expected failure: it asserts the right behavior, which the system lacks.
+//! `journal/bug-eased-tests.md` has the measured values.
+
+use std::time::Duration;
+
+use super::{assert_within_bounds, run_scenario};
+
+fn assert_bytes_within_bounds(commands: &[&str]) {
+    let commands = ["crash"].iter().chain(commands);
+    let reports = assert_within_bounds(
+        commands
+            .clone()
+            .map(|command| format!("{command} --transfers-per-s 500 --duration-s 120")),
+    );
+    for (command, report) in commands.zip(&reports) {
+        let ratio = report.get_bytes_per_cost() / reports[0].get_bytes_per_cost();
+        assert!(
+            ratio <= 1.5,
+            "{command} causes {ratio} times the bytes of an outage\n{report}"
+        );
+    }
+}
+
+#[test]
+fn floods_of_colluding_participants_stay_within_the_bounds_for_120_s() {
+    assert_bytes_within_bounds(&[
+        "unpaced-blocks",
+        "demand-flood --term-duration-ms 5000",
+        "starved-requests --term-duration-ms 4000",
+        "single-transfer-flood --term-duration-ms 4000",
+        "fragmented-blocks --term-duration-ms 4000",
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "times the bytes of an outage")]
+fn request_flood_stays_within_the_bytes_of_other_attacks() {
+    assert_bytes_within_bounds(&["request-flood"]);
+}
+
+#[test]
+#[should_panic(expected = "times the bytes of an outage")]
+fn slow_censor_stays_within_the_bytes_of_other_attacks() {
+    assert_bytes_within_bounds(&["slow-censor"]);
+}
+
+#[test]
+#[should_panic(expected = "the term of an honest leader failed")]
+fn bursts_on_the_link_of_a_voter_stay_within_the_bounds() {
+    assert_within_bounds(["voter-bursts --transfers-per-s 500 --duration-s 120".into()]);
+}
+
+#[test]
+#[should_panic(expected = "exceeds")]
+fn consecutive_failures_stay_within_the_bounds_in_short_runs() {
+    assert_within_bounds([1, 2, 3].map(|seed| {
+        format!("consecutive-failures --transfers-per-s 200 --duration-s 120 --seed {seed}")
+    }));
+}
+
+#[test]
+#[should_panic(expected = "exceeds")]
+fn bounds_do_not_depend_on_the_order_of_the_leaders() {
+    let commands = [
+        "silent-leader --transfers-per-s 500 --duration-s 120",
+        "oversized-block --transfers-per-s 500 --duration-s 120",
+        "consecutive-failures --transfers-per-s 200 --duration-s 360",
+    ];
+    assert_within_bounds(commands.map(|command| format!("{command} --idle-participants 30")));
+}
+
+#[test]
+#[should_panic(expected = "late votes delayed the load")]
+fn late_votes_do_not_limit_the_payload_below_the_capacity() {
+    let report = run_scenario(
+        "stale-votes --link-mbit-s 1000 --batch-size 1 --transfers-per-s 8000 --duration-s 10",
+    );
+    assert!(
+        report.list_violations().is_empty(),
+        "late votes delayed the load: {report}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "honest terms failed")]
+fn overload_on_narrow_links_replaces_no_honest_leader() {
+    let report =
+        run_scenario("crash --transfers-per-s 80000 --link-mbit-s 50 --duration-s 8 --onset-s 2");
+    assert_eq!(
+        report.count_failed_honest_terms(),
+        0,
+        "honest terms failed: {report}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "exceeds")]
+fn twenty_padders_starve_no_participant_at_the_full_load() {
+    assert_within_bounds([
+        "many-padders --validators 16 --duration-s 25 --padding-factor 2".into(),
+    ]);
+}
