@@ -9,10 +9,11 @@ Found by independent tests of consensus and of the operator's tools, by models.
 was then not yet valid, which the service rule counted as an omission. The bound on `batch_ttl_ms` ignored that an idle network proposes
 every 400 ms, whatever `block_interval_ms` is.
 
-**Fix.** The ceremony requires a skew of 1,000 ms, and uses at least 400 ms as the interval; so does `governance propose`. For existing networks
-with a smaller skew, no leader owes a batch that this lag can have made invalid.
+**Fix.** No leader owes a batch that this lag can have made invalid, and the latency budget includes the lag. The ceremony and
+`governance propose` use at least 400 ms as the interval.
 
-**Limit.** On such a network, those batches still wait for up to a second, which counts against their latency budget.
+**Rejected.** A minimum skew of 1,000 ms was tried first. It does nothing for existing networks, where the value is permanent.
 
-**Tests.** `timestamp_may_lag_by_the_clock_resolution_whatever_the_permitted_skew`, `batch_ttl_must_cover_the_block_interval_of_an_idle_network`,
-and the refusal of 999 ms in `crates/saltmarsh/tests/governance/ceremony.rs`.
+**Cost.** With a skew below 1,000 ms, a batch with the current time still waits for up to the difference, and a censor gains as much.
+
+**Tests.** `timestamp_may_lag_by_the_clock_resolution_whatever_the_permitted_skew`, `batch_ttl_must_cover_the_block_interval_of_an_idle_network`.

@@ -67,25 +67,14 @@ fn no_validator_leads_more_than_a_tenth_of_the_terms() {
     let report = run_scenario(
         "none --validators 31 --term-duration-ms 100 --duration-s 120 --transfers-per-s 1",
     );
-    assert_even_leadership(&report, report.terms.len());
-}
-
-/// An hour has 60 terms of the default duration.
-#[test]
-fn no_one_of_151_validators_leads_more_than_6_of_60_terms() {
-    let report = run_scenario(
-        "none --validators 151 --term-duration-ms 100 --duration-s 20 --transfers-per-s 1",
-    );
-    assert_even_leadership(&report, 60);
-}
-
-fn assert_even_leadership(report: &ScenarioReport, term_count: usize) {
     let mut term_counts = BTreeMap::<_, usize>::new();
-    for term in &report.terms[..term_count] {
+    for term in &report.terms {
         *term_counts.entry(term.leader).or_default() += 1;
     }
     assert!(
-        term_counts.values().all(|&count| 10 * count <= term_count),
+        term_counts
+            .values()
+            .all(|&count| 10 * count <= report.terms.len()),
         "{term_counts:?}"
     );
     assert_eq!(report.count_failed_honest_terms(), 0, "{report}");

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::{RateLimit, ValidatorSet};
+use saltmarsh_types::{CLOCK_RESOLUTION_MS, RateLimit, ValidatorSet};
 
 use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
 
@@ -14,6 +14,8 @@ pub(super) struct RelayLimits {
     /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
     pub base_timeout: Duration,
     pub block_interval: Duration,
+    /// How long a new batch can wait for the block time, because validators compare truncated clocks: 0.
+    pub validity_delay: Duration,
     pub capacity: u64,
     pub validator_count: u64,
 }
@@ -26,6 +28,9 @@ impl RelayLimits {
             timeout: timeout.max(base_timeout),
             base_timeout,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
+            validity_delay: Duration::from_millis(
+                CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
+            ),
             capacity: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count() as u64,
         }

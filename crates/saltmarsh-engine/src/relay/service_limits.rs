@@ -62,6 +62,7 @@ impl RelayLimits {
     /// for the interval.
     pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
         self.base_timeout * 4 / 3
+            + self.validity_delay
             + self
                 .block_interval
                 .max(self.base_timeout / 3 + queueing_time)

@@ -95,8 +95,7 @@ fn assert_within_bounds(commands: impl IntoIterator<Item = String>) -> Vec<Scena
 #[test]
 fn every_attack_stays_within_the_bounds() {
     let mut attacks = Attack::value_variants().to_vec();
-    // `voter-bursts` ends honest terms by the finalization timeout: see `journal/adversarial-review.md`.
-    attacks.retain(|attack| !matches!(attack, Attack::None | Attack::VoterBursts));
+    attacks.retain(|&attack| attack != Attack::None);
     let reports = assert_within_bounds(attacks.iter().map(|attack| {
         let options = match attack {
             // Every validator executes the colluders' transfers, which are over 30 times the clients'.

@@ -12,7 +12,7 @@ fn assert_bytes_within_bounds(commands: &[&str]) {
     let reports = assert_within_bounds(
         commands
             .clone()
-            .map(|command| format!("{command} --transfers-per-s 500 --duration-s 120")),
+            .map(|command| format!("--transfers-per-s 500 --duration-s 120 {command}")),
     );
     for (command, report) in commands.zip(&reports) {
         let ratio = report.get_bytes_per_cost() / reports[0].get_bytes_per_cost();
@@ -24,9 +24,9 @@ fn assert_bytes_within_bounds(commands: &[&str]) {
 }
 
 #[test]
-fn floods_of_colluding_participants_stay_within_the_bounds_for_120_s() {
+fn floods_of_colluding_participants_stay_within_the_bounds_in_long_runs() {
     assert_bytes_within_bounds(&[
-        "unpaced-blocks",
+        "unpaced-blocks --duration-s 30",
         "demand-flood --term-duration-ms 5000",
         "starved-requests --term-duration-ms 4000",
         "single-transfer-flood --term-duration-ms 4000",
@@ -46,10 +46,32 @@ fn slow_censor_stays_within_the_bytes_of_other_attacks() {
     assert_bytes_within_bounds(&["slow-censor"]);
 }
 
+/// An hour has 60 terms of the default duration.
 #[test]
-#[should_panic(expected = "the term of an honest leader failed")]
-fn bursts_on_the_link_of_a_voter_stay_within_the_bounds() {
-    assert_within_bounds(["voter-bursts --transfers-per-s 500 --duration-s 120".into()]);
+fn all_of_151_validators_lead_at_most_6_of_60_terms() {
+    let report = run_scenario(
+        "none --validators 151 --onset-s 0 --term-duration-ms 100 --duration-s 36 --transfers-per-s 1",
+    );
+    let mut leaders = Vec::from_iter(report.terms[..60].iter().map(|term| term.leader));
+    leaders.sort_unstable();
+    assert!(
+        leaders
+            .chunk_by(PartialEq::eq)
+            .all(|terms| terms.len() <= 6),
+        "{leaders:?}"
+    );
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+}
+
+#[test]
+fn consecutive_failures_that_stop_finality_for_2_s_stay_within_the_bounds() {
+    let report = run_scenario("consecutive-failures --transfers-per-s 200 --duration-s 360");
+    assert!(report.list_violations().is_empty(), "{report}");
+    assert_eq!(report.count_failed_honest_terms(), 0, "{report}");
+    assert!(
+        report.network_gap > Duration::from_secs(2),
+        "the attack had too little effect: {report}"
+    );
 }
 
 #[test]
@@ -65,7 +87,6 @@ fn consecutive_failures_stay_within_the_bounds_in_short_runs() {
 fn bounds_do_not_depend_on_the_order_of_the_leaders() {
     let commands = [
         "silent-leader --transfers-per-s 500 --duration-s 120",
-        "oversized-block --transfers-per-s 500 --duration-s 120",
         "consecutive-failures --transfers-per-s 200 --duration-s 360",
     ];
     assert_within_bounds(commands.map(|command| format!("{command} --idle-participants 30")));

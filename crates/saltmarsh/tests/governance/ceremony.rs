@@ -112,11 +112,6 @@ fn names_the_invalid_file() {
         ),
         (
             "max_clock_skew_ms = 5000",
-            "max_clock_skew_ms = 999",
-            "max_clock_skew_ms 999 is below",
-        ),
-        (
-            "max_clock_skew_ms = 5000",
             "max_clock_skew_ms = 0",
             "max_clock_skew_ms 0 is below",
         ),

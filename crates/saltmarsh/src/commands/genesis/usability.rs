@@ -2,11 +2,13 @@
 //! is permanent, so the ceremony refuses them.
 
 use anyhow::{Context, Result, ensure};
-use saltmarsh_types::{CLOCK_RESOLUTION_MS, Genesis, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
+use saltmarsh_types::{Genesis, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
 
 use crate::commands::validator::descriptor::{parse_api_url, parse_peer_address};
 use crate::output::format_timestamp;
 
+/// Synchronized clocks on different networks differ by tens of milliseconds.
+const MIN_CLOCK_SKEW_MS: u64 = 100;
 /// Even on a local network, a vote waits for syncs and for the execution of a block.
 const MIN_VIEW_TIMEOUT_MS: u64 = 100;
 /// A batch must survive the age of the certified time in its ID, and a failed leader.
@@ -36,8 +38,8 @@ pub fn check_usability(genesis: &Genesis) -> Result<()> {
 fn check_timing(parameters: &Parameters) -> Result<()> {
     let skew_ms = parameters.max_clock_skew_ms;
     ensure!(
-        skew_ms >= CLOCK_RESOLUTION_MS,
-        "max_clock_skew_ms {skew_ms} is below {CLOCK_RESOLUTION_MS}, the resolution with which validators compare clocks, so new batches would wait for the block time"
+        skew_ms >= MIN_CLOCK_SKEW_MS,
+        "max_clock_skew_ms {skew_ms} is below {MIN_CLOCK_SKEW_MS}, so validators would refuse each other's blocks"
     );
     check_view_timeout(parameters)?;
     check_batch_ttl(parameters, skew_ms)
@@ -95,12 +97,12 @@ mod tests {
 
     #[test]
     fn batch_ttl_must_cover_the_block_interval_of_an_idle_network() {
-        for (batch_ttl_ms, is_accepted) in [(1400, false), (2999, false), (3000, true)] {
+        for (batch_ttl_ms, is_accepted) in [(500, false), (2099, false), (2100, true)] {
             let parameters = Parameters {
                 batch_ttl_ms,
                 block_interval_ms: 0,
                 view_timeout_ms: 100,
-                max_clock_skew_ms: 1000,
+                max_clock_skew_ms: 100,
                 ..Parameters::default()
             };
             assert_eq!(check_timing(&parameters).is_ok(), is_accepted);
