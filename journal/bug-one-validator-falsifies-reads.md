@@ -28,3 +28,15 @@ heights agree, and otherwise further rounds of up to 2f + 1. History that fewer 
 **First version.** With exactly f + 1 endpoints, one validator's `account_not_found` ended the read with that error; it is
 now `Unconfirmed`. Nearer endpoints without a token could end a read before the one with a token answered. See
 `one_of_two_endpoints_cannot_deny_an_account` and `reads_from_the_only_validator_for_which_it_is_configured`.
+
+**Measured.** 12 reads each of a balance that changes in every block: 7 validators, dev profile, one loaded machine, one run.
+Every result matched the ledger at its height. The first version asked for a future height only in the fourth round, and
+in two waves.
+
+| Block interval | Added delay | First version | Final version |
+|---|---|---|---|
+| 400 ms | None | at most 0.05 s | at most 0.1 s |
+| 400 ms | 0 to 240 ms | 0.08 to 0.62 s | 0.08 to 0.37 s |
+| 400 ms | 70 to 350 ms, and two near validators lie | 0.21 to 3.9 s | 0.58 to 2.4 s |
+| 50 ms | 0 to 240 ms | 4.1 to 7.5 s | 1.0 to 6.1 s |
+| 50 ms | 70 to 350 ms, and two near validators lie | not finished | 1.5 to 8.1 s |

@@ -50,7 +50,7 @@ pub(crate) fn is_removed(members: &ValidatorSet, validator: ValidatorId) -> bool
 }
 
 /// Returns the number of occurrences and the first index of the most frequent of `values`.
-fn find_most_frequent<T: PartialEq>(values: &[T]) -> (usize, usize) {
+pub(crate) fn find_most_frequent<T: PartialEq>(values: &[T]) -> (usize, usize) {
     let count_votes = |value| values.iter().filter(|&other| other == value).count();
     let counts = values.iter().map(count_votes).zip(0..);
     counts

@@ -10,11 +10,11 @@ use saltmarsh_types::{Height, ValidatorId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::confirmation::{Confirmation, Demand};
+use crate::confirmation::{Confirmation, Demand, find_most_frequent};
 use crate::{Client, ClientError, Request, Response};
 
-/// A value that is unconfirmed after this many rounds changes with every block. Later rounds ask for
-/// a future height, because each validator answers as soon as it reaches that.
+/// These rounds confirm a constant value. For one that changes with every block, a round asks for a
+/// future height, because each validator answers as soon as it reaches that.
 const IMMEDIATE_ROUND_COUNT: usize = 3;
 /// Ends a round whose future height the chain does not reach.
 const FUTURE_HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -72,6 +72,9 @@ impl Client {
             let get_demand = |new_votes: &[Vote<T>], required_count: usize| {
                 if find_confirmed(votes.iter().chain(new_votes), required_count).is_some() {
                     Demand::Required(0)
+                } else if round_count > 0 {
+                    // Simultaneous requests are answered at similar heights.
+                    Demand::Optional((2 * required_count - 1).saturating_sub(new_votes.len()))
                 } else if new_votes.len() < required_count {
                     Demand::Required(required_count - new_votes.len())
                 } else {
@@ -89,6 +92,9 @@ impl Client {
                 continue;
             };
             let (new_votes, required_count) = result?;
+            let lowest_height = new_votes.iter().map(|vote| vote.height).min();
+            let values = Vec::from_iter(new_votes.iter().map(|vote| &vote.value));
+            let is_constant = find_most_frequent(&values).0 >= required_count;
             votes.extend(new_votes);
             if required_count > 1 {
                 let members = self.list_confirming_validators();
@@ -100,7 +106,7 @@ impl Client {
                 return Ok(vote.value);
             }
             round_count += 1;
-            if round_count < IMMEDIATE_ROUND_COUNT {
+            if is_constant && round_count < IMMEDIATE_ROUND_COUNT {
                 continue;
             }
             if started_at.elapsed() > timeout {
@@ -120,7 +126,11 @@ impl Client {
                 lead_blocks = 0;
                 tokio::time::sleep(crate::retry::DEFAULT_RETRY_DELAY).await;
             } else if height > requested_height {
-                lead_blocks = (2 * lead_blocks).max(1);
+                // The chain advances by about this much until the client knows a height, and again
+                // until the last validator has the next request.
+                let heights = height.zip(lowest_height);
+                let spread = heights.map_or(0, |(high, low)| high.0.saturating_sub(low.0));
+                lead_blocks = (2 * lead_blocks.max(spread)).max(1);
             }
         }
     }
