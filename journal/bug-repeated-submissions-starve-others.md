@@ -10,16 +10,19 @@ grant, so the leader read these connections at C/4 together. All other messages 
 The broadcast of an idle validator's only batch had the same flaw, on every other link.
 
 **Fix.** A leader sends `Duplicates(participant)` to a peer whose unasked duplicates exceed C/8n. The peer then only offers that
-participant's batches, for a pause that doubles with each report, and omits them from its fraction of C. Idle broadcasts have the same limit.
+participant's batches, to any leader, for 2T to 32T, and omits them from its fraction of C. The reported duplicates use the read grants that
+requested ones already had. Idle broadcasts are limited to C/8n too.
 
 **Rejected.**
+- Pauses that ended with the term. They passed once, but each new leader got a burst that could end its term too: 5 terms failed in the next
+  run, and 16 with 16 validators and batches of 4,000.
 - Forwarding only while the send queue is short: the sockets' buffers alone hold over a second of duplicates.
 - Reusing `Pace::Deferred` as the report: a participant whose queue is full for a moment would lose its forwarding rate.
 
-**Result.** One run each on a busy machine: no term failed, and the other participant waited at most 0.3 s. With ten validators it waited at most
-0.6 s, but the generator reached only a third of the intended load.
+**Result.** No term failed and nothing was refused. The other participant waited at most 0.13 s with seven validators (three runs), 0.31 s with 16
+and batches of 4,000 (three runs), and 0.42 s with ten and batches of 20 (one run). The machine was less busy than for the rejected attempt.
 
 **Cost.** A new message, which release 0.3.0 discards. A paused participant's batches wait for an offer and a request: T/6 and a round trip.
 
-**Tests.** `batches_that_are_submitted_to_every_validator_stay_within_the_read_budget` and the two after it, in
+**Tests.** `batches_that_are_submitted_to_every_validator_stay_within_the_read_budget` and the three after it, in
 `crates/saltmarsh-engine/tests/relay/delivery.rs`.

@@ -107,7 +107,7 @@ impl Intake {
             .consume_tokens(size_bytes, step.now);
     }
 
-    /// Verifies `batches` into the mempool. Returns those that earned no read grant and are not needed later.
+    /// Verifies `batches` into the mempool. Returns the duplicates and expired batches that earned no read grant.
     pub fn insert_batches<'a>(
         &mut self,
         step: &mut Step,
@@ -153,7 +153,8 @@ impl Intake {
                     });
                 }
                 match usage.earn_read_grant(step, batch, &admission) {
-                    0 => duplicates.extend((!is_refused).then_some(batch)),
+                    0 => duplicates
+                        .extend((!is_refused && !was_verified(&admission)).then_some(batch)),
                     byte_count => step.output.read_grants.push((peer, byte_count)),
                 }
                 if !was_verified(&admission) {
@@ -192,10 +193,23 @@ impl Intake {
         let bucket = usage
             .unasked_duplicate_bytes
             .set_limit(step.limits.unasked_duplicates(), step.now);
-        let excess = duplicates
-            .iter()
-            .filter(|batch| !bucket.try_consume_tokens(batch.encoding().len(), step.now));
-        for participant in BTreeSet::from_iter(excess.map(|batch| batch.key().participant)) {
+        let mut participants = BTreeSet::new();
+        for batch in duplicates {
+            let size_bytes = batch.encoding().len();
+            if size_bytes <= bucket.count_tokens(step.now) {
+                bucket.consume_tokens(size_bytes, step.now);
+                continue;
+            }
+            participants.insert(batch.key().participant);
+            // The duplicates that `peer` sends until the report arrives must not delay its other messages.
+            if usage
+                .duplicate_bytes
+                .try_consume_tokens(size_bytes, step.now)
+            {
+                step.output.read_grants.push((peer, size_bytes));
+            }
+        }
+        for participant in participants {
             step.send_message(peer, RelayMessage::Duplicates(participant));
         }
     }

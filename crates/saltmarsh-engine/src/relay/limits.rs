@@ -1,6 +1,7 @@
 //! The rates and windows of delivery, derived from the timeout T and the capacity C, which is
 //! `max_payload_bytes_per_s`. The comments give the values for T = 600 ms, C = 10 MB/s and n = 151.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use saltmarsh_types::{CLOCK_RESOLUTION_MS, RateLimit, ValidatorSet};
@@ -86,12 +87,12 @@ impl RelayLimits {
     /// The duplicates that one validator may send to another unasked: 8 KB/s. Those of all validators and the
     /// copies for witnesses together stay below the C / 4 that the batch lane reads without grants.
     pub fn unasked_duplicates(self) -> RateLimit {
-        self.build_limit(self.equal_share().per_second / 8, 1.0)
+        self.build_limit(self.equal_share().per_second / 8, 0.5)
     }
 
-    /// How long a leader's first report of duplicates stops the forwarding of a participant's batches: 1.2 s.
-    pub fn min_forwarding_pause(self) -> Duration {
-        self.base_timeout * 2
+    /// How long a leader's report of duplicates stops the forwarding of a participant's batches: 1.2 to 19 s.
+    pub fn forwarding_pauses(self) -> RangeInclusive<Duration> {
+        self.base_timeout * 2..=self.base_timeout * 32
     }
 
     /// The chain's bytes over which that fraction is averaged: 3 MB.

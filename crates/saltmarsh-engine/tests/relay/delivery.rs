@@ -188,6 +188,23 @@ fn only_the_leader_can_pause_forwarding_and_only_for_the_named_participant_and_a
     assert!(is_forwarded(&mut network, 0));
 }
 
+/// Node 0 has only sent reports, so it still forwards.
+#[test]
+fn pause_of_forwarding_outlasts_the_term() {
+    let mut network = Network::new(16);
+    submit_to_all_nodes(&mut network, 1000);
+    network.run_for(200);
+    network.start_term(1);
+    network.sent.clear();
+    network.run_for(200);
+    assert!(
+        !network
+            .sent
+            .iter()
+            .any(|sent| sent.sender != 0 && matches!(sent.message, RelayMessage::Forwarded(_)))
+    );
+}
+
 #[test]
 fn leader_does_not_escape_a_verdict_by_reporting_duplicates() {
     let mut network = Network::new(16);

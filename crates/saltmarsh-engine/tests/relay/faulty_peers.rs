@@ -157,6 +157,19 @@ fn duplicate_earns_one_read_grant_per_request() {
 }
 
 #[test]
+fn reported_duplicates_earn_read_grants_within_one_equal_share() {
+    let mut network = Network::new(16);
+    let batch = network.submit_batch(0, 0, 1000);
+    for _ in 0..20 {
+        network.deliver_message(1, 0, &RelayMessage::Forwarded(vec![batch.clone()]));
+    }
+    assert_eq!(
+        take_read_grants(&mut network, 0),
+        [(get_id(1), batch.encoding().len()); 3]
+    );
+}
+
+#[test]
 fn false_offers_of_all_peers_share_one_small_read_grant() {
     let mut network = Network::new(151);
     let mut offer = Offer::from_batch(&network.sign_batch(0, 10));
