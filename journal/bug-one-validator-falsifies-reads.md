@@ -29,6 +29,11 @@ heights agree, and otherwise further rounds of up to 2f + 1. History that fewer 
 now `Unconfirmed`. Nearer endpoints without a token could end a read before the one with a token answered. See
 `one_of_two_endpoints_cannot_deny_an_account` and `reads_from_the_only_validator_for_which_it_is_configured`.
 
+An independent review of the fix, by a model, found three more holes. An endpoint without a token lowered the required count but
+still counted. An old statement was confirmed as a prefix of the honest ones. With f + 1 endpoints, one false `history_pruned`
+made the search for old transfers skip blocks; it now reads them from any validator that has them. Tests of the first two are
+`endpoint_without_a_token_does_not_replace_the_one_with_a_token` and `nearest_validator_cannot_end_a_statement_early`.
+
 **Measured.** 12 reads each of a balance that changes in every block: 7 validators, dev profile, one loaded machine, one run.
 Every result matched the ledger at its height. The first version asked for a future height only in the fourth round, and
 in two waves.

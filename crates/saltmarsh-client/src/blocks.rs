@@ -20,7 +20,12 @@ impl Client {
         block: impl Into<BlockSelector>,
         include_batches: bool,
     ) -> Result<BlockResponse, ClientError> {
-        let (selector, min_height) = (block.into(), self.get_read_height());
+        let selector = block.into();
+        if matches!(selector, BlockSelector::Latest) && self.should_prove_blocks() {
+            self.poll_validators().await;
+            self.raise_min_height(self.shared.finality.get_latest_block().0);
+        }
+        let min_height = self.get_read_height();
         // The JSON form of batches cannot be compared with their header.
         let needs_binary_block = include_batches && self.should_prove_blocks();
         let query = BlockQuery {

@@ -80,6 +80,18 @@ impl Client {
         validators
     }
 
+    /// Returns the validators that count for `confirmation`. Those without a token lower the required
+    /// count, so they must not help to reach it.
+    pub(crate) fn list_voters(&self, confirmation: Confirmation) -> Vec<ValidatorId> {
+        let mut validators = self.list_confirming_validators();
+        if confirmation != Confirmation::Full
+            && self.get_required_count(Confirmation::Configured) < self.get_confirmation_count()
+        {
+            validators.retain(|&validator| self.shared.dispatch.pool.has_access(validator));
+        }
+        validators
+    }
+
     /// The result holds only after [`Self::confirm_epoch`].
     pub(crate) fn get_required_count(&self, confirmation: Confirmation) -> usize {
         match confirmation {

@@ -210,7 +210,7 @@ impl Client {
             let required_count = self.get_required_count(policy.confirmation);
             let mut race = Race {
                 retry: RetryState::new(dispatch, policy.preferred),
-                confirming: self.list_confirming_validators(),
+                confirming: self.list_voters(policy.confirmation),
                 needs_confirmation,
                 required_count,
                 results: Vec::new(),

@@ -22,8 +22,12 @@ impl Client {
             format: None,
             ..query
         };
+        if is_open_ended(&query) && self.pinned_validator.is_none() {
+            // Every validator confirms an old statement, as a prefix of its own.
+            self.confirm_finalized_height().await?;
+        }
         let mut statement = self.get_statement_page(account, query, None).await?;
-        if query.to_height.is_none() && query.to_time_ms.is_none() {
+        if is_open_ended(&query) {
             query.to_height = Some(statement.finalized_height);
         }
         while let Some(next_height) = statement.next_height {
@@ -91,7 +95,7 @@ impl Client {
         let request = Request::new(paths::STATEMENT, &[&account], query)
             .with_bulk_lane(MAX_BULK_RESPONSE_BYTES)
             .with_service_time(SCAN_SERVICE_TIME);
-        let is_open_ended = query.to_height.is_none() && query.to_time_ms.is_none();
+        let is_open_ended = is_open_ended(&query);
         let check_response = |response: Response| async move {
             let page: StatementResponse = response.parse_json()?;
             let is_requested_page = page.account == account
@@ -149,6 +153,10 @@ impl Client {
         let index = find_longest_confirmed(&pages, required_count);
         Ok(pages.swap_remove(index.expect("the demand includes a confirmed page")))
     }
+}
+
+fn is_open_ended(query: &StatementQuery) -> bool {
+    query.to_height.is_none() && query.to_time_ms.is_none()
 }
 
 /// Whether `other` states all that `page` does. Both reconcile. Only a range without an end can be

@@ -96,9 +96,10 @@ impl Reports {
                 .iter()
                 .any(|error| error.code() == Some(ErrorCode::HistoryPruned));
         // A validator that refuses the token does not look for an earlier execution.
+        let mut voters = client.list_voters(Confirmation::Configured);
+        voters.retain(|id| self.invalidity_reporters.contains(id));
         let is_unexecuted = target.is_first_submission
-            || count_members(&self.invalidity_reporters)
-                >= client.get_required_count(Confirmation::Configured);
+            || voters.len() >= client.get_required_count(Confirmation::Configured);
         let is_refused = target.batch.is_some() && !is_accepted && !is_old && is_unexecuted;
         Some(match find_most_common(&self.refusals).cloned() {
             Some(cause) if is_refused => SubmitError::Refused { key, cause },

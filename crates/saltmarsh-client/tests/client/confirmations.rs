@@ -197,6 +197,26 @@ async fn reads_from_the_only_validator_for_which_it_is_configured() {
 }
 
 #[tokio::test]
+async fn endpoint_without_a_token_does_not_replace_the_one_with_a_token() {
+    let add_token = |options: &mut ClientOptions| options.endpoints[1].token = Some("token".into());
+    let fixture = Fixture::start_with(&[0, 80, 80, 80], add_token).await;
+    fixture.client.connect_all().await;
+    fixture.network.set_behavior([0], Behavior::FalseState);
+    assert_eq!(fixture.client.get_account(PAYEE).await.unwrap().balance, 0);
+}
+
+#[tokio::test]
+async fn nearest_validator_cannot_end_a_statement_early() {
+    let fixture = Fixture::start_near_first().await;
+    fixture.settle_amounts(&[5]).await;
+    fixture.network.set_behavior([0], Behavior::HideLaterBlocks);
+    let statement = create_client(&fixture)
+        .get_statement(PAYEE, StatementQuery::default())
+        .await;
+    assert_eq!(statement.unwrap().closing_balance, 5);
+}
+
+#[tokio::test]
 async fn one_of_two_endpoints_cannot_deny_an_account() {
     let fixture =
         Fixture::start_with(&[0, 80, 0, 0], |options| options.endpoints.truncate(2)).await;

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use saltmarsh_api::files::replace_private_file;
 use saltmarsh_api::{Cursor, ErrorCode};
-use saltmarsh_client::{FeedOptions, Participant};
+use saltmarsh_client::{ClientError, FeedOptions, Participant};
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
     BatchId, Encode, Height, ProtocolVersion, Reader, Transfer, impl_struct_codec,
@@ -84,21 +84,29 @@ impl OldTransfers {
         if cache.height >= end_height {
             return Ok(cache);
         }
-        let open_feed = |height| {
+        let is_pruned = |error: &ClientError| error.code() == Some(ErrorCode::HistoryPruned);
+        let open_feed = |cursor| {
             client.open_feed(FeedOptions {
-                cursor: Cursor::from_height(height),
+                cursor,
                 participant: Some(participant.id()),
-                confirm_completeness: client.list_validators().len()
-                    >= client.get_confirmation_count(),
                 ..FeedOptions::default()
             })
         };
         let progress_bar = start_progress_bar("reading old transfers", end_height.0, "blocks");
-        let mut feed = open_feed(cache.height.next());
+        let mut feed = open_feed(Cursor::from_height(cache.height.next()));
         while feed.cursor().height <= end_height {
             progress_bar.set_position(feed.cursor().height.0);
-            let entries = match feed.next_page(false).await {
-                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+            let mut result = feed.next_page(false).await;
+            if result.as_ref().is_err_and(is_pruned) {
+                // The claim can be false, so blocks are skipped only if no validator serves them.
+                let mut single_feed = open_feed(feed.cursor()).allow_omissions();
+                result = single_feed.next_page(false).await;
+                if result.is_ok() {
+                    feed = open_feed(single_feed.cursor());
+                }
+            }
+            let entries = match result {
+                Err(error) if is_pruned(&error) => {
                     if !feed.skip_pruned_blocks().await? {
                         return Err(error.into());
                     }

@@ -336,14 +336,15 @@ async fn get_statement(
     query: Query<StatementQuery>,
 ) -> Json<StatementResponse> {
     let state = validator.ledger.state();
+    let finalized_height = validator.get_stated_height(state.get_height());
     let (from_height, last_height) = (
         query.from_height.unwrap_or_default(),
-        query.to_height.unwrap_or(state.get_height()),
+        query.to_height.unwrap_or(finalized_height),
     );
     let credits = state
         .list_entries()
         .into_iter()
-        .filter(|entry| entry.payee == account);
+        .filter(|entry| entry.payee == account && entry.cursor.height <= finalized_height);
     let (earlier, mut entries): (Vec<_>, Vec<_>) = credits
         .scan(0, |balance, transfer| {
             *balance += transfer.amount;
@@ -373,7 +374,7 @@ async fn get_statement(
         total_debits: 0,
         entries,
         next_height: (to_height < last_height).then_some(to_height.next()),
-        finalized_height: state.get_height(),
+        finalized_height,
     })
 }
 
