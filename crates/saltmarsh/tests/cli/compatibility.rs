@@ -24,6 +24,13 @@ const TRANSFER_NAMES: [&str; 4] = ["sealed", "rejected", "open", "unflushed"];
 const DATA_DIRECTORY: &str = "validators/0/data";
 const TOKEN_FILE: &str = "validators/0/keys/operator.token";
 
+/// Returns the command that paid `amount` from account 0 to account 700 in `single/`.
+fn format_recorded_transfer(amount: u64) -> String {
+    format!(
+        "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
+    )
+}
+
 /// A copy of one network of the archive.
 struct Fixture {
     cluster: LocalCluster,
@@ -90,6 +97,19 @@ impl Fixture {
         let url = self.ports.list_endpoints()[0].get_api_url();
         let proxy_url = start_proxy_without_payments(url.clone()).await;
         self.edit_file("client.toml", |text| text.replace(&url, &proxy_url));
+    }
+
+    /// Stops the validator, and repeats the recorded payment of `amount`, which may have been reversed.
+    #[track_caller]
+    fn assert_unconfirmed_without_a_validator(&mut self, amount: u64) {
+        self.cluster.stop_all();
+        let arguments = format!("{} --timeout-s 1", format_recorded_transfer(amount));
+        let output = run_command(&self.directory, &arguments);
+        output.assert_result(1, "no batch was sent");
+        assert!(
+            !output.stdout.contains("SETTLED") && !output.stderr.contains("SETTLED"),
+            "{output:#?}"
+        );
     }
 
     fn restart_validator(&mut self) {
@@ -322,11 +342,9 @@ fn pays_no_text_reference_that_release_0_2_0_ignored_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_the_migrated_payment_record_without_the_feed() {
-    let fixture = Fixture::start("0.2.0");
+    let mut fixture = Fixture::start("0.2.0");
     for (name, amount) in [("sealed", 1), ("open", 20), ("unflushed", 300)] {
-        let report = fixture.get_json(&format!(
-            "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
-        ));
+        let report = fixture.get_json(&format_recorded_transfer(amount));
         let expected = fixture.read_acknowledgement(name);
         for field in ["batch_id", "index", "height", "timestamp_ms", "outcome"] {
             assert_eq!(report[field], expected[field], "{field} of {name}");
@@ -334,4 +352,5 @@ async fn answers_from_the_migrated_payment_record_without_the_feed() {
         // Only the migration reads the status of the unresolved batches.
         fixture.hide_payments().await;
     }
+    fixture.assert_unconfirmed_without_a_validator(1);
 }

@@ -6,7 +6,7 @@ use saltmarsh_client::outbox::{Outbox, OutboxOptions};
 use saltmarsh_client::{Participant, parse_reference};
 use serde_json::json;
 
-use super::{Fixture, INITIAL_BALANCE};
+use super::{Fixture, INITIAL_BALANCE, format_recorded_transfer};
 use crate::support::{STATE_DIRECTORY, run_command};
 
 const RELEASE: &str = "0.3.0";
@@ -133,18 +133,17 @@ fn pays_with_the_encrypted_key() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_the_payment_record_without_the_feed() {
-    let fixture = Fixture::start(RELEASE);
+    let mut fixture = Fixture::start(RELEASE);
     fixture.hide_payments().await;
     for (name, amount) in TRANSFERS {
-        let report = fixture.get_json(&format!(
-            "transfer --from 0 --to 700 --amount {amount} --reference 97ed4827-7b6f-4491-a06f-{amount:012}"
-        ));
+        let report = fixture.get_json(&format_recorded_transfer(amount));
         let expected = fixture.read_acknowledgement(name);
         assert_eq!(
             [&report["already_paid"], &report["batch_id"]],
             [&json!(true), &expected["batch_id"]]
         );
     }
+    fixture.assert_unconfirmed_without_a_validator(1);
 }
 
 #[test]

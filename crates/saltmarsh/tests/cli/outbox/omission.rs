@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use saltmarsh_api::files::ClientFile;
+use saltmarsh_api::{BundleRequest, ClaimRequest};
 use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{Client, ClientOptions, Outcome, ValidatorId};
 use serde_json::{Value, json};
@@ -22,9 +23,9 @@ use crate::support::{run_command, wait_until};
 
 type ProxyResult = anyhow::Result<Response<Full<Bytes>>>;
 
-async fn forward_request(
+pub async fn forward_request(
     validator_url: String,
-    request: Request<Incoming>,
+    request: Request<impl Body<Error: std::error::Error + Send + Sync + 'static>>,
     should_hide_payments: bool,
 ) -> ProxyResult {
     let (mut head, body) = request.into_parts();
@@ -56,7 +57,7 @@ async fn forward_request(
 }
 
 /// Returns the proxy's URL.
-async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
+pub async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
     handle_request: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -71,16 +72,30 @@ async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
     url
 }
 
+/// Whether the request asks only for the validator's status or for certified headers and validator sets.
+fn is_chain_request(path: &str, body: &[u8]) -> bool {
+    match path.rsplit_once('/').unwrap() {
+        ("/health", "ready") | ("/v1", "network" | "transitions") => true,
+        ("/v1/finalizations" | "/v1/transitions" | "/v1/proofs/blocks", _) => true,
+        ("/v1", "proofs") => serde_json::from_slice(body).is_ok_and(|BundleRequest { claims }| {
+            claims
+                .iter()
+                .all(|claim| matches!(claim, ClaimRequest::Block { .. }))
+        }),
+        _ => false,
+    }
+}
+
 /// Returns the URL of a proxy that neither reveals nor accepts any payment.
 pub async fn start_proxy_without_payments(validator_url: String) -> String {
     start_proxy(move |request| {
-        let mut segments = request.uri().path().split('/');
-        let is_refused =
-            segments.any(|name| ["feed", "batches", "references", "transfers"].contains(&name));
-        let response = forward_request(validator_url.clone(), request, false);
+        let validator_url = validator_url.clone();
         async move {
-            anyhow::ensure!(!is_refused);
-            response.await
+            let (head, body) = request.into_parts();
+            let body = body.collect().await?.to_bytes();
+            anyhow::ensure!(is_chain_request(head.uri.path(), &body));
+            let request = Request::from_parts(head, Full::new(body));
+            forward_request(validator_url, request, false).await
         }
     })
     .await
