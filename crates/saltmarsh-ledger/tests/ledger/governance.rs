@@ -1,7 +1,9 @@
 //! Protocol changes, and the updates that share an epoch.
 
 use saltmarsh_ledger::{BatchError, InvalidBlock, Validity};
-use saltmarsh_types::testing::{TestConfig, build_key_rotation, build_membership_change};
+use saltmarsh_types::testing::{
+    TestConfig, approve_proposal, build_key_rotation, build_membership_change, sign_descriptor,
+};
 use saltmarsh_types::*;
 
 use crate::fixture::*;
@@ -257,4 +259,39 @@ fn copies_of_one_update_do_not_displace_another() {
     );
     fixture.now_ms += 15_001;
     assert_eq!(count_admitted(&fixture, 0), 1);
+}
+
+/// Expected failure: an update does not revoke pending proposals, and only `governance submit` checks
+/// for retired keys.
+#[test]
+#[should_panic(expected = "a pending descriptor reinstated a retired key")]
+fn pending_replacement_does_not_reinstate_retired_keys() {
+    // It is not among the approvers, whose updates invalidate their approvals.
+    const VALIDATOR: ValidatorId = ValidatorId(3);
+    let get_voting_key = |fixture: &Fixture| {
+        let validators = fixture.ledger.get_validator_set();
+        validators
+            .find_member(VALIDATOR)
+            .unwrap()
+            .voting_key
+            .clone()
+    };
+    let mut fixture = Fixture::default();
+    let retired_key = get_voting_key(&fixture);
+    let validators = fixture.ledger.get_validator_set();
+    let context = DescriptorContext::for_membership(validators);
+    let mut proposal = MembershipProposal::new(validators);
+    proposal.replace.push(Replacement {
+        validator: VALIDATOR,
+        descriptor: sign_descriptor(context, validators.scheme(), VALIDATOR, 0),
+    });
+    let pending_change = approve_proposal(validators, proposal);
+
+    fixture.finalize_batches(&[build_update(&fixture, VALIDATOR.0, 1)]);
+    assert!(get_voting_key(&fixture) != retired_key);
+    fixture.finalize_batches(&[fixture.build_change_batch(&pending_change)]);
+    assert!(
+        get_voting_key(&fixture) != retired_key,
+        "a pending descriptor reinstated a retired key"
+    );
 }

@@ -74,3 +74,33 @@ pub fn inject_every_fault<P: Default>(
         );
     }
 }
+
+/// The value that a read returns for each byte of a page that fails with EIO.
+pub const UNREADABLE_BYTE: u8 = 0xdb;
+
+/// Runs `operation` while the first page of `path` reads as after EIO. The page then has its contents
+/// again, unless `operation` has overwritten or removed it.
+pub fn run_with_unreadable_page(
+    file_system: &MemoryFileSystem,
+    path: &str,
+    operation: impl FnOnce(),
+) {
+    const PAGE_BYTES: usize = 4096;
+    let read_page = || {
+        let mut contents = file_system.read_file(path).unwrap()?;
+        contents.truncate(PAGE_BYTES);
+        Some(contents)
+    };
+    let intact_page = read_page().unwrap();
+    let toggle_fault = || {
+        for (offset, byte) in (0..).zip(&intact_page) {
+            file_system.corrupt_byte(path, offset, byte ^ UNREADABLE_BYTE);
+        }
+    };
+    toggle_fault();
+    let unreadable_page = read_page();
+    operation();
+    if read_page() == unreadable_page {
+        toggle_fault();
+    }
+}

@@ -4,7 +4,7 @@ use saltmarsh_storage::{BlockStore, FileSystem, MemoryFileSystem, StorageError};
 use saltmarsh_types::{Epoch, Header};
 
 use crate::chain::{CHAIN, TIP, create_store, open_store};
-use crate::faults::list_files_in;
+use crate::faults::{UNREADABLE_BYTE, list_files_in, run_with_unreadable_page};
 
 /// Makes every read of the files with `prefix` fail its checksum. A second call reverts that.
 fn invert_files(file_system: &MemoryFileSystem, prefix: &str) {
@@ -86,8 +86,6 @@ fn keeps_an_intact_block_whose_prefix_or_fingerprints_are_damaged() {
 
 #[test]
 fn start_while_the_whole_disk_is_unreadable_does_not_lower_the_tip() {
-    /// The value that a read returns for each byte of a page that fails with EIO.
-    const UNREADABLE_BYTE: u8 = 0xdb;
     let (file_system, _) = create_store(TIP);
     let intact = file_system.deep_copy();
     let toggle_fault = || {
@@ -106,4 +104,25 @@ fn start_while_the_whole_disk_is_unreadable_does_not_lower_the_tip() {
     let store = open_store(&file_system).unwrap();
     assert!(!store.is_tip_lowered());
     assert_eq!(CHAIN.assert_complete(&store), TIP);
+}
+
+/// Expected failure: the read error counts as damage, so the start overwrites the latest commit.
+#[test]
+#[should_panic(expected = "a temporary read error lowered the tip")]
+fn start_while_one_commit_file_is_unreadable_does_not_lower_the_tip() {
+    for path in ["blocks/commit-0", "blocks/commit-1"] {
+        let (file_system, store) = create_store(21);
+        for tip in [24, TIP] {
+            CHAIN.extend_store(&store, tip);
+            store.flush().unwrap();
+        }
+        drop(store);
+        // Refusing to start is correct.
+        run_with_unreadable_page(&file_system, path, || drop(open_store(&file_system)));
+        assert_eq!(
+            CHAIN.assert_complete(&open_store(&file_system).unwrap()),
+            TIP,
+            "a temporary read error lowered the tip: {path}"
+        );
+    }
 }

@@ -4,7 +4,9 @@ use rand_chacha::ChaCha8Rng;
 use saltmarsh_storage::{FileSystem, MemoryFileSystem, Result, StorageError, Wal, WalConfig};
 use saltmarsh_types::{Digest, NetworkId};
 
-use crate::faults::{inject_every_fault, list_files_in, share_file_system, truncate_file};
+use crate::faults::{
+    inject_every_fault, list_files_in, run_with_unreadable_page, share_file_system, truncate_file,
+};
 
 const NETWORK_ID: NetworkId = NetworkId(Digest([1; 32]));
 const OWNER: Digest = Digest([2; 32]);
@@ -389,4 +391,21 @@ fn manifest_with_the_largest_file_id_marks_wal_lost() {
     let file_system = MemoryFileSystem::new();
     file_system.replace_file("wal/manifest", &manifest).unwrap();
     assert!(open_wal(&file_system).unwrap().0.is_lost());
+}
+
+/// Expected failure: the read error counts as damage, so the start rewrites the WAL without the page.
+#[test]
+#[should_panic(expected = "a temporary read error lost synced records")]
+fn start_while_one_page_is_unreadable_loses_no_record() {
+    let (file_system, expected) = create_filled_wal();
+    // Refusing to start is correct.
+    run_with_unreadable_page(&file_system, FIRST_FILE, || drop(open_wal(&file_system)));
+    let (wal, records) = open_wal(&file_system).unwrap();
+    assert!(
+        records == expected,
+        "a temporary read error lost synced records: {} of {} remain",
+        records.len(),
+        expected.len()
+    );
+    assert!(!wal.is_lost());
 }

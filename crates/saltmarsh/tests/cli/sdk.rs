@@ -13,6 +13,7 @@ use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{DescriptorContext, DescriptorFields, ValidatorChange, ValidatorDescriptor};
 use tokio::task::JoinSet;
 
+use crate::outbox::omission::{forward_request, start_proxy};
 use crate::support::{INITIAL_BALANCE, Network};
 
 const PAYEE: AccountId = AccountId(300);
@@ -278,6 +279,38 @@ async fn new_client_ignores_the_wrong_api_url_of_a_past_epoch() {
         update_validator(&network, &client, api_url).await;
     }
     network.get_json("transfer --from 0 --to 1 --amount 1");
+}
+
+/// Expected failure: the token of an endpoint without `url` follows the `api_url`, which the holder of
+/// the validator's administration key can change alone.
+#[tokio::test]
+#[should_panic(expected = "the token was sent to the changed api_url")]
+async fn client_without_url_sends_no_token_to_a_changed_api_url() {
+    let network = Network::start(1);
+    let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
+    assert!(file.endpoints[0].url.is_none() && file.endpoints[0].token_file.is_some());
+    let client = Client::from_config(&file).unwrap();
+    let validator_url = client.validator_set().members()[0].api_url.clone();
+    let (sender, authorized_uris) = std::sync::mpsc::channel();
+    let proxy_url = start_proxy(move |request| {
+        if request.headers().contains_key(http::header::AUTHORIZATION) {
+            let _ = sender.send(request.uri().clone());
+        }
+        forward_request(validator_url.clone(), request, false)
+    })
+    .await;
+    update_validator(&network, &client, &proxy_url).await;
+
+    let client = Client::from_config(&file).unwrap();
+    client.sync_transitions().await.unwrap();
+    assert_eq!(client.validator_set().members()[0].api_url, proxy_url);
+    // A client that withholds its token may be refused.
+    let _ = client.get_account(PAYEE).await;
+    assert_eq!(
+        authorized_uris.try_recv().ok(),
+        None,
+        "the token was sent to the changed api_url"
+    );
 }
 
 #[tokio::test]

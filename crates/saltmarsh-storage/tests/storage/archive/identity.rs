@@ -34,6 +34,36 @@ fn neither_writes_to_an_empty_mount_point_nor_prunes() {
     }
 }
 
+/// Expected failure: without a stored identity, an empty mount point looks like a new archive.
+#[test]
+#[should_panic(expected = "a pruned block is not in the mounted archive")]
+fn empty_data_directory_does_not_prune_against_an_empty_mount_point() {
+    let objects = Arc::<TestObjects>::default();
+    let previous = Fixture::open(MemoryFileSystem::new(), objects.clone());
+    previous
+        .store
+        .append_blocks(&BLOCKS[1..1500], None)
+        .unwrap();
+    previous.store.flush().unwrap();
+    previous.run_writer().unwrap();
+    let mounted = std::mem::take(&mut *objects.objects.lock());
+    assert!(mounted.keys().any(|name| name.starts_with("identity/")));
+
+    let fixture = Fixture::create(objects);
+    let is_block_available = || {
+        let lookup = fixture.open_reader().get_block(Height(2000));
+        lookup.is_ok_and(|lookup| lookup == Lookup::Available(BLOCKS[2000].clone()))
+    };
+    // Refusing the location is correct.
+    let _ = fixture.archive_and_prune();
+    assert!(is_block_available());
+    *fixture.objects.objects.lock() = mounted;
+    assert!(
+        is_block_available(),
+        "a pruned block is not in the mounted archive"
+    );
+}
+
 #[test]
 fn uploads_the_objects_that_a_new_location_lacks() {
     let original = Fixture::create(Arc::default());
