@@ -12,4 +12,5 @@ that sees no journal of the file still pays it again.
 
 **Tests.** `refuses_an_edited_copy_without_references_in_any_directory`,
 `refuses_an_identical_copy_with_descending_dates_or_repeated_column_names`,
-`refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`
+`refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`.
+Expected failure: `refuses_a_copy_without_references_on_a_host_without_its_journal`

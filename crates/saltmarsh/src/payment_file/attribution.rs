@@ -67,14 +67,14 @@ impl Evidence<'_> {
 }
 
 /// Finds the current row that a stored one corresponds to.
-struct RowIndex {
+pub struct RowIndex {
     by_reference: HashMap<Reference, usize>,
     /// Releases 0.1.0 and 0.2.0 sent rows without their references.
     by_position: HashMap<(BatchId, u16), usize>,
 }
 
 impl RowIndex {
-    fn find_row(&self, row: &ManifestRow<'_>) -> Option<usize> {
+    pub fn find_row(&self, row: &ManifestRow<'_>) -> Option<usize> {
         let find_position = || match row.claim {
             Claim::Position(batch_id, index) => self.by_position.get(&(batch_id, index)),
             _ => None,
@@ -177,8 +177,21 @@ impl Rows<'_> {
                 by_reference: self.file.index_references(),
                 by_position,
             };
+            let source_results = LazyCell::new(|| self.compare_source_titles(history, &row_index));
             for earlier in history.files.values() {
-                let result = self.add_evidence(earlier, is_own(earlier), &row_index, &mut evidence);
+                let is_retry = earlier.omits_titles() || self.file.omits_titles();
+                let file_result = LazyCell::new(|| compare_titles(earlier, self.file));
+                let compare_row_titles = |index: usize| match is_retry {
+                    true => source_results[index],
+                    false => *file_result,
+                };
+                let result = self.add_evidence(
+                    earlier,
+                    is_own(earlier),
+                    &row_index,
+                    compare_row_titles,
+                    &mut evidence,
+                );
                 if let Err(error) = result {
                     print_diagnostic!("warning: {error:#}");
                     is_complete = false;
@@ -193,10 +206,10 @@ impl Rows<'_> {
         earlier: &'a EarlierFile,
         is_own: bool,
         row_index: &RowIndex,
+        compare_row_titles: impl Fn(usize) -> Option<bool>,
         evidence: &mut [Evidence<'a>],
     ) -> Result<()> {
         let file = self.file;
-        let has_equal_titles = LazyCell::new(|| compare_titles(earlier, file));
         let (mut equal_rows, mut shared_count, mut has_other_payments) = (Vec::new(), 0, false);
         earlier.visit_rows(|row| {
             let Some(index) = row_index.find_row(row) else {
@@ -213,7 +226,8 @@ impl Rows<'_> {
                 return;
             }
             let due_time_ms = receipt.timestamp_ms.max(row.execution_time.latest_ms);
-            if *has_equal_titles == Some(false)
+            let has_equal_titles = compare_row_titles(index);
+            if has_equal_titles == Some(false)
                 || file.execution_times[index].latest_ms > due_time_ms
                 || !file.has_equal_details(index, row.list_details())
             {
@@ -358,12 +372,12 @@ impl Rows<'_> {
     }
 }
 
-/// Returns `None` if the titles of `earlier` are unknown and matter. A file without titles, such as
-/// rows that were copied from results, contradicts none.
+/// Returns `None` if the titles of `earlier` are unknown and matter, or if only `earlier` has titles.
 pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool> {
     let manifest = earlier.entry.manifest.as_ref()?;
     match &manifest.titles {
-        _ if file.detail_titles.is_empty() || manifest.is_retry => Some(true),
+        Some(titles) if file.detail_titles.is_empty() => titles.is_empty().then_some(true),
+        None if file.detail_titles.is_empty() => Some(true),
         Some(titles) => Some(*titles == file.detail_titles),
         None => {
             let mut details = DetailsText::new(&file.titles);

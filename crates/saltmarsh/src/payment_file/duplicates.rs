@@ -258,9 +258,16 @@ impl Comparison<'_> {
         let file = self.unpaid.file;
         file.execution_times[index].is_after(row.execution_time)
             && !(file.has_equal_details(index, row.list_details())
-                && *self
-                    .has_equal_titles
-                    .get_or_init(|| compare_titles(self.earlier, file) == Some(true)))
+                && *self.has_equal_titles.get_or_init(|| {
+                    file.detail_titles.is_empty()
+                        || self
+                            .earlier
+                            .entry
+                            .manifest
+                            .as_ref()
+                            .is_some_and(|manifest| manifest.is_retry)
+                        || compare_titles(self.earlier, file) == Some(true)
+                }))
     }
 
     /// The row with `index` must not be later than `row`.

@@ -98,6 +98,11 @@ impl PaymentFile {
         (self.results_column_count, self.extra_names) = (count_results_columns(&names), names);
     }
 
+    /// Whether it is a retry: its rows were copied from results, without their titles.
+    pub fn omits_titles(&self) -> bool {
+        self.results_column_count > 0 && self.detail_titles.is_empty()
+    }
+
     pub fn get_detail_names(&self) -> &[String] {
         &self.extra_names[self.results_column_count..]
     }

@@ -46,6 +46,13 @@ impl EarlierFile {
             .with_context(|| format!("cannot read the journal {}", path.display()))
     }
 
+    /// See [`PaymentFile::omits_titles`](super::file::PaymentFile::omits_titles).
+    pub fn omits_titles(&self) -> bool {
+        self.entry.manifest.as_ref().is_some_and(|manifest| {
+            manifest.is_retry && manifest.titles.as_ref().is_none_or(Vec::is_empty)
+        })
+    }
+
     /// Whether all its rows are known to be rejected.
     pub fn is_rejected(&self) -> bool {
         let manifest = self.entry.manifest.as_ref();

@@ -26,6 +26,7 @@ mod old_batches;
 mod old_results;
 mod old_transfers;
 mod results;
+mod retry_sources;
 mod row;
 mod run;
 mod spelling;

@@ -21,6 +21,17 @@ fn pay_rows(network: &Network, arguments: &str, rows: &str) -> Output {
     network.run_command(&format!("transfer --file {arguments}"))
 }
 
+/// Writes `results` to `path` without the column `batch_id`.
+fn write_retry(network: &Network, path: &str, results: &str) {
+    let remove_batch_id = |line: &str| {
+        let mut fields: Vec<_> = line.split(',').collect();
+        fields.remove(7);
+        fields.join(",") + "|"
+    };
+    let lines: String = results.lines().map(remove_batch_id).collect();
+    write_lines(network, path, &lines);
+}
+
 fn remove_state(network: &Network) {
     fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
 }
@@ -291,20 +302,81 @@ fn retries_a_rejected_row_from_its_results_but_not_from_an_extended_file() {
     network.get_json("transfer --from 9 --to 0 --amount 1");
     pay_rows(&network, "payments.csv", &format!("{extension}|{row}")).assert_result(3, "");
     assert_paid_amount(&network, 2);
-    let remove_batch_id = |line: &str| {
-        let mut fields: Vec<_> = line.split(',').collect();
-        fields.remove(7);
-        fields.join(",") + "|"
-    };
-    write_lines(
-        &network,
-        "retry.csv",
-        &results.lines().map(remove_batch_id).collect::<String>(),
-    );
+    write_retry(&network, "retry.csv", &results);
     for name in ["retry", "payments"] {
         network.get_json(&format!("transfer --file {name}.csv"));
     }
     assert_paid_amount(&network, 100_003);
+}
+
+const PAYROLL_REFERENCES: [&str; 2] = ["EMP-1", "8a562c67-ca16-48ba-b074-65581be6f001"];
+
+/// Pays `NAME.csv`, whose only row exceeds the initial balance of `payer` by 1.
+fn pay_payroll(network: &Network, payer: usize, name: &str, title: &str) -> Output {
+    let (path, reference) = (format!("{payer}/{name}.csv"), PAYROLL_REFERENCES[payer]);
+    write_lines(network, "mapping.toml", "titles.'Run *' = 'ignore'");
+    let lines = format!("{title}|{HEADER}|{payer},700,100001,{reference},,");
+    write_lines(network, &path, &lines);
+    network.run_command(&format!("transfer --file {path} --mapping mapping.toml"))
+}
+
+fn retry_payroll(network: &Network, payer: usize, name: &str) -> Output {
+    let results_path = network.get_path(&format!("{payer}/{name}.results.csv"));
+    let path = format!("{payer}/retry-{name}.csv");
+    write_retry(network, &path, &fs::read_to_string(results_path).unwrap());
+    network.run_command(&format!("transfer --file {path}"))
+}
+
+#[test]
+fn attributes_a_retry_only_to_the_titles_of_its_source() {
+    let network = Network::start(1);
+    for payer in 0..PAYROLL_REFERENCES.len() {
+        let pay_title = |name, title| pay_payroll(&network, payer, name, title);
+        pay_title("january", "Run January").assert_result(3, "");
+        network.get_json(&format!("transfer --from 9 --to {payer} --amount 1"));
+        retry_payroll(&network, payer, "january").assert_result(0, "");
+        pay_title("february", "Run February").assert_result(1, "with other details");
+        pay_title("copy", "Run January").assert_result(0, "");
+        for _ in 0..2 {
+            pay_title("other/february", "Run February").assert_result(8, "1 unconfirmed");
+            pay_title("untitled", "").assert_result(8, "1 unconfirmed");
+            pay_title("january", "Run January").assert_result(0, "");
+        }
+    }
+    assert_paid_amount(&network, 200_002);
+}
+
+#[test]
+fn does_not_attribute_a_retry_whose_possible_sources_have_different_titles() {
+    let network = Network::start(1);
+    for payer in 0..PAYROLL_REFERENCES.len() {
+        let pay_months = |expected_code| {
+            for month in ["january", "february"] {
+                pay_payroll(&network, payer, month, &format!("Run {month}"))
+                    .assert_result(expected_code, "");
+            }
+        };
+        pay_months(3);
+        network.get_json(&format!("transfer --from 9 --to {payer} --amount 1"));
+        for _ in 0..2 {
+            retry_payroll(&network, payer, "january").assert_result(0, "");
+            retry_payroll(&network, payer, "february").assert_result(8, "1 unconfirmed");
+        }
+        pay_months(8);
+    }
+    assert_paid_amount(&network, 200_002);
+}
+
+#[test]
+fn does_not_settle_a_retry_with_the_payment_of_a_file_with_other_titles() {
+    let network = Network::start(1);
+    for payer in 0..PAYROLL_REFERENCES.len() {
+        pay_payroll(&network, payer, "january", "Run January").assert_result(3, "");
+        network.get_json(&format!("transfer --from 9 --to {payer} --amount 1"));
+        pay_payroll(&network, payer, "february", "Run February").assert_result(0, "");
+        retry_payroll(&network, payer, "january").assert_result(8, "1 unconfirmed");
+    }
+    assert_paid_amount(&network, 200_002);
 }
 
 #[test]
@@ -440,4 +512,24 @@ fn does_not_settle_a_new_payroll_that_equals_the_previous_one_in_every_field() {
         !output.stdout.contains(r#""already_paid_count": 1"#),
         "an unpaid row is settled"
     );
+}
+
+/// The chain has only the random references that the first host's journal generated.
+#[test]
+#[should_panic(expected = "the copy is paid again")]
+fn refuses_a_copy_without_references_on_a_host_without_its_journal() {
+    let network = Network::start(1);
+    let row = "0,700,1,,Invoice 17,2020-01-01";
+    pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
+    write_lines(&network, "b/payments.csv", &format!("{HEADER}|{row}"));
+    let mut command = build_command(network.directory.path(), "transfer --file b/payments.csv");
+    let output =
+        collect_output(command.env("SALTMARSH_STATE_DIRECTORY", network.get_path("other-host")));
+    let results = fs::read_to_string(network.get_path("b/payments.results.csv"));
+    assert!(
+        !results.is_ok_and(|results| results.contains(",settled,,")),
+        "the copy is paid again"
+    );
+    output.assert_result(1, "--allow-duplicate");
+    assert_paid_amount(&network, 1);
 }
