@@ -440,7 +440,7 @@ impl CatchUp {
             download.needs_newer_target |=
                 step.credible_height.0 >= next_root_height.max(anchor.height.next().0);
             if height < anchor.checkpoint_height
-                && !requester.expects_response(step.now, Request::Manifest(height))
+                && !requester.expects_response(step, Request::Manifest(height))
             {
                 *snapshot = SnapshotDownload::new(step.now, anchor);
             }

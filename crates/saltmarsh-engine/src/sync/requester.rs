@@ -17,7 +17,7 @@ use super::message::{
     MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
 };
 use super::verify::{Anchor, Verified, Violation, verify_response};
-use super::{Step, SyncConfig};
+use super::{Step, SyncConfig, find_credible_claim};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
 /// Slow responses shrink the window no further, so that one slow peer does not idle the link.
@@ -326,28 +326,36 @@ impl Requester {
         .min(self.config.max_window_size);
     }
 
-    fn get_median_response_time(&self) -> Duration {
+    /// Returns the median of the recent response times. Faulty peers may have supplied all of those,
+    /// so it exceeds the default only as far as the latest times of more than f peers do.
+    fn estimate_response_time(&self, step: &Step) -> Duration {
+        let default_time = self.config.min_hedge_delay / 2;
+        let peer_times = step
+            .claims
+            .keys()
+            .filter_map(|peer| self.response_times.get(peer).copied());
+        let credible_time = find_credible_claim(peer_times, step.validators.max_faulty());
         let mut samples = Vec::from_iter(self.recent_response_times.iter().copied());
         samples.sort_unstable();
-        samples
-            .get(samples.len() / 2)
-            .copied()
-            .unwrap_or(self.config.min_hedge_delay / 2)
+        let median = *samples.get(samples.len() / 2).unwrap_or(&default_time);
+        median.min(credible_time.max(default_time))
     }
 
-    fn compute_hedge_delay(&self, median_response_time: Duration) -> Duration {
-        (median_response_time * 4)
+    fn compute_hedge_delay(&self, response_time: Duration) -> Duration {
+        (response_time * 4)
             .min(self.config.request_timeout / 4)
-            .max(median_response_time * 2)
             .max(self.config.min_hedge_delay)
     }
 
-    /// Whether `request` is outstanding at a peer for less than the hedge delay.
-    pub fn expects_response(&self, now: Duration, request: Request) -> bool {
-        let hedge_delay = self.compute_hedge_delay(self.get_median_response_time());
+    /// Whether `request` is outstanding at a peer for less than the longest hedge delay.
+    pub fn expects_response(&self, step: &Step, request: Request) -> bool {
+        let response_time = self.estimate_response_time(step);
+        let hedge_delay = self
+            .compute_hedge_delay(response_time)
+            .max(response_time * 2);
         self.outstanding
             .values()
-            .any(|sent| sent.task.request == request && now < sent.sent_at + hedge_delay)
+            .any(|sent| sent.task.request == request && step.now < sent.sent_at + hedge_delay)
     }
 
     /// Returns the verified contents of a solicited response. Others are ignored without a penalty.
@@ -464,9 +472,10 @@ impl Requester {
             Purpose::Target => ((send_times.len() + 1).min(MAX_TARGET_FANOUT), 1),
             _ => (1, send_times.len().max(1) as u32),
         };
-        let median = self.get_median_response_time();
-        let hedge_delay = self.compute_hedge_delay(median) * delay_factor;
-        if let Some(&sent_at) = send_times.iter().max()
+        let response_time = self.estimate_response_time(step);
+        let hedge_delay = self.compute_hedge_delay(response_time) * delay_factor;
+        let last_sent_at = send_times.iter().copied().max();
+        if let Some(sent_at) = last_sent_at
             && step.now < sent_at + hedge_delay
         {
             step.schedule_step(sent_at + hedge_delay);
@@ -475,7 +484,16 @@ impl Requester {
         if task.is_download() && !send_times.is_empty() && self.may_be_congested(step.now) {
             return false;
         }
-        let peers = self.rank_peers(step, get_task, median * 2);
+        let mut peers = self.rank_peers(step, get_task, response_time * 2);
+        if let Some(sent_at) = last_sent_at {
+            // On a slow link, responses take longer than `hedge_delay`. A peer's response time
+            // extends the delay only for a hedge to that same peer.
+            peers.retain(|(peer, _)| {
+                self.response_times.get(peer).is_none_or(|&peer_time| {
+                    step.now >= sent_at + peer_time.min(response_time) * 2 * delay_factor
+                })
+            });
+        }
         for &(peer, task) in peers.iter().take(fanout) {
             let (id, request) = (self.random.next_u64(), task.request);
             self.read_grants

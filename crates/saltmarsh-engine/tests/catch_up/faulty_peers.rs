@@ -139,6 +139,41 @@ fn one_responsive_peer_among_silent_or_slow_ones_suffices() {
     }
 }
 
+/// For a minute, only peers `1..=slow_peer_count` of 9 serve requests, each after 9 s. They then stop
+/// answering, and the others answer at once.
+fn assert_quick_rejoin_after_slow_responses(slow_peer_count: usize, max_duration: Duration) {
+    let mut cluster = Cluster::with_config(10, |_, config| {
+        config.sync.snapshot_threshold_blocks = 1_000;
+    });
+    cluster.stop_subject_for(100);
+    cluster.response_filter = Box::new(move |sender, response| {
+        if sender <= slow_peer_count {
+            return Some(Duration::from_secs(9));
+        }
+        *response = Response::Busy;
+        Some(Duration::ZERO)
+    });
+    cluster.start_node(SUBJECT);
+    let end = cluster.elapsed + Duration::from_secs(60);
+    cluster.wait_until(|cluster| cluster.elapsed >= end);
+    assert!(!cluster.has_subject_rejoined());
+
+    cluster.response_filter =
+        Box::new(move |sender, _| (sender > slow_peer_count).then_some(Duration::ZERO));
+    let duration = cluster.wait_until(Cluster::has_subject_rejoined);
+    assert!(duration < max_duration, "the rejoin took {duration:?}");
+}
+
+#[test]
+fn slow_responses_of_f_peers_do_not_delay_requests_to_others() {
+    assert_quick_rejoin_after_slow_responses(3, Duration::from_secs(3));
+}
+
+#[test]
+fn slow_responses_of_more_than_f_peers_do_not_disable_hedging() {
+    assert_quick_rejoin_after_slow_responses(4, Duration::from_secs(8));
+}
+
 #[test]
 fn truncated_and_refused_ranges_are_requested_again() {
     rejoin_with_faulty_peers(|response| {
