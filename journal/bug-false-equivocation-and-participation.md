@@ -10,3 +10,4 @@
 Votes are still verified only when a certificate needs them, so a faulty validator that keeps sending late, invalid votes appears to vote.
 
 **Tests.** `blocks_of_another_lottery_winner_are_no_equivocation_of_the_leader` and `vote_for_a_future_view_does_not_count_as_a_later_participation`.
+The expected failure `late_invalid_vote_does_not_count_as_participation` shows the remaining limit.

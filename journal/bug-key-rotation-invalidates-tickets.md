@@ -17,3 +17,4 @@ secret would let the thief of a key directory predict that validator's tickets f
 The thief of an old key can predict that validator's tickets for as long.
 
 **Tests.** `validators_keep_winning_lotteries_after_key_rotations_and_restarts` in the simulator, and the test in `leaders/ticket.rs`.
+The expected failure `validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss` shows the first limit. It occurs only if the old key is retired too.

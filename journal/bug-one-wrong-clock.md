@@ -24,6 +24,7 @@ forward for good. With four validators, a voter cannot tell these two cases apar
 it refuses the blocks, or new batches wait until block time reaches them.
 
 **Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`.
+The expected failure `transfers_become_final_while_a_needed_clock_is_far_behind` shows the remaining limit.
 
 ## One leader made every validator unready
 

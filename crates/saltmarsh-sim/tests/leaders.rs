@@ -1,12 +1,15 @@
 //! The requirements for leaders and time that single attacks do not cover.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clap::Parser;
 use saltmarsh_consensus::{Body, LeaderState, TermLayout};
+use saltmarsh_engine::Activity;
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Scenario, ScenarioReport, WanConfig};
-use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
+use saltmarsh_types::testing::{build_batch_id, build_key_rotation, derive_validator_keys};
 use saltmarsh_types::{Height, ValidatorId};
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
@@ -138,44 +141,89 @@ fn smallest_timing_parameters_do_not_stop_the_chain() {
     }
 }
 
+fn start_lottery_cluster(mut config: ClusterConfig) -> Cluster {
+    config.genesis.parameters.term_duration_ms = 1000;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    // The first minute accepts late commitments.
+    cluster.run_for(Duration::from_secs(70));
+    cluster
+}
+
+fn rotate_key(cluster: &mut Cluster, node: usize, generation: u32) {
+    let timeout = Duration::from_secs(20);
+    let validators = cluster.chain().get_latest_validator_set();
+    let batch = build_key_rotation(validators, ValidatorId(node as u32), generation)
+        .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
+        .unwrap();
+    cluster.submit_batch(6, &batch).unwrap().unwrap();
+    cluster.wait_until(timeout, |cluster| {
+        cluster.chain().find_batch(&batch.key()).is_some()
+    });
+    cluster.wait_for_height(timeout, &[node, 6], cluster.chain().get_height().next());
+}
+
+/// Runs for 50 s, and returns the leader of each term.
+fn record_term_leaders(cluster: &mut Cluster) -> BTreeMap<u64, u32> {
+    let first_height = cluster.chain().get_height().0;
+    cluster.run_for(Duration::from_secs(50));
+    let (chain, mut leaders) = (cluster.chain(), BTreeMap::new());
+    let layout = TermLayout::new(chain.get_latest_validator_set());
+    for height in first_height..chain.get_height().0 {
+        let header = &chain.get_block(Height(height)).header;
+        let leader = LeaderState::from_header(header).unwrap().leader;
+        leaders.insert(layout.get_term(header.view).0, leader.0);
+    }
+    leaders
+}
+
 #[test]
 fn validators_keep_winning_lotteries_after_key_rotations_and_restarts() {
-    let timeout = Duration::from_secs(20);
     for (rotation_count, should_restart) in [(1, false), (2, true)] {
-        let mut config = ClusterConfig::new(7);
-        config.genesis.parameters.term_duration_ms = 1000;
-        let mut cluster = Cluster::new(config);
-        cluster.start_all_nodes();
-        // The first minute accepts late commitments.
-        cluster.run_for(Duration::from_secs(70));
+        let mut cluster = start_lottery_cluster(ClusterConfig::new(7));
         for (generation, node) in
             (1..=rotation_count).flat_map(|generation| (0..5).map(move |node| (generation, node)))
         {
-            let validators = cluster.chain().get_latest_validator_set();
-            let batch = build_key_rotation(validators, ValidatorId(node as u32), generation)
-                .build_batch(build_batch_id(cluster.get_true_unix_ms(), 0))
-                .unwrap();
-            cluster.submit_batch(6, &batch).unwrap().unwrap();
-            cluster.wait_until(timeout, |cluster| {
-                cluster.chain().find_batch(&batch.key()).is_some()
-            });
-            cluster.wait_for_height(timeout, &[node, 6], cluster.chain().get_height().next());
+            rotate_key(&mut cluster, node, generation);
             if should_restart {
                 cluster.cut_power(node);
                 cluster.start_node(node);
             }
         }
-        let first_height = cluster.chain().get_height().0;
-        cluster.run_for(Duration::from_secs(50));
-        let (chain, mut leaders) = (cluster.chain(), BTreeMap::new());
-        let layout = TermLayout::new(chain.get_latest_validator_set());
-        for height in first_height..chain.get_height().0 {
-            let header = &chain.get_block(Height(height)).header;
-            let leader = LeaderState::from_header(header).unwrap().leader;
-            leaders.insert(layout.get_term(header.view).0, leader.0);
-        }
+        let leaders = record_term_leaders(&mut cluster);
         // The two validators that kept their keys should lead 2/7 of the terms.
         let term_count = leaders.values().filter(|&&leader| leader >= 5).count();
         assert!(2 * term_count < leaders.len(), "{leaders:?}");
     }
+}
+
+/// Expected failure: only the data directory holds the ticket secret of a retired key.
+#[test]
+#[should_panic(expected = "the wiped validator wins too few lotteries")]
+fn validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss() {
+    let mut config = ClusterConfig::new(7);
+    let old_key = derive_validator_keys(config.genesis.scheme, ValidatorId(0), 0).voting_key;
+    let retired_key = Arc::new(OnceLock::new());
+    let shared_key = retired_key.clone();
+    config.configure_engine = Rc::new(move |engine| {
+        let (find_key, retired_key) = (engine.find_voting_key.clone(), shared_key.clone());
+        engine.find_voting_key =
+            Arc::new(move |key| find_key(key).filter(|_| retired_key.get() != Some(key)));
+    });
+    let mut cluster = start_lottery_cluster(config);
+    rotate_key(&mut cluster, 0, 1);
+    retired_key.set(old_key.public_key().clone()).unwrap();
+    cluster.wipe_disk(0);
+    cluster.start_node(0);
+    cluster.wait_until(Duration::from_secs(60), |cluster| {
+        cluster.get_validator(0).unwrap().get_activity() == Activity::Voting
+    });
+    let leaders = record_term_leaders(&mut cluster);
+    assert!(leaders.len() > 20, "{leaders:?}");
+    // It should lead 1/7 of the terms.
+    let term_count = leaders.values().filter(|&&leader| leader == 0).count();
+    assert!(
+        14 * term_count > leaders.len(),
+        "the wiped validator wins too few lotteries: {leaders:?}"
+    );
 }

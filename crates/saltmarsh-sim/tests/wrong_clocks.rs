@@ -35,24 +35,31 @@ fn leader_whose_clock_is_ahead_admits_forwarded_and_submitted_batches() {
     }
 }
 
+/// Starts 7 nodes. Nodes 0 and 1 advertise `can_lead` and do not vote, so a quorum needs node 2,
+/// whose clock differs by `offset_ms`.
+fn start_cluster_with_needed_clock(offset_ms: i64, can_lead: bool) -> Cluster {
+    let mut cluster = Cluster::start_default(7);
+    cluster.set_clock_offset(2, offset_ms);
+    cluster.run_for(Duration::from_secs(20));
+    cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+        Some(_) if envelope.sender < 2 && envelope.payload.get_vote().is_some() => {
+            FilterAction::Drop
+        }
+        Some(Message { mut status, body }) if envelope.sender < 2 => {
+            status.can_lead = can_lead;
+            FilterAction::Replace(Payload::from_message(Message { status, body }))
+        }
+        _ => FilterAction::Deliver,
+    });
+    cluster.run_for(Duration::from_secs(10));
+    cluster
+}
+
 #[test]
 fn leaders_adapt_to_a_slow_clock_whose_vote_is_needed() {
     // Faulty validators claim to be live. Honest ones that lag do not.
     for (offset_ms, can_lead) in [(-8000, true), (-8000, false), (-10_000, false)] {
-        let mut cluster = Cluster::start_default(7);
-        cluster.set_clock_offset(2, offset_ms);
-        cluster.run_for(Duration::from_secs(20));
-        cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
-            Some(_) if envelope.sender < 2 && envelope.payload.get_vote().is_some() => {
-                FilterAction::Drop
-            }
-            Some(Message { mut status, body }) if envelope.sender < 2 => {
-                status.can_lead = can_lead;
-                FilterAction::Replace(Payload::from_message(Message { status, body }))
-            }
-            _ => FilterAction::Deliver,
-        });
-        cluster.run_for(Duration::from_secs(10));
+        let mut cluster = start_cluster_with_needed_clock(offset_ms, can_lead);
         let list_notarize_votes = |cluster: &Cluster, node| {
             let votes = cluster.list_votes(node).copied();
             Vec::from_iter(votes.filter(|vote| vote.kind == VoteKind::Notarize))
@@ -65,5 +72,23 @@ fn leaders_adapt_to_a_slow_clock_whose_vote_is_needed() {
         let (vote_count, slow_votes) = (votes.len(), list_notarize_votes(&cluster, 2));
         votes.retain(|vote| !slow_votes.contains(vote));
         assert!(votes.len() * 10 < vote_count, "node 2 omitted {votes:?}");
+    }
+}
+
+/// Expected failure: leaders lower block time by at most 4/5 of `max_clock_skew_ms` for overdue votes.
+#[test]
+#[should_panic(expected = "a slow clock delays finality")]
+fn transfers_become_final_while_a_needed_clock_is_far_behind() {
+    let mut cluster = start_cluster_with_needed_clock(-30_000, true);
+    for index in 0..10 {
+        let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+        cluster.submit_batch(3, &batch).unwrap().unwrap();
+        let is_final = cluster.run_until(Duration::from_secs(5), |cluster| {
+            cluster.chain().find_batch(&batch.key()).is_some()
+        });
+        assert!(
+            is_final,
+            "a slow clock delays finality of batch {index} by over 5 s"
+        );
     }
 }

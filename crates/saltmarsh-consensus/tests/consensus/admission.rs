@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_consensus::{Body, Message, Offense, Status, VoteHistory, VoteMessage};
+use saltmarsh_types::testing::TestConfig;
 use saltmarsh_types::{Certificate, Digest, Epoch, ValidatorIndex, Vote, VoteKind};
 
 use crate::fixture::{
@@ -371,4 +372,29 @@ fn obsolete_vote_that_is_repeated_with_another_signature_is_verified() {
     message.signed.signature = vec![1; message.signed.signature.len()].into();
     fixture.deliver_body(peer, Body::Vote(message));
     assert_eq!(fixture.take_offenses(), [(peer, Offense::InvalidSignature)]);
+}
+
+/// Expected failure: a vote is verified only if a certificate needs it.
+#[test]
+#[should_panic(expected = "an invalid vote counts as participation")]
+fn late_invalid_vote_does_not_count_as_participation() {
+    let config = TestConfig {
+        validator_count: 7,
+        ..TestConfig::default()
+    };
+    let mut fixture = Fixture::start_with_config(&config, 0);
+    let (vote, peer) = (build_nullify_vote(1), fixture.peers[5]);
+    let get_latest_vote_view = |fixture: &Fixture| {
+        let summary = fixture.consensus.list_peers().nth(peer.as_usize());
+        summary.unwrap().latest_vote_view
+    };
+    fixture.deliver_quorum(vote);
+    assert!(fixture.has_certificate(vote));
+    assert_eq!(get_latest_vote_view(&fixture), None);
+    fixture.deliver_body(peer, Body::Vote(build_forged_vote(&fixture, peer, vote)));
+    assert_eq!(
+        get_latest_vote_view(&fixture),
+        None,
+        "an invalid vote counts as participation"
+    );
 }
