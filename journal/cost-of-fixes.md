@@ -1,0 +1,13 @@
+# What the fixes after release 0.3.0 cost on the main path
+
+`saltmarsh-bench run benchmarks/workloads/reference.toml --wan --set phase.0.duration_s=30` ran alternately on both commits,
+with 151 validators on one otherwise idle machine with 32 AMD EPYC cores. Every history check passed.
+
+| Commit | Acknowledgement p50, ms | p99, ms | Longest gap, ms | CPU time, s |
+|---|---|---|---|---|
+| 22edde8 | 516, 515, 504 | 759, 763, 755 | 546, 451, 439 | 931, 901, 887 |
+| 860eec3 | 576, 504, 559 | 851, 755, 822 | 523, 456, 490 | 925, 911, 859 |
+
+The CPU time did not change. Two of the three new runs were slower by 60 to 90 ms at p99, and one was not. A run of 30 s is
+shorter than a term, so the region of its leader may explain that, but the leaders were not recorded and the cause is not traced.
+Later changes to the relay and to clients' reads are not covered.
