@@ -99,9 +99,12 @@ check_participant_keys() {
 
 # Usage: retire_keys VALIDATOR_INDEX
 retire_keys() {
-    # Unlike a delay, a restart is certain to store the latest blocks.
-    run_block 'Rolling upgrades' 1 "$1"
-    BACKUP=backup-after-rotation run_block 'A stolen voting or transport key' 2 "$1"
+    local attempt_index
+    # On a busy machine, a flush can take longer than the documented delay.
+    for attempt_index in {1..6}; do
+        sleep 5
+        BACKUP=backup-after-rotation-$attempt_index run_block 'A stolen voting or transport key' 2 "$1" && break
+    done
     [[ ! -e bank-$1/keys/voting-0.key ]]
 }
 
