@@ -26,3 +26,7 @@ and batches of 4,000 (three runs), and 0.42 s with ten and batches of 20 (one ru
 
 **Tests.** `batches_that_are_submitted_to_every_validator_stay_within_the_read_budget` and the three after it, in
 `crates/saltmarsh-engine/tests/relay/delivery.rs`.
+
+**Open.** An independent test of this fix found a regression. A paused participant's batches are only requested, at 2.05 MB/s with 7 validators
+and, by calculation, 0.69 MB/s with 151. One that paid 4.4 MB/s and posted some batches twice had 13 to 31% refused as `overloaded`, against none before.
+The fix stays, because the old defect let one participant end every term and starve the others.

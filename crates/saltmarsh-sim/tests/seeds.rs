@@ -65,3 +65,14 @@ fn equal_seeds_give_equal_traces() {
         );
     }
 }
+
+/// Expected failure: see `journal/bug-second-ticket-after-disk-damage.md`.
+#[test]
+#[should_panic(expected = "has two tickets")]
+fn damaged_disk_after_a_key_change_causes_no_second_ticket() {
+    let options = RunOptions {
+        has_unlimited_disk_loss: true,
+        ..RunOptions::default()
+    };
+    run_campaign(5822..5823, options);
+}
