@@ -27,6 +27,7 @@ until the target's block has arrived needs memory for the whole gap.
 never withheld finalize votes while the quorum needed it. `repair_sources.rs` now also drops the lagging node's certificate responses: it
 tests a target that only one peer holds, and the fix would otherwise spread that target.
 
-**Effect on the mutation check.** Removing `may_have_discarded_nullify_vote` now causes no violation in 50,000 seeds. Consensus holds a later
-finalization before each import, which forbids the same votes or shows that the term has no earlier nullification. The rule stays, and
+**Effect on the mutation check.** Removing `may_have_discarded_nullify_vote` now causes no violation in 50,000 seeds. A running state machine holds a later
+finalization before each import, which forbids the same votes or shows that the term has no earlier nullification. By reading, the rule is still needed after a crash
+that follows an import without a state machine; no test covers that path.
 `imported_block_without_a_finalization_prevents_finalize_in_its_term_only` replaces its mutation.

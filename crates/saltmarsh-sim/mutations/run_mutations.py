@@ -131,7 +131,8 @@ def find_failure(program: Path, mutation_name: str, options: list[str]) -> tuple
         check=False,
     )
     if match := re.search(r"^seed (\d+) failed: ([^:\n]*)", result.stdout, re.MULTILINE):
-        if not re.search(
+        # The control run of a single seed skips nothing.
+        if ".." not in options[0] or not re.search(
             f"^seed {match[1]} failed: {KNOWN_VIOLATION}", result.stdout, re.MULTILINE
         ):
             return match[1], match[2]
