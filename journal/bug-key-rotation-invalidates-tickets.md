@@ -13,8 +13,9 @@ for the new key, so the tickets also survive a restart after `retire-keys`. Earl
 **Rejected.** Accepting a new commitment after a key change lets a faulty validator choose a key that fits the known seed. One permanent
 secret would let the thief of a key directory predict that validator's tickets for good.
 
-**Limits.** A validator that loses its disk within those two periods, or lacks its new key when the epoch starts, wins no lottery until they end.
+**Limits.** A validator that has retired its old key and loses its disk within those two periods abstains until they end. No fix exists that keeps both
+rejections above: the new key must not yield the old tickets, and peers must accept no others.
 The thief of an old key can predict that validator's tickets for as long.
 
-**Tests.** `validators_keep_winning_lotteries_after_key_rotations_and_restarts` in the simulator, and the test in `leaders/ticket.rs`.
-The expected failure `validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss` shows the first limit. It occurs only if the old key is retired too.
+**Tests.** `validators_keep_winning_lotteries_after_key_rotations_and_restarts` in the simulator, and the test in `leaders/ticket_secrets.rs`.
+The expected failure `validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss` shows the first limit.

@@ -1,12 +1,16 @@
-# A validator reveals a second ticket after it loses its replaced secrets
+# A validator revealed a second ticket after it lost its replaced secrets
 
-**Found** by the simulator during the mutation check, with seeds 5822 and 6095 and `--unlimited-disk-loss`. It is open.
+**Found** by the simulator during the mutation check, with seeds 5822 and 6095 and `--unlimited-disk-loss`. It was a regression from
+[keeping the tickets of a replaced key](bug-key-rotation-invalidates-tickets.md).
 
-**Cause,** by reading. After a change of its voting key, a validator's committed tickets derive from the file `ticket-secrets`. If that is
-lost or damaged, it derives them from the new key, and so reveals another ticket for the same term. Peers that hold its commitment refuse
-that one. The file was introduced so that a key rotation keeps the tickets. That fix stays, because without it two of seven validators led every term.
+**Cause.** The file `ticket-secrets` held both the replaced secrets and the periods that use them. Without it, a validator did not know
+that its key had changed. It derived those periods from the new key, and so revealed another ticket for the same term.
 
-**State.** The checker's rule is unchanged, so a campaign stops at such a seed. The mutation check continues after it, and does not count it as a detection.
-A fix must keep a validator without those secrets from revealing tickets of the committed periods.
+**Fix.** The transitions in the block store determine which key each period uses. A secret comes from the key directory, from the previous
+epoch's state machine or from the file. Without the secret, or with a missing transition, the validator abstains and makes no commitment.
 
-**Tests.** The expected failure `damaged_disk_after_a_key_change_causes_no_second_ticket`.
+**Rejected.** Revealing only tickets whose commitment peers have echoed: after a restart of all validators, they echo a new one.
+
+**Cost.** The start of an epoch reads the transitions of the last two periods, if the validator's entry has ever changed.
+
+**Tests.** `damaged_disk_after_a_key_change_causes_no_second_ticket`, `wiped_validator_reveals_the_committed_tickets_or_none`, and the test in `leaders/ticket_secrets.rs`.

@@ -29,8 +29,6 @@ ACTIVE_MUTATION = (
     f'std::sync::LazyLock::new(|| std::env::var("{VARIABLE}").unwrap_or_default()); '
     "NAME.as_str() })"
 )
-# An open defect with its own expected failure in tests/seeds.rs. It detects no mutation.
-KNOWN_VIOLATION = r"L1: node \d+ has two tickets"
 
 Span = tuple[int, int]
 
@@ -131,15 +129,7 @@ def find_failure(program: Path, mutation_name: str, options: list[str]) -> tuple
         check=False,
     )
     if match := re.search(r"^seed (\d+) failed: ([^:\n]*)", result.stdout, re.MULTILINE):
-        # The control run of a single seed skips nothing.
-        if ".." not in options[0] or not re.search(
-            f"^seed {match[1]} failed: {KNOWN_VIOLATION}", result.stdout, re.MULTILINE
-        ):
-            return match[1], match[2]
-        next_seed, end_seed = int(match[1]) + 1, int(options[0].rpartition("..")[2])
-        if next_seed >= end_seed:
-            return None
-        return find_failure(program, mutation_name, [f"{next_seed}..{end_seed}", *options[1:]])
+        return match[1], match[2]
     if result.returncode != 0:
         sys.exit(
             f"{mutation_name}: the simulator exited with {result.returncode}:\n{result.stderr}"

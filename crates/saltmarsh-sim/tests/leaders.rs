@@ -1,12 +1,13 @@
 //! The requirements for leaders and time that single attacks do not cover.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clap::Parser;
-use saltmarsh_consensus::{Body, LeaderState, TermLayout};
+use saltmarsh_consensus::{Body, LeaderState, TermLayout, TicketGenerator};
 use saltmarsh_engine::Activity;
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Scenario, ScenarioReport, WanConfig};
 use saltmarsh_types::testing::{build_batch_id, build_key_rotation, derive_validator_keys};
@@ -197,10 +198,8 @@ fn validators_keep_winning_lotteries_after_key_rotations_and_restarts() {
     }
 }
 
-/// Expected failure: only the data directory holds the ticket secret of a retired key.
-#[test]
-#[should_panic(expected = "the wiped validator wins too few lotteries")]
-fn validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss() {
+/// Returns a cluster whose node 0 votes again after it rotated its key and lost its disk.
+fn rotate_key_and_wipe_disk(is_old_key_retired: bool) -> Cluster {
     let mut config = ClusterConfig::new(7);
     let old_key = derive_validator_keys(config.genesis.scheme, ValidatorId(0), 0).voting_key;
     let retired_key = Arc::new(OnceLock::new());
@@ -212,12 +211,45 @@ fn validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss() {
     });
     let mut cluster = start_lottery_cluster(config);
     rotate_key(&mut cluster, 0, 1);
-    retired_key.set(old_key.public_key().clone()).unwrap();
+    if is_old_key_retired {
+        retired_key.set(old_key.public_key().clone()).unwrap();
+    }
     cluster.wipe_disk(0);
     cluster.start_node(0);
     cluster.wait_until(Duration::from_secs(60), |cluster| {
         cluster.get_validator(0).unwrap().get_activity() == Activity::Voting
     });
+    cluster
+}
+
+#[test]
+fn wiped_validator_reveals_the_committed_tickets_or_none() {
+    for is_old_key_retired in [false, true] {
+        let mut cluster = rotate_key_and_wipe_disk(is_old_key_retired);
+        let validators = cluster.chain().get_latest_validator_set();
+        let old_key = derive_validator_keys(validators.scheme(), ValidatorId(0), 0).voting_key;
+        let committed = TicketGenerator::new(validators.network_id(), ValidatorId(0), &old_key);
+        let ticket_count = Rc::new(Cell::new(0));
+        let shared_count = ticket_count.clone();
+        cluster.add_filter(move |envelope| {
+            if let Some(Body::LotteryEntry(entry)) = envelope.payload.get_body()
+                && let Some(ticket) = entry.ticket.filter(|_| envelope.sender == 0)
+            {
+                assert_eq!(ticket, committed.derive_ticket(entry.term));
+                shared_count.set(shared_count.get() + 1);
+            }
+            FilterAction::Deliver
+        });
+        cluster.run_for(Duration::from_secs(20));
+        assert_eq!(ticket_count.get() == 0, is_old_key_retired);
+    }
+}
+
+/// Expected failure: only the data directory holds the ticket secret of a retired key.
+#[test]
+#[should_panic(expected = "the wiped validator wins too few lotteries")]
+fn validator_keeps_winning_lotteries_after_a_key_rotation_and_a_disk_loss() {
+    let mut cluster = rotate_key_and_wipe_disk(true);
     let leaders = record_term_leaders(&mut cluster);
     assert!(leaders.len() > 20, "{leaders:?}");
     // It should lead 1/7 of the terms.

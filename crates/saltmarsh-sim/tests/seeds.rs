@@ -66,13 +66,13 @@ fn equal_seeds_give_equal_traces() {
     }
 }
 
-/// Expected failure: see `journal/bug-second-ticket-after-disk-damage.md`.
 #[test]
-#[should_panic(expected = "has two tickets")]
 fn damaged_disk_after_a_key_change_causes_no_second_ticket() {
     let options = RunOptions {
         has_unlimited_disk_loss: true,
         ..RunOptions::default()
     };
-    run_campaign(5822..5823, options);
+    for seed in [5822, 6095] {
+        run_seed(seed, &options);
+    }
 }

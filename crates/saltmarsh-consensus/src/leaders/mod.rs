@@ -5,6 +5,7 @@ mod lottery;
 mod rotation;
 mod state;
 mod ticket;
+mod ticket_secrets;
 
 use saltmarsh_types::{Header, ValidatorId, ValidatorIndex, ValidatorSet, View};
 
@@ -15,6 +16,8 @@ pub use self::lottery::LotteryEntry;
 use self::rotation::Rotation;
 pub use self::state::LeaderState;
 pub use self::ticket::{Period, TERMS_PER_PERIOD, Ticket, TicketGenerator};
+pub use self::ticket_secrets::ReplacedKey;
+pub(crate) use self::ticket_secrets::TicketSecrets;
 use crate::{Term, TermLayout};
 
 /// A leader that grinds its blocks can choose only this many bits of a seed.

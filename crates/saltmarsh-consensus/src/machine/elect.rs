@@ -4,7 +4,7 @@ use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
 
 use super::Consensus;
 use crate::leaders::get_seeded_period;
-use crate::{Body, LotteryEntry, Period, Term};
+use crate::{Body, LotteryEntry, Period, ReplacedKey, Term};
 
 /// After this many short terms in a row, every second term goes to the rotation, so that progress
 /// does not depend on the lottery.
@@ -78,11 +78,14 @@ impl Consensus {
     /// Keeps the commitments that `previous`, the state machine of the previous epoch, received and made.
     pub fn inherit_from(&mut self, previous: &Self) {
         self.commitments.inherit_commitments(&previous.commitments);
-        self.tickets.inherit_secrets(
-            &previous.tickets,
-            Period::from_term(previous.pacemaker.term()),
-        );
+        self.tickets.inherit_secrets(&previous.tickets);
         self.proposer.has_resigned = previous.proposer.has_resigned;
+    }
+
+    /// Takes a key from which this validator's tickets still derive, before the first step. Pass
+    /// the most recently replaced key first.
+    pub fn insert_replaced_key(&mut self, key: &ReplacedKey) {
+        self.tickets.insert_replaced_key(key);
     }
 
     /// Returns what a later process needs to reveal the tickets of replaced voting keys, encrypted
@@ -185,7 +188,9 @@ impl Consensus {
             && !self.lottery.has_entered(own_index, term)
         {
             let ticket = (is_candidate && self.can_lead() && !self.proposer.has_resigned)
-                .then(|| self.tickets.derive_ticket(term));
+                .then(|| self.tickets.find_generator(Period::from_term(term)))
+                .flatten()
+                .map(|generator| generator.derive_ticket(term));
             if ticket.is_some()
                 && self.has_lottery(term)
                 && self.finalized().height.0 > 0
@@ -219,9 +224,14 @@ impl Consensus {
             self.commitments.record_voting(now);
         }
         for period in [period, period.next()] {
-            let derive_commitment = || self.tickets.derive_commitment(period);
-            self.commitments
-                .insert_commitment(self.config.own_index, period, derive_commitment);
+            if let Some(generator) = self.tickets.find_generator(period) {
+                let derive_commitment = || generator.derive_commitment(period);
+                self.commitments.insert_commitment(
+                    self.config.own_index,
+                    period,
+                    derive_commitment,
+                );
+            }
         }
         for message in self.commitments.take_new_echoes(now, period) {
             self.send_to_all(Body::Commitments(message));

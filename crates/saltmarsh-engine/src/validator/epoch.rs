@@ -11,8 +11,6 @@ use crate::{EngineError, Now};
 
 /// A validator that cannot take part in the epoch checks again at this interval.
 const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Holds [`Consensus::export_ticket_secrets`]. Its loss costs only this validator's lottery wins.
-const TICKET_SECRETS_PATH: &str = "ticket-secrets";
 
 impl Validator {
     /// Replaces the state machine if its epoch has ended, or starts one if there is none.
@@ -53,23 +51,6 @@ impl Validator {
         }
         self.synchronize_ticket_secrets()?;
         self.retain_uncertified_blocks()
-    }
-
-    /// Gives a new state machine the stored ticket secrets, and stores those that it has inherited (L1).
-    fn synchronize_ticket_secrets(&mut self) -> Result<(), EngineError> {
-        let Ok(consensus) = &mut self.consensus else {
-            return Ok(());
-        };
-        let stored_bytes = self
-            .file_system
-            .read_file(TICKET_SECRETS_PATH)?
-            .unwrap_or_default();
-        consensus.import_ticket_secrets(&stored_bytes);
-        let bytes = consensus.export_ticket_secrets();
-        if !bytes.is_empty() && bytes != stored_bytes && !self.file_system.is_read_only() {
-            self.file_system.replace_file(TICKET_SECRETS_PATH, &bytes)?;
-        }
-        Ok(())
     }
 
     /// Lets peers catch up from this validator, which may be the only holder of a finalization.
