@@ -1,5 +1,6 @@
 //! ML-DSA-44 keys in a token that implements PKCS#11 3.2, such as a hardware security module.
 
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,15 +91,29 @@ impl Signer for Pkcs11Signer {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
         let create_token = || self.template.lock().clone_without_session();
-        self.token
-            .use_value(SESSION_TIMEOUT, create_token, |token| {
-                let had_session = token.session.is_some();
-                match token.sign_message(message) {
-                    Err(_) if had_session => token.sign_message(message),
-                    result => result,
-                }
-            })
+        run_on_temporary_thread(|| {
+            self.token
+                .use_value(SESSION_TIMEOUT, create_token, |token| {
+                    let had_session = token.session.is_some();
+                    match token.sign_message(message) {
+                        Err(_) if had_session => token.sign_message(message),
+                        result => result,
+                    }
+                })
+        })
     }
+}
+
+/// Returns the result of `operation` after its thread has run all thread-local destructors.
+///
+/// A module may register such destructors, as OpenSSL does. On a pool's thread they can run during
+/// the exit of the process, after the module's exit handler has freed their data.
+fn run_on_temporary_thread<T: Send>(operation: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, operation)?;
+        // Unlike the end of the scope, `join` waits for the destructors.
+        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+    })
 }
 
 struct Token {
@@ -267,6 +282,21 @@ impl Token {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn temporary_thread_runs_its_destructors_before_the_result_is_returned() {
+        static IS_DESTROYED: Mutex<bool> = Mutex::new(false);
+        struct ModuleState;
+        impl Drop for ModuleState {
+            fn drop(&mut self) {
+                std::thread::sleep(Duration::from_millis(50));
+                *IS_DESTROYED.lock() = true;
+            }
+        }
+        thread_local!(static MODULE_STATE: ModuleState = const { ModuleState });
+        let result = run_on_temporary_thread(|| MODULE_STATE.with(|_| Ok(7)));
+        assert_eq!((result.unwrap(), *IS_DESTROYED.lock()), (7, true));
+    }
 
     #[test]
     fn replaces_a_value_once_while_its_user_blocks() {

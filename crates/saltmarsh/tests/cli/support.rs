@@ -57,7 +57,8 @@ pub fn run_command(directory: &Path, arguments: &str) -> Output {
 pub fn collect_output(command: &mut Command) -> Output {
     let output = command.output().unwrap();
     Output {
-        exit_code: output.status.code().unwrap(),
+        exit_code: (output.status.code())
+            .unwrap_or_else(|| panic!("{command:?} has no exit code: {output:?}")),
         stdout: String::from_utf8(output.stdout).unwrap(),
         stderr: String::from_utf8(output.stderr).unwrap(),
     }
