@@ -88,6 +88,17 @@ function waitForText(selector, hasText) {
   return page.locator(selector, { hasText }).waitFor();
 }
 
+async function waitForParticipation(isExpected) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  const headers = { Authorization: "Bearer operator" };
+  for (;;) {
+    const participation = await (await fetch(`${url}/v1/status/validators`, { headers })).json();
+    if (isExpected(participation)) return participation;
+    assert.ok(Date.now() < deadline, JSON.stringify(participation));
+    await new Promise((resolve) => setTimeout(resolve, 100));
+  }
+}
+
 before(async () => {
   await generateNetwork();
   requireTokens(0);
@@ -217,19 +228,28 @@ test("counts the failed terms of 40 s at 20 blocks per second", async () => {
 test("states who failed, when and why, and who leads now", async () => {
   await submitToken("operator");
   // The page is that of validator 0, which cannot show its own failure before it has restarted.
-  let leader;
-  do {
+  let leader, term;
+  let lateKillCount = 0;
+  for (;;) {
     await waitForText("section:not(.stale) #voting", "4 of 4");
     await waitForText("#leader", /^validator-\d$/);
-    leader = Number((await page.locator("#leader").textContent()).at(-1));
+    ({ leader, term } = await waitForParticipation((status) => Number.isInteger(status.leader)));
     await killValidators(leader);
     if (leader === 0) {
       await waitForText("#readiness", "unreachable");
       startValidators(0);
       await waitForText("#failures", "validator-0 (this validator) lost term");
+      continue;
     }
-  } while (leader === 0);
-  const failure = `validator-${leader} lost term \\d+ because it was disconnected, silent or behind`;
+    const status = await waitForParticipation((status) => status.term > term);
+    const cause = status.failed_terms.find((failure) => failure.term === term)?.cause;
+    if (cause === "leader_not_live") break;
+    // The term can end by itself or by a timeout before the signal arrives.
+    assert.ok(++lateKillCount < 3, `term ${term} ended with cause ${cause}`);
+    await waitForText("#voting", "3 of 4");
+    startValidators(leader);
+  }
+  const failure = `validator-${leader} lost term ${term} because it was disconnected, silent or behind`;
   const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\. validator-[^${leader}] leads now\\.$`;
   await waitForText("#failures li:first-child", new RegExp(sentences));
 });
