@@ -15,6 +15,5 @@ The common hedge delay is at most 2.5 s again, because one slow honest peer woul
 12.8 s and 14.5 MB before, and take 13.2 s and 14.4 MB now. On 5 Mbit/s, 22.5 s and 12.7 MB became 26.6 s and 14.9 MB (one run each).
 
 **Limits.** Slow responses of any peer still shrink the window, to no less than 2. Each quick response enlarges it by one.
-As in 0.3.0, peers that answer fastest and then fall silent are asked first, one at a time and with a growing delay, so that stall grows with f.
 
 **Tests.** `slow_responses_of_f_peers_do_not_delay_requests_to_others` (4.5 s before, 0.9 s now) and `slow_responses_of_more_than_f_peers_do_not_disable_hedging` (14.4 s, 0.6 s).

@@ -76,6 +76,10 @@ impl CatchUp {
         }
     }
 
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.validators
+    }
+
     pub fn target(&self) -> Option<&Arc<Finalization>> {
         self.target.as_ref()
     }
@@ -206,7 +210,7 @@ impl CatchUp {
                     download.accepts_lower_target = true;
                     // The lower target may precede a transition that is already authenticated.
                     self.validators = step.validators.clone();
-                    requester.deprioritize_target_source();
+                    requester.deprioritize_target_source(step.now);
                 }
             }
             // The choice between blocks and a snapshot waits for a recent target.

@@ -18,10 +18,10 @@ mod snapshot_download;
 mod verify;
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{cmp, mem};
 
 use bytes::Bytes;
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
@@ -101,6 +101,8 @@ struct Step<'a> {
     ledger_height: Height,
     /// The validator set of the ledger's next block.
     validators: ValidatorSet,
+    /// The latest authenticated validator set.
+    latest_validators: ValidatorSet,
     /// The finalized height that each connected peer claims.
     claims: BTreeMap<ValidatorId, Height>,
     /// The highest height and epoch that more than f peers, hence an honest one, claim.
@@ -327,7 +329,10 @@ impl Synchronizer {
             self.tip_changed_at = now.monotonic;
         }
         let positions = services.get_peer_positions();
-        let max_faulty = state.validator_set().max_faulty();
+        let latest_validators =
+            cmp::max_by_key(self.catch_up.validators(), state.validator_set(), |set| {
+                set.epoch()
+            });
         Step {
             services,
             now: now.monotonic,
@@ -340,14 +345,19 @@ impl Synchronizer {
             missing,
             ledger_height: state.height(),
             validators: state.validator_set().clone(),
-            credible_height: find_credible_claim(
-                positions.values().map(|position| position.finalized_height),
-                max_faulty,
+            credible_height: find_credible_member_claim(
+                positions
+                    .iter()
+                    .map(|(&peer, position)| (peer, position.finalized_height)),
+                latest_validators,
             ),
-            credible_epoch: find_credible_claim(
-                positions.values().map(|position| position.epoch),
-                max_faulty,
+            credible_epoch: find_credible_member_claim(
+                positions
+                    .iter()
+                    .map(|(&peer, position)| (peer, position.epoch)),
+                latest_validators,
             ),
+            latest_validators: latest_validators.clone(),
             max_claimed_epoch: positions
                 .values()
                 .map(|position| position.epoch)
@@ -371,6 +381,18 @@ fn find_credible_claim<T: Ord + Default>(claims: impl Iterator<Item = T>, max_fa
     let mut claims: Vec<_> = claims.collect();
     claims.sort_unstable();
     claims.into_iter().nth_back(max_faulty).unwrap_or_default()
+}
+
+/// Like [`find_credible_claim`], without the peers that were removed before the epoch of `validators`:
+/// any number of those may be faulty. Members of later epochs count, because they may be the only peers.
+fn find_credible_member_claim<T: Ord + Default>(
+    claims: impl Iterator<Item = (ValidatorId, T)>,
+    validators: &ValidatorSet,
+) -> T {
+    let claims = claims.filter(|&(peer, _)| {
+        peer >= validators.fields().next_validator_id || validators.find_member(peer).is_some()
+    });
+    find_credible_claim(claims.map(|(_, claim)| claim), validators.max_faulty())
 }
 
 /// Estimates the size of the payloads after `earlier`, up to and including that of `later`.

@@ -17,7 +17,7 @@ use super::message::{
     MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
 };
 use super::verify::{Anchor, Verified, Violation, verify_response};
-use super::{Step, SyncConfig, find_credible_claim};
+use super::{Step, SyncConfig, find_credible_member_claim};
 
 const INITIAL_WINDOW_SIZE: usize = 8;
 /// Slow responses shrink the window no further, so that one slow peer does not idle the link.
@@ -124,6 +124,9 @@ pub(super) struct PeerRecord {
     pub answered_at: Duration,
     /// The time of the first `Busy` since the last success.
     busy_since: Option<Duration>,
+    succeeded_at: Duration,
+    /// The time of the latest failure or `Busy`.
+    failed_at: Duration,
     retry_at: Duration,
 }
 
@@ -289,11 +292,12 @@ impl Requester {
         let record = self.records.entry((peer, purpose)).or_default();
         let factor = 1 << record.failure_count.min(MAX_BACKOFF_EXPONENT);
         record.retry_at = now + self.config.retry_delay * factor;
+        record.failed_at = now;
         record.failure_count = record.failure_count.saturating_add(1);
     }
 
     /// Ranks the peer that supplied the latest target below every other peer for target requests.
-    pub fn deprioritize_target_source(&mut self) {
+    pub fn deprioritize_target_source(&mut self, now: Duration) {
         let Some(peer) = self.target_source.take() else {
             return;
         };
@@ -304,15 +308,16 @@ impl Requester {
             .map(|(_, record)| record.failure_count)
             .fold(0, u32::max);
         let record = self.records.entry((peer, Purpose::Target)).or_default();
-        record.failure_count = max_failure_count.saturating_add(1);
+        (record.failure_count, record.failed_at) = (max_failure_count.saturating_add(1), now);
     }
 
-    fn record_success(&mut self, peer: ValidatorId, task: &Task, response_time: Duration) {
+    fn record_success(&mut self, now: Duration, peer: ValidatorId, task: &Task, sent_at: Duration) {
+        let response_time = now.saturating_sub(sent_at);
         if task.purpose == Purpose::Target {
             self.target_source = Some(peer);
         }
         let record = self.records.entry((peer, task.purpose)).or_default();
-        (record.failure_count, record.busy_since) = (0, None);
+        (record.failure_count, record.busy_since, record.succeeded_at) = (0, None, now);
         self.response_times.insert(peer, response_time);
         self.recent_response_times.push_front(response_time);
         self.recent_response_times
@@ -333,8 +338,8 @@ impl Requester {
         let peer_times = step
             .claims
             .keys()
-            .filter_map(|peer| self.response_times.get(peer).copied());
-        let credible_time = find_credible_claim(peer_times, step.validators.max_faulty());
+            .filter_map(|peer| Some((*peer, *self.response_times.get(peer)?)));
+        let credible_time = find_credible_member_claim(peer_times, &step.latest_validators);
         let mut samples = Vec::from_iter(self.recent_response_times.iter().copied());
         samples.sort_unstable();
         let median = *samples.get(samples.len() / 2).unwrap_or(&default_time);
@@ -388,6 +393,7 @@ impl Requester {
                     && now >= *record.busy_since.get_or_insert(now) + MAX_BUSY_DURATION;
                 record.failure_count = record.failure_count.saturating_add(is_failure.into());
                 record.retry_at = now + self.config.retry_delay * (1 << MAX_BACKOFF_EXPONENT);
+                record.failed_at = now;
                 self.response_times.remove(&peer);
                 return Ok(None);
             }
@@ -429,7 +435,7 @@ impl Requester {
         if result.is_err() || is_truncated || is_of_other_interval {
             self.record_failure(now, peer, task.purpose);
         } else {
-            self.record_success(peer, &task, now.saturating_sub(sent_at));
+            self.record_success(now, peer, &task, sent_at);
         }
         let verified = result?;
         if task.is_download() && !is_truncated {
@@ -484,7 +490,8 @@ impl Requester {
         if task.is_download() && !send_times.is_empty() && self.may_be_congested(step.now) {
             return false;
         }
-        let mut peers = self.rank_peers(step, get_task, response_time * 2);
+        let min_result_time = self.get_min_result_time(step.now, task, response_time);
+        let mut peers = self.rank_peers(step, get_task, response_time * 2, min_result_time);
         if let Some(sent_at) = last_sent_at {
             // On a slow link, responses take longer than `hedge_delay`. A peer's response time
             // extends the delay only for a hedge to that same peer.
@@ -532,12 +539,42 @@ impl Requester {
         send_times.count().saturating_sub(extra_count) >= self.window_size.min(INITIAL_WINDOW_SIZE)
     }
 
+    /// Returns the time before which no result ranks a peer for `task`: that of the latest request for
+    /// its purpose that failed, was refused or became overdue.
+    ///
+    /// All f faulty peers can earn the best ranks and then fail, each at the cost of a hedge delay.
+    /// A random peer is more likely honest than not, whatever f is.
+    fn get_min_result_time(&self, now: Duration, task: &Task, response_time: Duration) -> Duration {
+        // Backfill must get a result from every peer, and neither delays finality.
+        if task.purpose.is_backfill() || task.purpose == Purpose::ForkProbe {
+            return Duration::ZERO;
+        }
+        let hedge_delay = self.compute_hedge_delay(response_time);
+        let requests = self.outstanding.values();
+        let overdue_times = requests
+            .filter(|sent| sent.task.purpose == task.purpose && now >= sent.sent_at + hedge_delay)
+            .map(|sent| {
+                // A peer could answer every request but the one for `task`.
+                let is_hedge = !sent.is_superseded && sent.task.is_equivalent(task);
+                if is_hedge {
+                    now
+                } else {
+                    sent.sent_at + hedge_delay
+                }
+            });
+        let records = self.records.iter().filter(|(key, _)| key.1 == task.purpose);
+        let failure_times = records.map(|(_, record)| record.failed_at);
+        overdue_times.chain(failure_times).max().unwrap_or_default()
+    }
+
     /// Returns the peers that may be asked for their task: fewest failures first, then the fastest.
+    /// Those without a result since `min_result_time` count as untried, and are in random order.
     fn rank_peers<'a>(
         &mut self,
         step: &Step,
         get_task: impl Fn(ValidatorId) -> Option<&'a Task>,
         default_response_time: Duration,
+        min_result_time: Duration,
     ) -> Vec<(ValidatorId, &'a Task)> {
         let default_record = PeerRecord::default();
         let mut candidates = Vec::new();
@@ -559,8 +596,12 @@ impl Requester {
                     .response_times
                     .get(&peer)
                     .unwrap_or(&default_response_time);
-                let rank = (record.failure_count, response_time, self.random.next_u32());
-                candidates.push((rank, (peer, task)));
+                let rank = if record.succeeded_at.max(record.failed_at) < min_result_time {
+                    (0, default_response_time)
+                } else {
+                    (record.failure_count, response_time)
+                };
+                candidates.push(((rank, self.random.next_u32()), (peer, task)));
             }
         }
         candidates.sort_by_key(|&(rank, _)| rank);

@@ -13,10 +13,13 @@ use saltmarsh_engine::{
 };
 use saltmarsh_storage::{BlockStore, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
-    TestConfig, TestNetwork, build_batch_id, build_key_rotation, build_transfer,
-    derive_validator_keys,
+    TestConfig, TestNetwork, build_batch_id, build_key_rotation, build_membership_change,
+    build_transfer, derive_validator_keys,
 };
-use saltmarsh_types::{Batch, Digest, Encode, Height, Parameters, ParticipantId, ValidatorId};
+use saltmarsh_types::{
+    Batch, Digest, Encode, Height, Parameters, ParticipantId, ValidatorChange, ValidatorId,
+    ValidatorSet,
+};
 
 pub const SUBJECT: usize = 0;
 pub const CHECKPOINT_INTERVAL_BLOCKS: u64 = 16;
@@ -209,6 +212,17 @@ impl Cluster {
 
     /// Ends the epoch by rotating the keys of validator `id`.
     pub fn rotate_keys(&mut self, id: u32) {
+        self.apply_change(|validators| build_key_rotation(validators, ValidatorId(id), 1));
+    }
+
+    /// Ends the epoch by removing validator `id`, which keeps running.
+    pub fn remove_validator(&mut self, id: u32) {
+        self.apply_change(|validators| {
+            build_membership_change(validators, &[ValidatorId(id)], 0, None)
+        });
+    }
+
+    fn apply_change(&mut self, build_change: impl Fn(&ValidatorSet) -> ValidatorChange) {
         let validators = self
             .get_reference()
             .ledger
@@ -216,11 +230,7 @@ impl Cluster {
             .validator_set()
             .clone();
         let batch_id = build_batch_id(self.get_now().unix_ms, self.take_sequence());
-        self.submit_batch(
-            &build_key_rotation(&validators, ValidatorId(id), 1)
-                .build_batch(batch_id)
-                .unwrap(),
-        );
+        self.submit_batch(&build_change(&validators).build_batch(batch_id).unwrap());
         self.wait_until(|cluster| {
             cluster.get_reference().block_store.get_tip().epoch > validators.epoch()
         });

@@ -174,6 +174,60 @@ fn slow_responses_of_more_than_f_peers_do_not_disable_hedging() {
     assert_quick_rejoin_after_slow_responses(4, Duration::from_secs(8));
 }
 
+/// Only peers `1..=f` serve the first blocks, and so rank first. The others then start to serve, and the former
+/// send `refusal` just before the hedge delay, or nothing.
+fn assert_quick_rejoin_after_best_ranked_peers_fail(refusal: Option<Response>) {
+    const MAX_FAULTY: usize = 10;
+    let mut cluster = Cluster::with_config(3 * MAX_FAULTY + 1, |_, config| {
+        config.sync.snapshot_threshold_blocks = 1_000;
+        config.sync.max_range_blocks = 1;
+        config.sync.max_window_size = 1;
+    });
+    cluster.stop_subject_for(30);
+    cluster.start_node(SUBJECT);
+    for is_busy in [true, false] {
+        cluster.response_filter = Box::new(move |sender, response| {
+            let is_range = matches!(response, Response::Range { .. });
+            if is_range && sender > MAX_FAULTY {
+                *response = Response::Unavailable;
+            } else if is_range && is_busy {
+                *response = Response::Busy;
+            }
+            Some(Duration::from_millis(if is_busy { 0 } else { 100 }))
+        });
+        let end = cluster.elapsed + Duration::from_millis(2500);
+        cluster.wait_until(|cluster| cluster.elapsed >= end);
+    }
+    assert!(!cluster.has_subject_rejoined());
+
+    cluster.response_filter = Box::new(move |sender, response| {
+        if sender <= MAX_FAULTY {
+            *response = refusal.clone()?;
+            return Some(Duration::from_millis(200));
+        }
+        // A snapshot would replace the blocks after a stall.
+        if matches!(response, Response::Manifest(_)) {
+            *response = Response::Unavailable;
+        }
+        Some(Duration::ZERO)
+    });
+    let duration = cluster.wait_until(Cluster::has_subject_rejoined);
+    assert!(
+        duration < Duration::from_secs(6),
+        "the rejoin took {duration:?}"
+    );
+}
+
+#[test]
+fn best_ranked_peers_that_fall_silent_are_not_asked_one_after_another() {
+    assert_quick_rejoin_after_best_ranked_peers_fail(None);
+}
+
+#[test]
+fn best_ranked_peers_cannot_retain_a_request_by_refusing_it_in_turn() {
+    assert_quick_rejoin_after_best_ranked_peers_fail(Some(Response::Busy));
+}
+
 #[test]
 fn truncated_and_refused_ranges_are_requested_again() {
     rejoin_with_faulty_peers(|response| {
@@ -217,6 +271,17 @@ fn false_claims_cause_no_request_while_blocks_become_final() {
     cluster.false_claimants = vec![1, 2];
     cluster.finalize_blocks(20);
     assert_eq!(cluster.sync_message_count, 0);
+}
+
+#[test]
+fn false_claim_of_a_removed_validator_does_not_confirm_those_of_f_members() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT + 1);
+    cluster.remove_validator(3);
+    cluster.finalize_blocks(5);
+    cluster.requests.clear();
+    cluster.false_claimants = vec![1, 2, 3];
+    cluster.finalize_blocks(20);
+    assert_eq!(cluster.requests, []);
 }
 
 #[test]
