@@ -27,6 +27,19 @@ and batches of 4,000 (three runs), and 0.42 s with ten and batches of 20 (one ru
 **Tests.** `batches_that_are_submitted_to_every_validator_stay_within_the_read_budget` and the three after it, in
 `crates/saltmarsh-engine/tests/relay/delivery.rs`.
 
-**Open.** An independent test of this fix found a regression. A paused participant's batches are only requested, at 2.05 MB/s with 7 validators
-and, by calculation, 0.69 MB/s with 151. One that paid 4.4 MB/s and posted some batches twice had 13 to 31% refused as `overloaded`, against none before.
-The fix stays, because the old defect let one participant end every term and starve the others.
+## The fix limited a participant that submitted some batches twice
+
+Found by an independent test of this fix, by a model. No release had this bug.
+
+**Symptom.** A participant that paid 4.4 MB/s, and posted some batches to a second validator, had 13 to 31% refused as `overloaded`.
+
+**Cause.** A few duplicates paused all its forwarding. Its batches were then only requested, at 2.05 MB/s with 7 validators and, by calculation, 0.69 MB/s with 151.
+
+**Fix.** Each new byte of a participant earns its sender a credit for two duplicate bytes of that participant, with a read grant. A validator is thus paused only if over two
+thirds of what it forwards are duplicates, or if all credited duplicates together exceed C/2.
+
+**Rejected on paper.** One credit per participant, for all senders: a faulty validator could use it up by repeating the batches of a block.
+
+**Cost.** A leader can receive up to C/2 more. A new leader starts without credits, so a validator whose first batches all lose a race is still paused for 2T.
+
+**Test.** `participant_that_submits_some_batches_twice_keeps_its_forwarding_rate`.

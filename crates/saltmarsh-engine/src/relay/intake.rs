@@ -22,6 +22,8 @@ const NON_LEADER_OFFER_COST: usize = 16;
 const RESUBMISSION_COUNT: usize = 2;
 /// The offers of a long round trip.
 const MAX_REQUESTED_KEY_COUNT: usize = 4 * MAX_OFFER_COUNT;
+/// Bounds the memory of one peer's [`PeerUsage::duplicate_credits`].
+const MAX_CREDIT_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct PeerUsage {
@@ -39,9 +41,27 @@ struct PeerUsage {
     duplicate_bytes: TokenBucket,
     /// The duplicates that the peer forwarded without a request.
     unasked_duplicate_bytes: TokenBucket,
+    /// The further duplicate bytes of each participant that the peer's new batches of it have earned.
+    /// A pause would limit those new batches to the rate of requests.
+    duplicate_credits: BTreeMap<ParticipantId, usize>,
 }
 
 impl PeerUsage {
+    fn earn_duplicate_credit(&mut self, step: &Step, batch: &Batch) {
+        if self.duplicate_credits.len() >= MAX_CREDIT_COUNT {
+            // The largest credits are those of the participants that a pause would slow down.
+            let smallest = self.duplicate_credits.iter().min_by_key(|entry| entry.1);
+            let participant = *smallest.expect("duplicate_credits is not empty").0;
+            self.duplicate_credits.remove(&participant);
+        }
+        let credit_bytes = self
+            .duplicate_credits
+            .entry(batch.key().participant)
+            .or_default();
+        *credit_bytes = (*credit_bytes + RESUBMISSION_COUNT * batch.encoding().len())
+            .min(step.limits.averaging_bytes() as usize);
+    }
+
     /// Returns the bytes that the lane grants the peer for `batch`.
     fn earn_read_grant(&mut self, step: &Step, batch: &Batch, admission: &PeerAdmission) -> usize {
         let (size_bytes, now) = (batch.encoding().len(), step.now);
@@ -52,6 +72,9 @@ impl PeerUsage {
             let extra_bytes =
                 (RESUBMISSION_COUNT * size_bytes).min(duplicate_bytes.count_tokens(now));
             duplicate_bytes.consume_tokens(extra_bytes, now);
+            if step.is_leader {
+                self.earn_duplicate_credit(step, batch);
+            }
             return size_bytes + extra_bytes;
         }
         // A false offer earns a request too, but its answer fails verification.
@@ -84,6 +107,8 @@ pub(super) struct Intake {
     inbound_bytes: TokenBucket,
     /// The lane's grants in advance, which false offers can earn too.
     read_grant_bytes: TokenBucket,
+    /// The duplicates that were charged to any [`PeerUsage::duplicate_credits`].
+    credited_duplicate_bytes: TokenBucket,
 }
 
 impl Intake {
@@ -186,13 +211,16 @@ impl Intake {
         duplicates
     }
 
-    /// Tells `peer` the participants of the forwarded `duplicates` that exceed its limit. Otherwise a participant
-    /// that submits each batch to every validator would exhaust the lane's read budget, and delay all others.
+    /// Tells `peer` the participants of the forwarded `duplicates` that exceed its limit and its credit. Otherwise
+    /// a participant that submits each batch to every validator would exhaust the lane's read budget, and delay all others.
     pub fn report_duplicates(&mut self, step: &mut Step, peer: ValidatorId, duplicates: &[&Batch]) {
         let usage = self.peers.entry(peer).or_default();
         let bucket = usage
             .unasked_duplicate_bytes
             .set_limit(step.limits.unasked_duplicates(), step.now);
+        let credited_bytes = self
+            .credited_duplicate_bytes
+            .set_limit(step.limits.credited_duplicates(), step.now);
         let mut participants = BTreeSet::new();
         for batch in duplicates {
             let size_bytes = batch.encoding().len();
@@ -200,7 +228,16 @@ impl Intake {
                 bucket.consume_tokens(size_bytes, step.now);
                 continue;
             }
-            participants.insert(batch.key().participant);
+            let participant = batch.key().participant;
+            if let Some(credit_bytes) = usage.duplicate_credits.get_mut(&participant)
+                && *credit_bytes >= size_bytes
+                && credited_bytes.try_consume_tokens(size_bytes, step.now)
+            {
+                *credit_bytes -= size_bytes;
+                step.output.read_grants.push((peer, size_bytes));
+                continue;
+            }
+            participants.insert(participant);
             // The duplicates that `peer` sends until the report arrives must not delay its other messages.
             if usage
                 .duplicate_bytes

@@ -90,6 +90,12 @@ impl RelayLimits {
         self.build_limit(self.equal_share().per_second / 8, 0.5)
     }
 
+    /// The further duplicates that a leader reads from peers that also forward new batches of the same
+    /// participant: 5 MB/s.
+    pub fn credited_duplicates(self) -> RateLimit {
+        self.build_limit(self.capacity / 2, 0.5)
+    }
+
     /// How long a leader's report of duplicates stops the forwarding of a participant's batches: 1.2 to 19 s.
     pub fn forwarding_pauses(self) -> RangeInclusive<Duration> {
         self.base_timeout * 2..=self.base_timeout * 32

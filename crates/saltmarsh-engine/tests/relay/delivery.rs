@@ -212,3 +212,33 @@ fn leader_does_not_escape_a_verdict_by_reporting_duplicates() {
     network.submit_batch(5, 0, 1);
     assert_eq!(network.propose_batches(500, &[]), 15);
 }
+
+/// Node 5 gets 43% of the capacity from one participant, which submits every `period`-th batch to another node first.
+#[test]
+fn participant_that_submits_some_batches_twice_keeps_its_forwarding_rate() {
+    for (period, second_node) in [(10, 6), (2, 6), (3, 0), (1, 6)] {
+        let mut network = Network::new(16);
+        for index in 0..700 {
+            let batch = network.sign_batch(0, 500);
+            // The first 3 s raise the forwarding limit of node 5.
+            let is_repeated = index >= 210 && index % period == 0;
+            for node in [second_node, 5].into_iter().skip(usize::from(!is_repeated)) {
+                let mempool = &network.nodes[node].mempool;
+                mempool.submit_batch(&batch, network.now_ms).unwrap();
+            }
+            if index % 7 == 6 {
+                network.propose_honestly(100);
+            }
+            if index == 209 {
+                while network.nodes[5].mempool.get_statistics().batch_count > 0 {
+                    network.propose_honestly(100);
+                }
+            }
+        }
+        let backlog_count = network.nodes[5].mempool.get_statistics().batch_count;
+        assert!(
+            backlog_count <= 21,
+            "period {period}, second_node {second_node}: {backlog_count} batches are over 3 blocks"
+        );
+    }
+}
