@@ -1,10 +1,11 @@
 //! What each peer has advertised (C2), whether it is live (L4) and whether it is suspended (C7).
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::mem;
 use std::time::Duration;
 
-use saltmarsh_types::{ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{SignedVote, ValidatorIndex, ValidatorSet, View};
 
 use crate::{Status, Term};
 
@@ -18,6 +19,16 @@ const READMISSION_INTERVAL: Duration = Duration::from_secs(2);
 const OFFENSE_RETENTION: Duration = Duration::from_secs(600);
 /// A round trip is clearly longer than another if it exceeds it by this much.
 const DISTANCE_MARGIN_MS: u16 = 10;
+/// Monitoring verifies at most one vote of each peer in this time.
+const VOTE_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+struct ReceivedVote {
+    signed: SignedVote,
+    /// The view of the vote, lowered to this validator's view at its arrival.
+    view: View,
+    received_at: Duration,
+}
 
 #[derive(Default, Clone)]
 struct Peer {
@@ -27,13 +38,16 @@ struct Peer {
     /// The term in which it was last sent the lottery state on the current connection.
     lottery_state_term: Option<Term>,
     round_trip: Option<Duration>,
-    /// The highest view of its votes, each lowered to this validator's view at its arrival.
-    latest_vote_view: Option<View>,
+    /// Its vote with the highest [`ReceivedVote::view`].
+    latest_vote: Option<ReceivedVote>,
+    /// The arrival time and the validity of the vote that monitoring verified last.
+    vote_sample: Cell<Option<(Duration, bool)>>,
     suspended_until: Duration,
     last_suspension: Duration,
 }
 
 pub(crate) struct PeerTable {
+    validators: ValidatorSet,
     quorum: usize,
     /// By validator index. This validator's entry never has a status.
     peers: Vec<Peer>,
@@ -42,6 +56,7 @@ pub(crate) struct PeerTable {
 impl PeerTable {
     pub fn new(validators: &ValidatorSet) -> Self {
         Self {
+            validators: validators.clone(),
             quorum: validators.quorum(),
             peers: vec![Peer::default(); validators.validator_count()],
         }
@@ -82,13 +97,33 @@ impl PeerTable {
         self.peers[peer.as_usize()].status = None;
     }
 
-    pub fn record_vote(&mut self, peer: ValidatorIndex, view: View) {
-        let latest_view = &mut self.peers[peer.as_usize()].latest_vote_view;
-        *latest_view = Some(view).max(*latest_view);
+    pub fn record_vote(&mut self, now: Duration, signed: &SignedVote, view: View) {
+        let latest_vote = &mut self.peers[signed.signer.as_usize()].latest_vote;
+        if latest_vote
+            .as_ref()
+            .is_none_or(|latest| latest.view <= view)
+        {
+            *latest_vote = Some(ReceivedVote {
+                signed: signed.clone(),
+                view,
+                received_at: now,
+            });
+        }
     }
 
+    /// Returns `None` while the latest sample of the votes of `peer` is invalid. Consensus itself
+    /// verifies no vote that arrives after its certificate (C1).
     pub fn get_latest_vote_view(&self, peer: ValidatorIndex) -> Option<View> {
-        self.peers[peer.as_usize()].latest_vote_view
+        let peer = &self.peers[peer.as_usize()];
+        let vote = peer.latest_vote.as_ref()?;
+        let sample = peer
+            .vote_sample
+            .get()
+            .filter(|&(time, _)| vote.received_at < time + VOTE_SAMPLE_INTERVAL)
+            .unwrap_or_else(|| (vote.received_at, vote.signed.is_valid(&self.validators)));
+        peer.vote_sample.set(Some(sample));
+        let (_, is_valid) = sample;
+        is_valid.then_some(vote.view)
     }
 
     pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {

@@ -187,7 +187,11 @@ impl Consensus {
         }
         self.votes.record_latest_vote(&message.signed);
         if vote.view <= self.view() || self.accepts_vote(&vote) {
-            self.peers.record_vote(sender, vote.view.min(self.view()));
+            self.peers.record_vote(
+                self.clock.now(),
+                &message.signed,
+                vote.view.min(self.view()),
+            );
         }
         if vote.kind == VoteKind::Notarize {
             self.window

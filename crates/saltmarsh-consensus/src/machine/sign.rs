@@ -74,7 +74,8 @@ impl Consensus {
                 .add_candidate(&self.inbox, vote.digest, vote.view, false);
         }
         self.votes.record_latest_vote(&message.signed);
-        self.peers.record_vote(self.config.own_index, vote.view);
+        self.peers
+            .record_vote(self.clock.now(), &message.signed, vote.view);
         self.store_vote(message.clone(), true);
         self.own_votes.insert_vote(message);
     }

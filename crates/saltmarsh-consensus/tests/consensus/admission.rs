@@ -374,9 +374,7 @@ fn obsolete_vote_that_is_repeated_with_another_signature_is_verified() {
     assert_eq!(fixture.take_offenses(), [(peer, Offense::InvalidSignature)]);
 }
 
-/// Expected failure: a vote is verified only if a certificate needs it.
 #[test]
-#[should_panic(expected = "an invalid vote counts as participation")]
 fn late_invalid_vote_does_not_count_as_participation() {
     let config = TestConfig {
         validator_count: 7,
@@ -397,4 +395,15 @@ fn late_invalid_vote_does_not_count_as_participation() {
         None,
         "an invalid vote counts as participation"
     );
+    for is_valid in [true, false] {
+        fixture.advance_time(Duration::from_secs(2));
+        let vote = build_nullify_vote(if is_valid { 2 } else { 3 });
+        let message = if is_valid {
+            fixture.build_vote(peer, vote)
+        } else {
+            build_forged_vote(&fixture, peer, vote)
+        };
+        fixture.deliver_body(peer, Body::Vote(message));
+        assert_eq!(get_latest_vote_view(&fixture).is_some(), is_valid);
+    }
 }
