@@ -7,6 +7,7 @@ use saltmarsh_ledger::{Admission, BatchError, Need, PeerAdmission, Source, Submi
 use saltmarsh_types::{Batch, ParticipantId, TokenBucket, ValidatorId};
 
 use super::Step;
+use super::credits::DuplicateCredits;
 use super::message::{
     BatchRequest, MAX_OFFER_COUNT, MESSAGE_SPLIT_BYTES, Offer, Pace, RelayMessage, count_bytes,
 };
@@ -19,11 +20,9 @@ const VALIDATOR_SET_COST_BYTES: usize = 70_000;
 /// A validator that does not lead answers only the offers that race with the start of its term.
 const NON_LEADER_OFFER_COST: usize = 16;
 /// Clients submit a late batch to further validators, so each new batch earns a grant for this many duplicates.
-const RESUBMISSION_COUNT: usize = 2;
+pub(super) const RESUBMISSION_COUNT: usize = 2;
 /// The offers of a long round trip.
 const MAX_REQUESTED_KEY_COUNT: usize = 4 * MAX_OFFER_COUNT;
-/// Bounds the memory of one peer's [`PeerUsage::duplicate_credits`].
-const MAX_CREDIT_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct PeerUsage {
@@ -41,27 +40,10 @@ struct PeerUsage {
     duplicate_bytes: TokenBucket,
     /// The duplicates that the peer forwarded without a request.
     unasked_duplicate_bytes: TokenBucket,
-    /// The further duplicate bytes of each participant that the peer's new batches of it have earned.
-    /// A pause would limit those new batches to the rate of requests.
-    duplicate_credits: BTreeMap<ParticipantId, usize>,
+    duplicate_credits: DuplicateCredits,
 }
 
 impl PeerUsage {
-    fn earn_duplicate_credit(&mut self, step: &Step, batch: &Batch) {
-        if self.duplicate_credits.len() >= MAX_CREDIT_COUNT {
-            // The largest credits are those of the participants that a pause would slow down.
-            let smallest = self.duplicate_credits.iter().min_by_key(|entry| entry.1);
-            let participant = *smallest.expect("duplicate_credits is not empty").0;
-            self.duplicate_credits.remove(&participant);
-        }
-        let credit_bytes = self
-            .duplicate_credits
-            .entry(batch.key().participant)
-            .or_default();
-        *credit_bytes = (*credit_bytes + RESUBMISSION_COUNT * batch.encoding().len())
-            .min(step.limits.averaging_bytes() as usize);
-    }
-
     /// Returns the bytes that the lane grants the peer for `batch`.
     fn earn_read_grant(&mut self, step: &Step, batch: &Batch, admission: &PeerAdmission) -> usize {
         let (size_bytes, now) = (batch.encoding().len(), step.now);
@@ -73,7 +55,7 @@ impl PeerUsage {
                 (RESUBMISSION_COUNT * size_bytes).min(duplicate_bytes.count_tokens(now));
             duplicate_bytes.consume_tokens(extra_bytes, now);
             if step.is_leader {
-                self.earn_duplicate_credit(step, batch);
+                self.duplicate_credits.record_new_batch(step, batch);
             }
             return size_bytes + extra_bytes;
         }
@@ -228,16 +210,14 @@ impl Intake {
                 bucket.consume_tokens(size_bytes, step.now);
                 continue;
             }
-            let participant = batch.key().participant;
-            if let Some(credit_bytes) = usage.duplicate_credits.get_mut(&participant)
-                && *credit_bytes >= size_bytes
-                && credited_bytes.try_consume_tokens(size_bytes, step.now)
+            if credited_bytes.has_token(step.now)
+                && usage.duplicate_credits.try_charge_duplicate(step, batch)
             {
-                *credit_bytes -= size_bytes;
+                credited_bytes.consume_tokens(size_bytes, step.now);
                 step.output.read_grants.push((peer, size_bytes));
                 continue;
             }
-            participants.insert(participant);
+            participants.insert(batch.key().participant);
             // The duplicates that `peer` sends until the report arrives must not delay its other messages.
             if usage
                 .duplicate_bytes
