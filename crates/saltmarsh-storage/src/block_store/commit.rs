@@ -15,7 +15,7 @@ use saltmarsh_types::{
 
 use super::segment::SegmentBoundary;
 use crate::envelope::{COMMIT_TAG, DataDirectory};
-use crate::file_system::is_unreadable;
+use crate::file_system::check_readable;
 use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError, reject_newer_format};
 
@@ -246,6 +246,7 @@ impl CommitFiles {
         let (mut next_sequence, mut latest) = (1, None);
         for (path, contents) in COMMIT_PATHS.into_iter().zip(&mut contents) {
             *contents = directory.file_system.read_file(path)?.unwrap_or_default();
+            check_readable(path, contents)?;
             if let Some(sequence) = codec
                 .read_first_sequence(contents)
                 .filter(|&sequence| sequence >= next_sequence)
@@ -255,17 +256,6 @@ impl CommitFiles {
             {
                 (next_sequence, latest) = (sequence + 1, Some(record));
             }
-        }
-        // That indicates a fault of the whole disk, which may end. Recovery would overwrite the files.
-        if contents.iter().all(|contents| is_unreadable(contents)) {
-            let cause = std::io::Error::other(
-                "both commit files fail with I/O errors; restart when the disk works, or delete them if only they are damaged",
-            );
-            return Err(StorageError::from_io(
-                "read",
-                COMMIT_PATHS.join(" and "),
-                cause,
-            ));
         }
         let other_contents = &contents[next_sequence as usize % 2];
         let integrity = match &latest {

@@ -14,7 +14,7 @@ pub use disk::{DiskFileSystem, create_private_directory};
 pub(crate) use disk::{IoContext, copy_sparse_file, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;
-pub(crate) use sectors::is_unreadable;
+pub(crate) use sectors::check_readable;
 
 use crate::Result;
 

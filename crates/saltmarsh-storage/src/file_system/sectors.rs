@@ -6,11 +6,13 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
+use crate::StorageError;
+
 /// The unit in which the page cache reads, and therefore fails.
 const PAGE_BYTES: u64 = 4096;
 /// Replaces unreadable bytes. Zeros would look like space that was never written.
 const DAMAGE_BYTE: u8 = 0xdb;
-/// A transient error must not count as damage, which can cost the WAL.
+/// A transient error must not count as damage.
 const READ_ATTEMPT_COUNT: usize = 3;
 
 /// Whether the device, or a checksumming layer below, failed to return the stored data.
@@ -21,9 +23,18 @@ fn is_media_error(error: &io::Error) -> bool {
     )
 }
 
-/// Whether `contents`, the result of a read, are not empty and have no readable page.
-pub(crate) fn is_unreadable(contents: &[u8]) -> bool {
-    !contents.is_empty() && contents.iter().all(|&byte| byte == DAMAGE_BYTE)
+/// Fails if a page of `contents`, the whole file at `path`, was unreadable. Call it where recovery
+/// from damage would overwrite the only copy of the data, because the error may be temporary.
+pub(crate) fn check_readable(path: &str, contents: &[u8]) -> Result<(), StorageError> {
+    let mut pages = contents.chunks(PAGE_BYTES as usize);
+    let Some(index) = pages.position(|page| page.iter().all(|&byte| byte == DAMAGE_BYTE)) else {
+        return Ok(());
+    };
+    let cause = io::Error::other(format!(
+        "the page at offset {} fails with I/O errors; restart when the disk works or, if the error is permanent, delete this file, which counts as the loss of the WAL",
+        index as u64 * PAGE_BYTES
+    ));
+    Err(StorageError::from_io("read", path, cause))
 }
 
 /// Fills `buffer` from `offset`. Returns its length, or less at the end of the file.

@@ -14,6 +14,7 @@ use super::format::{
 use super::{FileRole, LogFile, Wal, WalConfig, WalReleaser};
 use crate::envelope::{DataDirectory, Envelope, MANIFEST_TAG};
 use crate::error::{check_argument, check_match};
+use crate::file_system::check_readable;
 use crate::frame::{Integrity, get_frame_size};
 use crate::{FileSystem, Result};
 
@@ -103,7 +104,8 @@ impl Wal {
     /// A missing or damaged WAL yields the records that remain, with [`Self::is_lost`] set.
     ///
     /// # Errors
-    /// Returns [`crate::StorageError::Mismatch`] for the WAL of another network or owner.
+    /// Returns [`crate::StorageError::Mismatch`] for the WAL of another network or owner, and
+    /// [`crate::StorageError::Io`] while a page is unreadable.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         network_id: NetworkId,
@@ -156,7 +158,7 @@ impl Wal {
         })
     }
 
-    /// Returns the manifest, or a lost one that lists the existing files if it is unreadable, and
+    /// Returns the manifest, or a lost one that lists the existing files if it is damaged, and
     /// whether an earlier release wrote it.
     fn read_manifest(&self) -> Result<(Manifest, bool)> {
         let bytes = self
@@ -164,6 +166,7 @@ impl Wal {
             .file_system
             .read_file(MANIFEST_PATH)?
             .unwrap_or_default();
+        check_readable(MANIFEST_PATH, &bytes)?;
         if let Some(envelope) = Envelope::parse(MANIFEST_PATH, MANIFEST_TAG, bytes.into())?
             && let Ok(manifest) = Manifest::from_bytes(envelope.body)
         {
@@ -269,6 +272,7 @@ impl Wal {
             last_header: None,
             last_frame_offset: 0,
         };
+        check_readable(&entry.get_path(), &scanned.contents)?;
         let codec = self.get_codec(entry);
         let Some(first_sequence) = codec.read_first_sequence(&scanned.contents) else {
             return Ok(Some(scanned));

@@ -106,9 +106,7 @@ fn start_while_the_whole_disk_is_unreadable_does_not_lower_the_tip() {
     assert_eq!(CHAIN.assert_complete(&store), TIP);
 }
 
-/// Expected failure: the read error counts as damage, so the start overwrites the latest commit.
 #[test]
-#[should_panic(expected = "a temporary read error lowered the tip")]
 fn start_while_one_commit_file_is_unreadable_does_not_lower_the_tip() {
     for path in ["blocks/commit-0", "blocks/commit-1"] {
         let (file_system, store) = create_store(21);

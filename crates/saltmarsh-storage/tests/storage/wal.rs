@@ -393,13 +393,15 @@ fn manifest_with_the_largest_file_id_marks_wal_lost() {
     assert!(open_wal(&file_system).unwrap().0.is_lost());
 }
 
-/// Expected failure: the read error counts as damage, so the start rewrites the WAL without the page.
 #[test]
-#[should_panic(expected = "a temporary read error lost synced records")]
 fn start_while_one_page_is_unreadable_loses_no_record() {
     let (file_system, expected) = create_filled_wal();
-    // Refusing to start is correct.
-    run_with_unreadable_page(&file_system, FIRST_FILE, || drop(open_wal(&file_system)));
+    for path in [FIRST_FILE, "wal/manifest"] {
+        run_with_unreadable_page(&file_system, path, || {
+            let error = open_wal(&file_system).err().unwrap();
+            assert!(error.to_string().contains(path), "{error}");
+        });
+    }
     let (wal, records) = open_wal(&file_system).unwrap();
     assert!(
         records == expected,
