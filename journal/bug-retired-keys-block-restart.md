@@ -6,7 +6,8 @@
 
 **Cause.** `retire-keys` deleted a voting key without evidence that any backup could do without it.
 
-**Fix.** It deletes keys only with `--backup`, a directory outside `data/` whose last block is in an epoch of the current keys. Without it, the command only warns.
+**Fix.** It deletes keys only with `--backup`, a directory outside `data/` whose last block is in an epoch of the current keys. Without it, the command fails. At first it
+only warned and exited with 0, so a script for a stolen key appeared to have deleted that key.
 
 A first version kept only the voting keys. The restart could then be signed, but the validators could not connect to each other.
 Letting a later key sign for an earlier epoch was rejected: no verifier could authenticate that key without the lost transition.

@@ -44,7 +44,7 @@ fn restarts_after_the_retired_keys_are_deleted() {
             .get_path(&format!("validators/0/keys/{name}-0.key"))
             .exists()
     };
-    workspace.run_command(&format!("{command} retire-keys"));
+    workspace.assert_failure(&format!("{command} retire-keys"), "no key was deleted");
     assert!(has_key("voting") && has_key("transport"));
     workspace.assert_failure(&format!("{command} retire-keys --backup old"), "in epoch 0");
     for arguments in [

@@ -50,7 +50,7 @@ enum Action {
         /// The current set, from `saltmarsh export validators`
         #[arg(long, default_value = "validators.json", value_name = "FILE")]
         validators: PathBuf,
-        /// A history backup with a block of the current keys. Without it, nothing is deleted
+        /// A history backup with a block of the current keys. Without it, the command fails
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
     },
@@ -115,12 +115,9 @@ fn retire_keys(
 ) -> Result<()> {
     let keys = KeyDirectory::new(&config.key_directory);
     let member = find_own_entry(&keys, validators)?;
-    let Some(directory) = backup else {
-        print_diagnostic!(
-            "warning: no key was deleted, because a restart from an older history backup needs them; pass a new one of `saltmarsh validator backup` as --backup"
-        );
-        return Ok(());
-    };
+    let directory = backup.context(
+        "no key was deleted, because a restart from an older history backup needs them; pass a new one of `saltmarsh validator backup` as --backup",
+    )?;
     backup::check_keys(config, directory, member)?;
     for path in keys.remove_retired_keys(member)? {
         print_line!("Deleted {}", path.display())?;
