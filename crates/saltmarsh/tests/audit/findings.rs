@@ -140,6 +140,28 @@ fn resumes_at_a_snapshot_after_a_damaged_segment() {
 }
 
 #[test]
+fn reports_a_snapshot_of_another_history_that_the_replay_does_not_need() {
+    // The state root of block 16 is certified only in the longer history.
+    for block_count in [9, 14] {
+        let [workspace, other_workspace] = [(); 2].map(|()| Workspace::new());
+        append_payments(&mut write_history(&workspace, 8), block_count);
+        let mut writer = write_history(&other_workspace, 8);
+        for _ in 0..8 {
+            let block = writer.build_block(&[sign_payments(&writer, 11)]);
+            writer.append_block(block);
+        }
+        workspace.run_json("audit data");
+        for (path, contents) in read_tree(&other_workspace.get_path("data/snapshots")) {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            if name.contains("16.") {
+                workspace.write_file(&format!("data/snapshots/{name}"), contents);
+            }
+        }
+        assert_findings(&workspace, "", &[("corrupt", 16, 16)]);
+    }
+}
+
+#[test]
 fn reports_pruned_payloads() {
     let workspace = Workspace::new();
     let policy = PrunePolicy {
@@ -288,7 +310,8 @@ fn reports_a_certified_state_root_that_the_replay_contradicts() {
     certify_block(&writer, block);
     drop(writer);
     assert_eq!(
-        assert_findings(&workspace, "", &[("invalid", 8, 8)])["state_root_count"],
+        // The snapshot of block 8 also lacks the certified root.
+        assert_findings(&workspace, "", &[("invalid", 8, 8), ("corrupt", 8, 8)])["state_root_count"],
         0
     );
 }

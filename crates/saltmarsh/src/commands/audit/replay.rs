@@ -4,15 +4,16 @@
 //! block. It resumes at the next stored snapshot that a certified state root authenticates.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::{iter, mem, thread};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotManifest};
-use saltmarsh_storage::PinnedSnapshot;
+use saltmarsh_storage::{PinnedSnapshot, StorageError};
 use saltmarsh_types::{Decode, Digest, ExecutedBlock, Genesis, Height};
 
 use super::report::{Finding, FindingKind, Report};
@@ -106,6 +107,7 @@ struct Replay<'a, 'report> {
 
 impl Replay<'_, '_> {
     fn replay_ranges(self, initial_ledger: Ledger) -> Result<()> {
+        self.reject_snapshot(Height(0));
         let mut initial_ledger = Some(initial_ledger);
         let progress_bar =
             start_progress_bar("replay", self.history.blocks.get_tip().height.0, "blocks");
@@ -211,16 +213,51 @@ impl Replay<'_, '_> {
 
     /// At a checkpoint, the replay continues with the certified root while a worker recomputes it.
     fn queue_checkpoints(&self, ledger: &mut Ledger) -> Result<()> {
-        for job in ledger.take_checkpoint_jobs() {
+        let jobs = ledger.take_checkpoint_jobs();
+        if jobs.is_empty() {
+            self.reject_snapshot(ledger.get_finalized_header().height);
+        }
+        for job in jobs {
+            let snapshot = self.pin_snapshot(job.height());
             if let Some(certified_root) = self.find_certified_root(job.height())? {
+                if let Some(snapshot) = snapshot {
+                    self.check_snapshot(&snapshot, &certified_root);
+                }
                 ledger.set_state_root(job.block_digest(), certified_root);
                 self.send_task(Task::StateRoot {
                     job,
                     certified_root,
                 })?;
+            } else if let Some(snapshot) = snapshot {
+                self.check_snapshot(&snapshot, &job.run().state_root());
             }
         }
         Ok(())
+    }
+
+    fn pin_snapshot(&self, height: Height) -> Option<PinnedSnapshot> {
+        self.history.snapshots?.pin_snapshot(height)
+    }
+
+    /// A restored validator starts from `snapshot`, unless it cannot read all of its files.
+    fn check_snapshot(&self, snapshot: &PinnedSnapshot, state_root: &Digest) {
+        if let Err(error) = load_snapshot(self.history.genesis, snapshot, state_root)
+            && !error.is::<StorageError>()
+        {
+            self.add_snapshot_finding(snapshot.height(), &error);
+        }
+    }
+
+    /// Reports a snapshot at `height`, which is not that of a checkpoint.
+    fn reject_snapshot(&self, height: Height) {
+        if self.pin_snapshot(height).is_some() {
+            self.add_snapshot_finding(height, &"its block is not a checkpoint");
+        }
+    }
+
+    fn add_snapshot_finding(&self, height: Height, error: &dyn Display) {
+        let description = format!("the snapshot in snapshots/: {error:#}");
+        self.add_finding(Finding::new(FindingKind::Corrupt, height, description));
     }
 
     fn send_task(&self, task: Task) -> Result<()> {
@@ -238,23 +275,14 @@ impl Replay<'_, '_> {
 
     /// Returns the ledger after block `height` if an authenticated snapshot defines it.
     fn restore_ledger(&self, height: Height) -> Result<Option<Ledger>> {
-        let snapshots = self.history.snapshots;
-        let Some(snapshot) = snapshots.and_then(|snapshots| snapshots.pin_snapshot(height)) else {
+        let Some(snapshot) = self.pin_snapshot(height) else {
             return Ok(None);
         };
         Ok(self
             .find_certified_root(height)?
             .and_then(|certified_root| {
-                let ledger = load_snapshot(self.history.genesis, &snapshot, &certified_root)
-                    .context("the snapshot in snapshots/");
-                ledger
-                    .inspect_err(|error| {
-                        self.add_finding(Finding::new(
-                            FindingKind::Corrupt,
-                            height,
-                            format!("{error:#}"),
-                        ))
-                    })
+                load_snapshot(self.history.genesis, &snapshot, &certified_root)
+                    .inspect_err(|error| self.add_snapshot_finding(height, error))
                     .ok()
             }))
     }
