@@ -12,7 +12,7 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_api::{ErrorCode, FeedPage, OwnersResponse, Readiness, paths};
-use saltmarsh_devnet::{Endpoints, PortReservation};
+use saltmarsh_devnet::{Endpoints, NetworkSpec, PortReservation};
 use saltmarsh_node::{AccessScope, AccessTokens, ApiConfig};
 use saltmarsh_types::ParticipantId;
 
@@ -23,6 +23,10 @@ const MAX_CONCURRENT_REQUESTS: usize = 16;
 
 /// Generates the files of a public validator, and then runs it on loopback.
 pub async fn start_protected_validator(configure: impl FnOnce(&mut ApiConfig)) -> TestCluster {
+    start_protected_network(|spec| configure(&mut spec.node_config.api)).await
+}
+
+async fn start_protected_network(configure: impl FnOnce(&mut NetworkSpec)) -> TestCluster {
     let reservation = PortReservation::new(2).unwrap();
     let endpoints = reservation.list_endpoints().remove(0);
     let loopback_address = endpoints.api_listen_address;
@@ -35,7 +39,7 @@ pub async fn start_protected_validator(configure: impl FnOnce(&mut ApiConfig)) -
         spec.node_config.api.max_connections = MAX_CONNECTIONS;
         spec.node_config.api.max_concurrent_requests = MAX_CONCURRENT_REQUESTS;
         spec.node_config.api.read_timeout_ms = 3_600_000;
-        configure(&mut spec.node_config.api);
+        configure(spec);
     });
     cluster.network.port_reservation = Some(reservation);
     let mut config = cluster.load_config(0);
@@ -176,6 +180,26 @@ async fn participant_sees_only_its_own_data() {
     ] {
         expect_error(request, ErrorCode::Forbidden).await;
     }
+}
+
+#[tokio::test]
+async fn payee_is_not_forbidden_the_proof_of_an_unreadable_block() {
+    let mut cluster = start_protected_network(configure_frequent_checkpoints).await;
+    let [payer, payee] = [0, 1].map(|id| build_participant(&cluster, id));
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    let height = payer.finalize_batch(&batch).await.height;
+    build_operator(&cluster)
+        .wait_for_height(height.0 + 72)
+        .await;
+    cluster.stop_validator(0);
+    let data_directory = cluster.network.layout.get_data_directory(0);
+    fs::remove_dir_all(data_directory.join("segments")).unwrap();
+    cluster.start_validator(0);
+    build_operator(&cluster)
+        .wait_for_readiness(Readiness::Ready)
+        .await;
+    let request = payee.build_transfer_proof_get(&batch, 0);
+    expect_error(request, ErrorCode::HistoryUnavailable).await;
 }
 
 #[tokio::test]

@@ -123,11 +123,16 @@ impl<'a> Prover<'a> {
 
     async fn add_transfer(&mut self, key: BatchKey, index: usize) -> ApiResult<()> {
         let found = self.require_batch(key).await;
-        // Whoever is no party to the transfer must not learn whether the batch exists.
-        if !found
-            .as_ref()
-            .is_ok_and(|found| self.may_see_account_of(found, index))
-        {
+        // Whoever is no party to the transfer must not learn whether the batch exists. Without the
+        // block, it is unknown who is one.
+        let may_see_result = match &found {
+            Ok(found) => self.may_see_account_of(found, index),
+            Err(error) => matches!(
+                error.code(),
+                ErrorCode::HistoryUnavailable | ErrorCode::HistoryPruned | ErrorCode::Internal
+            ),
+        };
+        if !may_see_result {
             self.reader.context.authorize_participant(key.participant)?;
         }
         let found = found?;
