@@ -14,4 +14,4 @@ The pause alone did not suffice on a disk of 140 MB: the account index of one wi
 
 A pause above `max_payload_bytes` was rejected: the blocks since the older snapshot can exceed that limit permanently.
 
-**Test.** `backfill_pauses_while_disk_space_is_low`.
+**Tests.** `backfill_pauses_while_disk_space_is_low`, `low_disk_space_stops_a_running_index_build`.

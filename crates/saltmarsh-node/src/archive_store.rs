@@ -282,6 +282,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn hung_directory_delays_neither_a_request_beyond_its_timeout_nor_the_shutdown() {
+        let root = tempfile::tempdir().unwrap();
+        let config = toml::from_str(&format!("location = {:?}", root.path())).unwrap();
+        let store = ArchiveStore::open(&config, &NetworkId(Default::default())).unwrap();
+        // Like a file of an unreachable server, a pipe without a writer blocks in `open`.
+        let directory = store.directory.clone().unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        let mode = rustix::fs::Mode::RWXU;
+        rustix::fs::mkfifoat(rustix::fs::CWD, directory.join("hung"), mode).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let result = store.read_object("hung", 0..1);
+            drop(store);
+            sender.send(result)
+        });
+        let error = receiver
+            .recv_timeout(12 * BASE_TIMEOUT)
+            .unwrap()
+            .unwrap_err();
+        assert!(error.to_string().contains("timeout"), "{error}");
+    }
+
+    #[test]
     fn location_may_contain_parent_directories() {
         let root = tempfile::tempdir().unwrap();
         std::fs::create_dir(root.path().join("node")).unwrap();

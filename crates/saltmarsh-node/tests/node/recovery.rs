@@ -174,6 +174,31 @@ async fn low_disk_space_refuses_submissions_but_not_reads() {
     );
 }
 
+#[tokio::test]
+async fn low_disk_space_stops_a_running_index_build() {
+    for is_disk_space_low in [true, false] {
+        let mut cluster = TestCluster::generate(1, |spec| {
+            spec.parameters.block_interval_ms = 1;
+            spec.parameters.term_duration_ms = 10;
+            spec.node_config.storage.min_free_bytes = u64::from(is_disk_space_low) << 62;
+        });
+        cluster.start_validator(0);
+        let endpoint = cluster.get_endpoint(0);
+        // The reference index checks the free space only between the steps of a build.
+        wait_until("a build of the reference index has ended", async || {
+            let metrics = fetch_bytes(endpoint.build_get(paths::METRICS, &[])).await;
+            String::from_utf8_lossy(&metrics).contains("stage=\"reference_index\"")
+        })
+        .await;
+        cluster.stop_validator(0);
+        let directory = cluster.network.layout.get_data_directory(0);
+        let file_count = fs::read_dir(directory.join("reference-index"))
+            .unwrap()
+            .count();
+        assert_eq!(file_count == 0, is_disk_space_low);
+    }
+}
+
 /// Checks the answers about the executed `batch` both before and after its ID expires.
 async fn expect_lost_history(
     cluster: &TestCluster,
