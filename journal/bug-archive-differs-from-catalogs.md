@@ -5,5 +5,5 @@
 - **Cause.** Catalogs were never compared with the archive, and an upload trusted any object of the right size.
 - **Fix.** A start compares the unpruned windows with their listings. An upload compares metadata and certificates by content, and trusts the sizes of blocks only under its own last header. Reversed certificates become tombstones. Every replaced object is first copied to `replaced/`.
 - **Cost.** After each start, the writer lists every unpruned window and reads its certificates, when it has no other work.
-- **First attempt.** An independent review showed that a validator that returned with the reversed chain then replaced the current one. Timestamps now decide which chain is the later one, and a validator with the earlier one writes nothing to that window.
+- **First attempt.** An independent review showed that a validator that returned with the reversed chain then replaced the current one. Timestamps then decided which chain is the later one, which [did not suffice](bug-reversed-chain-returns.md).
 - **Tests.** `validator_with_a_reversed_chain_changes_no_object_of_the_current_one`, `uploads_the_objects_that_a_new_location_lacks`, `replaces_a_reversed_chain_and_keeps_copies_of_its_objects`.

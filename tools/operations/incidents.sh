@@ -218,14 +218,12 @@ check_fork_with_longer_chain() {
     resolve_fork 3
 }
 
-# The quorum's chain is shorter, so its validators usually exit before validator 3 notices.
+# The quorum's chain is shorter. Its validators recognize the reversed one, and must keep running too.
 check_fork_with_shorter_chain() {
-    local path
     fork_chain 40
     wait_until extend_chain 0
     (cd bank-3 && systemctl start)
-    path=$(wait_until compgen -G 'bank-*/exit-code' | sed -n 1p)
-    FORK_COPY=second-forked-data resolve_fork "${path//[!0-9]/}" 0 1 2
+    FORK_COPY=second-forked-data resolve_fork 3
 }
 
 check_double_signing() {

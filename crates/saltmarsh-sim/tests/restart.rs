@@ -7,7 +7,7 @@ use std::time::Duration;
 use saltmarsh_consensus::{Body, Record, TermLayout};
 use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
 use saltmarsh_engine::{Destination, Engine, EngineError, Now, open_engine};
-use saltmarsh_sim::{Cluster, FilterAction};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
 use saltmarsh_storage::{FileSystem, Lookup, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
     build_batch_id, build_membership_change, build_transfer, certify_vote,
@@ -342,4 +342,27 @@ fn plans_for_the_last_block_of_an_epoch_differ_if_their_views_do() {
     assert_eq!(first.header(), second.header());
     assert_ne!(first.vote(), second.vote());
     assert_ne!(first.compute_digest(), second.compute_digest());
+}
+
+#[test]
+fn restart_with_data_loss_is_above_every_view_of_the_reversed_chain() {
+    let mut config = ClusterConfig::new(4);
+    config.genesis.parameters.term_duration_ms = 1;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    let backup = cluster.copy_disk(0);
+    remove_wal(&backup);
+    let get_last_view = |cluster: &Cluster| cluster.list_votes(3).next_back().map(|vote| vote.view);
+    let layout = TermLayout::new(cluster.test_network().validators());
+    cluster.wait_until(30 * TIMEOUT, |cluster| {
+        get_last_view(cluster).is_some_and(|view| layout.get_term(view).0 > 110)
+    });
+    let now = Now {
+        unix_ms: cluster.get_true_unix_ms(),
+        ..NOW
+    };
+    let config = cluster.get_engine_config(0).clone();
+    let mut validator = StoppedValidator::open(config, Arc::new(backup), now).unwrap();
+    let plan = validator.build_plan(&[validator.sign_report()]).unwrap();
+    assert!(Some(plan.vote().view) > get_last_view(&cluster));
 }

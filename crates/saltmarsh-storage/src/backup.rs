@@ -21,7 +21,7 @@ use crate::block_store::{
 use crate::error::check_argument;
 use crate::file_system::{IoContext, copy_sparse_file, sync_path};
 use crate::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, Result, SnapshotStore,
+    BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, ObjectStore, Result, SnapshotStore,
     evidence_store, snapshot_store,
 };
 
@@ -43,7 +43,7 @@ pub struct BackupSummary {
     pub size: BackupSize,
     /// The heights whose blocks are in the backup.
     pub local_heights: Vec<RangeInclusive<Height>>,
-    /// The same, together with those that the validator has moved to its archive.
+    /// The same, together with those that are pruned and whose objects the archive lists.
     pub heights: Vec<RangeInclusive<Height>>,
     /// Whether `heights` covers the chain, and no validator set or epoch finalization is missing.
     pub is_complete: bool,
@@ -52,14 +52,14 @@ pub struct BackupSummary {
 /// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
 /// which appears only when it is complete. Files that are unchanged since the backup in
 /// `previous_directory` are hard-linked to it, and so are the segments pruned since then.
-/// `has_archive` is that of the validator's [`BlockStoreConfig`].
+/// Pruned blocks count as far as `archive`, that of the validator, has them.
 ///
 /// # Errors
 /// Fails, and leaves no directory, if the backup would lack an intact block of the previous one.
 pub fn back_up_history(
     genesis: &Genesis,
     data_directory: &Path,
-    has_archive: bool,
+    archive: Option<Arc<dyn ObjectStore>>,
     backup_directory: &Path,
     previous_directory: Option<&Path>,
 ) -> Result<BackupSummary> {
@@ -90,7 +90,7 @@ pub fn back_up_history(
     };
     let summary = writer
         .copy_files()
-        .and_then(|()| writer.complete_history(genesis, has_archive))
+        .and_then(|()| writer.complete_history(genesis, archive))
         .inspect_err(|_| drop(fs::remove_dir_all(&partial_directory)))?;
     sync_path(&partial_directory)?;
     fs::rename(&partial_directory, backup_directory).add_context("rename", &partial_directory)?;
@@ -201,7 +201,12 @@ impl BackupWriter<'_> {
     }
 
     /// Adds what only the previous backup has, and checks the result.
-    fn complete_history(&mut self, genesis: &Genesis, has_archive: bool) -> Result<BackupSummary> {
+    fn complete_history(
+        &mut self,
+        genesis: &Genesis,
+        archive: Option<Arc<dyn ObjectStore>>,
+    ) -> Result<BackupSummary> {
+        let has_archive = archive.is_some();
         // The catalogs are kept even if the validator has no archive now.
         let config = BlockStoreConfig {
             has_archive: true,
@@ -221,7 +226,7 @@ impl BackupWriter<'_> {
         let previous = self.previous_directory.map(open_source).transpose()?;
         if let Some((previous, previous_directory)) = previous.as_ref().zip(self.previous_directory)
         {
-            store.merge_history(previous, has_archive, |path| {
+            store.merge_history(previous, |path| {
                 let (previous_path, own_path) =
                     (previous_directory.join(path), self.directory.join(path));
                 // The validator may have been about to delete its own copy.
@@ -231,6 +236,7 @@ impl BackupWriter<'_> {
                 sync_path(&own_path.with_file_name("."))
             })?;
         }
+        store.confirm_history(previous.as_ref(), archive)?;
         let original = open_source(self.data_directory)?;
         store.verify_history(&Vec::from_iter(previous.iter().chain([&original])))?;
         let (heights, tip_height) = (

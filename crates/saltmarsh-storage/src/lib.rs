@@ -23,8 +23,8 @@ pub use block_store::archive::{
 };
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
-    BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
-    ScrubProgress, find_state_root_header,
+    BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MIN_RESTART_GAP_TERMS,
+    MissingRanges, PrunePolicy, ScrubProgress, find_state_root_header,
 };
 pub use copy::copy_history;
 pub use error::{Result, StorageError, reject_newer_format};

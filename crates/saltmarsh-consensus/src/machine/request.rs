@@ -18,6 +18,10 @@ const BLOCK_TURN: Duration = Duration::from_secs(2);
 /// A vote that lacks at most this many signers probably lacks only lost packets.
 const MAX_LOST_VOTES: usize = 3;
 
+/// A validator can enter a term after a restart block before it knows that block, which skips up to
+/// one term per millisecond of reversed history (R6).
+const MAX_NEEDED_SKIPS: usize = 1024;
+
 impl Consensus {
     pub(super) fn request_repairs(&mut self) {
         if !self.requests.poll_scan(&mut self.clock) {
@@ -127,6 +131,7 @@ impl Consensus {
         };
         self.certificates
             .list_unproven_skips(next_view, self.pacemaker.term())
+            .take(MAX_NEEDED_SKIPS)
             .collect()
     }
 

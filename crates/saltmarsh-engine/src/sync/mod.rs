@@ -216,6 +216,17 @@ impl Synchronizer {
             }
             Err(cause) => Err(Violation::Decode(cause)),
         };
+        let result = match result {
+            // R6: the certificates of a reversed chain still verify.
+            Ok(Some((_, Verified::Finalization(finalization, _))))
+                if (self.services.block_store)
+                    .find_reversing_block(&finalization.header)?
+                    .is_some() =>
+            {
+                Err(Violation::ReversedBlock(finalization.header.height))
+            }
+            result => result,
+        };
         match result {
             Ok(None) => {}
             Ok(Some((purpose, verified))) => {

@@ -63,6 +63,10 @@ pub(super) enum Violation {
     RequestMismatch(Request),
     #[error("the block at height {0} is not in the finalized chain")]
     UnauthenticatedBlock(Height),
+    #[error(
+        "a restart with data loss has reversed the block at height {0}; the peer's disk must be replaced"
+    )]
+    ReversedBlock(Height),
     #[error("the peer sends requests without waiting for the responses")]
     RequestFlood,
 }

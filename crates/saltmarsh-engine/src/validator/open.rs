@@ -59,6 +59,7 @@ pub fn open_engine(
         block_store.acknowledge_lowered_tip()?;
     }
     if wal.is_lost() {
+        block_store.require_existing_archive()?;
         tracing::warn!(
             "the WAL is missing, damaged or rolled back; voting resumes after recovery from a quorum of peers"
         );

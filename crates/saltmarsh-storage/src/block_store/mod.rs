@@ -54,6 +54,7 @@ pub use self::maintenance::ScrubProgress;
 pub use self::pruning::PrunePolicy;
 pub use self::read::FoundBatch;
 use self::recheck::RecheckState;
+pub use self::reversal::MIN_RESTART_GAP_TERMS;
 use self::slot_file::SlotFile;
 use crate::Result;
 use crate::envelope::DataDirectory;

@@ -1,12 +1,59 @@
-//! Discards the transitions above the tip, which catch-up stores before their blocks, when a restart
-//! with data loss has reversed them.
+//! Recognizes what a restart with data loss has reversed: the blocks of other validators, and the
+//! transitions above the tip, which catch-up stores before their blocks.
 
-use saltmarsh_types::Finalization;
+use saltmarsh_types::{Finalization, Header, Height};
 
 use super::{BlockStore, Lookup};
-use crate::Result;
+use crate::{IndexWindow, Result};
+
+/// A restart block is at least this many terms above every reported certificate (R6).
+pub const MIN_RESTART_GAP_TERMS: u64 = 100;
+
+/// In protocol version 1, where each view is a term, this also holds after a long stall.
+fn is_restart_block(header: &Header, parent: &Header) -> bool {
+    header.leader_state.is_empty()
+        && header.view.0.saturating_sub(parent.view.0) >= MIN_RESTART_GAP_TERMS
+}
 
 impl BlockStore {
+    /// Returns the restart block that has skipped the view of `header`, which is therefore reversed.
+    /// If the headers around that view are not local, returns the tip if it has passed `header` in
+    /// view but not in height.
+    pub fn find_reversing_block(&self, header: &Header) -> Result<Option<Header>> {
+        let tip = self.get_tip();
+        if header.view >= tip.view {
+            return Ok(None);
+        }
+        let height = self.find_first_header(|stored| stored.view >= header.view)?;
+        let lookups = (
+            self.get_header(height)?,
+            self.get_header(height.previous())?,
+        );
+        Ok(match lookups {
+            (Lookup::Available(child), Lookup::Available(parent)) => {
+                let is_skipped = parent.view < header.view && header.view < child.view;
+                (is_skipped && is_restart_block(&child, &parent)).then_some(child)
+            }
+            _ => (header.height > tip.height).then_some(tip),
+        })
+    }
+
+    /// Returns the latest restart block within one window's length of the tip.
+    pub(super) fn find_recent_restart(&self) -> Result<Option<Header>> {
+        let mut child = self.get_tip();
+        let end_height = child.height.0;
+        for height in (end_height.saturating_sub(IndexWindow::BLOCK_COUNT)..end_height).rev() {
+            let Lookup::Available(parent) = self.get_header(Height(height))? else {
+                break;
+            };
+            if is_restart_block(&child, &parent) {
+                return Ok(Some(child));
+            }
+            child = parent;
+        }
+        Ok(None)
+    }
+
     /// Discards the transitions from the epoch of the verified `finalization` on, if they are above
     /// the tip and it passes the first of them in view or in height.
     /// Only a restart continues an ended epoch.

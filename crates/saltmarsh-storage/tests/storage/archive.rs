@@ -513,7 +513,7 @@ fn rebuilds_a_damaged_catalog_from_the_archive() {
             .find_batch(key, Height(2000)..=Height(2100))
             .unwrap()
     };
-    assert_eq!(find_batch(2000), Lookup::Pruned);
+    assert_eq!(find_batch(2000), Lookup::Missing);
     assert!(matches!(find_batch(2050), Lookup::Available(Some(_))));
     fixture.run_writer().unwrap();
     fixture.assert_blocks(0..=TIP);

@@ -6,7 +6,7 @@ use saltmarsh_ledger::{Ledger, Validity};
 use saltmarsh_node::write_json;
 use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore};
 use saltmarsh_types::testing::{TestConfig, TestNetwork, certify_header};
-use saltmarsh_types::{Batch, Encode, ExecutedBlock};
+use saltmarsh_types::{Batch, Encode, ExecutedBlock, View};
 
 use crate::workspace::Workspace;
 
@@ -15,6 +15,8 @@ pub struct HistoryWriter {
     pub ledger: Ledger,
     pub store: BlockStore,
     snapshots: SnapshotStore,
+    /// The lowest view of later blocks.
+    pub min_view: View,
 }
 
 impl HistoryWriter {
@@ -29,6 +31,7 @@ impl HistoryWriter {
             store: BlockStore::open(file_system.clone(), genesis, store_config).unwrap(),
             snapshots: SnapshotStore::open(file_system, *genesis.network_id()).unwrap(),
             network,
+            min_view: View(0),
         }
     }
 
@@ -40,7 +43,11 @@ impl HistoryWriter {
     pub fn build_block(&mut self, batches: &[Batch]) -> ExecutedBlock {
         let (parent, view) = (
             self.ledger.get_finalized_digest(),
-            self.ledger.get_finalized_header().view.next(),
+            self.ledger
+                .get_finalized_header()
+                .view
+                .next()
+                .max(self.min_view),
         );
         let block = self
             .ledger

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
 use saltmarsh_storage::{ArchiveWriter, BlockStore, BlockStoreConfig, DiskFileSystem, PrunePolicy};
 use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
-use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId};
+use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId, View};
 use serde_json::{Value, json};
 
 use crate::history::HistoryWriter;
@@ -286,4 +286,22 @@ fn extracts_a_stored_batch_whose_validity_starts_in_a_pruned_window() {
         String::from_utf8_lossy(&output.stdout).contains("incomplete, but undamaged"),
         "{output:?}"
     );
+}
+
+#[test]
+fn passes_an_archive_whose_last_window_a_restart_has_reversed() {
+    let [workspace, reversed_workspace] = [(); 2].map(|()| Workspace::new());
+    for (source, min_view, tip_height) in [(&reversed_workspace, 0, 2048), (&workspace, 9000, 1024)]
+    {
+        let mut writer = write_history(source, 2);
+        writer.min_view = View(min_view);
+        while writer.store.get_tip().height.0 < tip_height {
+            let block = writer.build_block(&[]);
+            writer.append_block(block);
+        }
+        writer.store.flush().unwrap();
+        fs::create_dir_all(source.get_path("data/archived-blocks")).unwrap();
+        update_archive(&workspace, &writer);
+    }
+    assert_eq!(workspace.run_json("audit archive")["tip_height"], 1016);
 }

@@ -290,6 +290,33 @@ fn a_statement_of_local_blocks_needs_no_archive() {
 }
 
 #[test]
+fn validator_with_a_replaced_disk_creates_no_archive_at_an_empty_mount_point() {
+    let directory = TempDir::new().unwrap();
+    let [location, unmounted] = ["archive", "unmounted"].map(|name| directory.path().join(name));
+    fs::create_dir(&location).unwrap();
+    let mut network = Network::generate(1, |spec| {
+        spec.node_config.archive =
+            Some(toml::from_str(&format!("location = {location:?}")).unwrap());
+    });
+    let is_empty = || fs::read_dir(&location).unwrap().next().is_none();
+    network.start_validators();
+    wait_until(|| !is_empty());
+    network.cluster.stop_all();
+    network.erase_disk(0);
+    fs::rename(&location, unmounted).unwrap();
+    fs::create_dir(&location).unwrap();
+    network.cluster.start_validator(0).unwrap();
+    let log_file = network.generated.layout.get_log_file(0);
+    let has_refused = || {
+        fs::read_to_string(&log_file)
+            .unwrap()
+            .contains("identity/accepted")
+    };
+    wait_until(|| has_refused() || !is_empty());
+    assert!(is_empty());
+}
+
+#[test]
 fn refuses_a_configuration_that_loses_or_exposes_history() {
     let network = Network::generate(1, |_| {});
     write_secret_file(&network.get_path("keys.toml"), b"test-secret = 1").unwrap();

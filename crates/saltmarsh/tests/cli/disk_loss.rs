@@ -192,6 +192,59 @@ fn restart_from_a_backup_alone_requires_accepting_data_loss() {
 }
 
 #[test]
+fn validator_that_returns_with_a_reversed_chain_stops_only_itself() {
+    let mut network = Network::start(4);
+    network.count_transfers(0, network.settle_transfer());
+    network.cluster.stop_all();
+    for index in 0..3 {
+        network
+            .run_validator_command(0, &format!("backup old-{index}"))
+            .assert_result(0, "Wrote");
+    }
+    network.start_validators();
+    let mut height = 0;
+    for _ in 0..10 {
+        height = network.settle_transfer();
+    }
+    network.count_transfers(3, height);
+    network.cluster.stop_all();
+    for index in 0..3 {
+        network.restore_backup(index, &format!("old-{index}"));
+    }
+    let sign_arguments = network.plan_restart(&[0, 1, 2]);
+    // Without a quorum, validators 0 and 1 ask validator 3 for its chain.
+    for arguments in [
+        &format!("{sign_arguments} --accept-data-loss"),
+        "recover finish 0.vote 1.vote 2.vote",
+    ] {
+        for index in 0..3 {
+            network
+                .run_validator_command(index, arguments)
+                .assert_result(0, "");
+        }
+    }
+    for index in [0, 1] {
+        network.cluster.start_validator(index).unwrap();
+    }
+    // It can exit before it listens for clients.
+    let _ = network.cluster.start_validator(3);
+    let layout = &network.generated.layout;
+    let has_fork_evidence = |index| {
+        let directory = layout.get_data_directory(index);
+        directory.join("fork-evidence.json").exists()
+    };
+    wait_until(|| [0, 1, 3].into_iter().any(has_fork_evidence));
+    assert_eq!([0, 1, 3].map(has_fork_evidence), [false, false, true]);
+    network.cluster.kill_validator(3);
+    network.cluster.start_validator(2).unwrap();
+    for index in 0..3 {
+        let cluster = &mut network.cluster;
+        cluster.wait_until_validator_ready(index, TIMEOUT).unwrap();
+    }
+    assert_eq!(network.count_transfers(0, 0), 1);
+}
+
+#[test]
 fn report_of_an_abandoned_restart_does_not_count_as_intact() {
     let mut network = Network::start(4);
     network.cluster.stop_all();

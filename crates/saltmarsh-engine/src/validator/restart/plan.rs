@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use saltmarsh_consensus::{Record, Term, TermLayout};
 use saltmarsh_crypto::hash_bytes;
+use saltmarsh_storage::MIN_RESTART_GAP_TERMS;
 use saltmarsh_types::{
     Block, Digest, Encode, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind,
 };
@@ -12,7 +13,9 @@ use super::{Report, RestartError, SignedReport, StoppedValidator};
 
 /// Distance from the highest reported view to the restart view. A forgotten vote is at most two
 /// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
-const TERM_GAP: u64 = 100;
+const TERM_GAP: u64 = MIN_RESTART_GAP_TERMS;
+/// About 9 years. It keeps a false time in a report from exhausting the views.
+const MAX_REVERSED_MS: u64 = 1 << 38;
 
 /// What a report shows about the votes of its validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,13 +129,16 @@ impl StoppedValidator {
             .map(|vote| vote.view);
         self.execute_blocks(&blocks)?;
 
-        let view = get_restart_view(
-            TermLayout::new(self.validators()),
-            certified_votes.last().map_or(tip.view, |vote| vote.view),
-        );
+        let reported_view = certified_votes.last().map_or(tip.view, |vote| vote.view);
         let mut header = blocks.last().map_or(tip, |block| block.header.clone());
         let statuses = self.classify_reports(&reports);
         let mut counts = count_intact_members(self.validators(), &statuses);
+        let reversed_term_count = match counts.0 >= counts.1 && reversed_view.is_none() {
+            true => 0,
+            false => estimate_reversed_terms(reports.values().copied(), &header),
+        };
+        let layout = TermLayout::new(self.validators());
+        let view = get_restart_view(layout, reported_view, reversed_term_count);
         let ledger = &self.validator.ledger;
         if blocks.is_empty() || !header.is_epoch_boundary() {
             let block = ledger
@@ -264,7 +270,7 @@ pub(in crate::validator) fn find_unfinished_vote(
         .filter(|record| matches!(record, Record::Certificate(_)))
         .map(|record| record.get_position().1)
         .fold(tip_view, View::max);
-    let min_view = get_restart_view(layout, certified_view);
+    let min_view = get_restart_view(layout, certified_view, 0);
     records
         .filter_map(|record| match record {
             Record::Vote(message) => Some(message.signed.vote),
@@ -273,8 +279,20 @@ pub(in crate::validator) fn find_unfinished_vote(
         .find(|vote| vote.kind == VoteKind::Finalize && vote.view >= min_view)
 }
 
-fn get_restart_view(layout: TermLayout, certified_view: View) -> View {
-    layout.get_first_view(Term(layout.get_term(certified_view).0 + TERM_GAP))
+/// Returns an upper bound of the terms of a chain that continued after `header` until the WALs were
+/// lost: one per millisecond. The restart view is then above every vote that a returning disk has.
+fn estimate_reversed_terms<'a>(reports: impl Iterator<Item = &'a Report>, header: &Header) -> u64 {
+    let lost_reports = reports.filter(|report| report.is_wal_lost);
+    let loss_time_ms = lost_reports.filter_map(|report| report.timestamp_ms).max();
+    let duration_ms = loss_time_ms
+        .unwrap_or(0)
+        .saturating_sub(header.timestamp_ms);
+    duration_ms.min(MAX_REVERSED_MS)
+}
+
+fn get_restart_view(layout: TermLayout, certified_view: View, reversed_term_count: u64) -> View {
+    let term = layout.get_term(certified_view).0 + TERM_GAP + reversed_term_count;
+    layout.get_first_view(Term(term))
 }
 
 pub(super) fn index_blocks<'a>(

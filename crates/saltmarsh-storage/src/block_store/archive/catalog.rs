@@ -120,8 +120,17 @@ impl BlockStore {
     }
 
     fn read_catalog_file(&self, height: u64) -> ReadResult<Catalog> {
-        let heights = self.0.state.lock().archive.find_catalog(height);
-        let heights = heights.ok_or(ReadError::Pruned)?;
+        let heights = {
+            let archive = &self.0.state.lock().archive;
+            // Until the writer has looked for the block, the archive may have it.
+            let is_undecided = self.has_archive()
+                && !archive.absent_heights.contains(&height)
+                && !archive.pruned_headers.contains(&height);
+            archive.find_catalog(height).ok_or(match is_undecided {
+                true => ReadError::Missing,
+                false => ReadError::Pruned,
+            })?
+        };
         let block_digest = self.read_local_header(heights.end - 1)?.compute_digest();
         let path = get_catalog_path(&heights);
         match self.0.directory.read_value::<Catalog>(&path, TAG)? {

@@ -1,10 +1,13 @@
 //! Distinguishes a validator's archive from whatever else its location may show, such as the mount
 //! point of an unmounted file system.
 //!
-//! The archive has an object with a random name, which the data directory remembers.
+//! The archive has an object with a random name, which the data directory remembers. Other objects
+//! name the restart blocks of its chain, which excludes a validator with a reversed one.
+
+use std::collections::BTreeMap;
 
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{Digest, Height, impl_struct_codec};
+use saltmarsh_types::{Digest, Header, Height, impl_struct_codec};
 
 use super::{ObjectStore, list_archived_windows};
 use crate::envelope::Tag;
@@ -12,10 +15,14 @@ use crate::{BlockStore, IndexWindow, Result, StorageError};
 
 /// Backups omit it, because another validator may restore them.
 const PATH: &str = "archive-identity";
+/// An empty file in a data directory whose predecessor may have used the archive.
+const REQUIREMENT_PATH: &str = "archive-required";
 const TAG: Tag = b"SM3:AIDN";
 const DIRECTORY: &str = "identity";
 /// The operator creates this object to make validators adopt a location.
 const ACCEPTED_NAME: &str = "accepted";
+/// Precedes `HEIGHT.VIEW` of a restart block.
+const RESTART_PREFIX: &str = "restart.";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Identity {
@@ -30,31 +37,72 @@ impl_struct_codec!(Identity {
 });
 
 impl Identity {
-    /// Fails unless `objects` currently is this archive.
-    pub fn check_archive(&self, objects: &dyn ObjectStore) -> Result<()> {
+    /// Fails unless `objects` currently is this archive, and that of the chain of `store`.
+    pub fn check_archive(&self, store: &BlockStore, objects: &dyn ObjectStore) -> Result<()> {
         let name = self.archive_id.to_string();
-        match objects.list_directory(DIRECTORY)?.contains_key(&name) {
+        match store.list_identity_objects(objects)?.contains_key(&name) {
             true => Ok(()),
             false => Err(build_error()),
         }
     }
 }
 
+/// Makes the archive refuse every validator whose chain lacks the restart block of `header`.
+pub(super) fn record_restart(objects: &dyn ObjectStore, header: &Header) -> Result<()> {
+    let (height, view) = (header.height.0, header.view.0);
+    let name = format!("{RESTART_PREFIX}{height}.{view}");
+    match objects.list_directory(DIRECTORY)?.contains_key(&name) {
+        true => Ok(()),
+        false => objects.write_object(&format!("{DIRECTORY}/{name}"), TAG[..].into()),
+    }
+}
+
+/// Returns the height and the view in a name of [`record_restart`].
+fn parse_restart(name: &str) -> Option<(u64, u64)> {
+    let (height, view) = name.strip_prefix(RESTART_PREFIX)?.split_once('.')?;
+    height.parse().ok().zip(view.parse().ok())
+}
+
 fn build_error() -> StorageError {
     let reason = format!(
-        "the location is not the archive that this data directory has used; mount or copy that \
-         archive or, if it is lost, create the object NETWORK_ID/{DIRECTORY}/{ACCEPTED_NAME}"
+        "the location is not the archive that this validator has used; mount or copy that \
+         archive or, if it is lost or new, create the object NETWORK_ID/{DIRECTORY}/{ACCEPTED_NAME}"
     );
     StorageError::archive(DIRECTORY, reason)
 }
 
 impl BlockStore {
+    /// Keeps this store from creating an archive at an empty location. Call it if the data directory
+    /// replaces a lost one, whose identity of the archive is unknown.
+    pub fn require_existing_archive(&self) -> Result<()> {
+        let file_system = &self.0.directory.file_system;
+        if self.has_archive() && file_system.open_file(REQUIREMENT_PATH)?.is_none() {
+            file_system.replace_file(REQUIREMENT_PATH, &[])?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the archive names a restart block that this store's tip has passed in height but not in view.
+    fn list_identity_objects(&self, objects: &dyn ObjectStore) -> Result<BTreeMap<String, u64>> {
+        let (names, tip) = (objects.list_directory(DIRECTORY)?, self.get_tip());
+        let mut restarts = names.keys().filter_map(|name| parse_restart(name));
+        match restarts.find(|&(height, view)| tip.height.0 >= height && tip.view.0 < view) {
+            None => Ok(names),
+            Some((height, _)) => Err(StorageError::archive(
+                DIRECTORY,
+                format!(
+                    "it has a later chain than this validator's, which a restart at height {height} has reversed"
+                ),
+            )),
+        }
+    }
+
     /// Returns the identity of `objects` if it is, or may become, this store's archive.
     pub(super) fn identify_archive(&self, objects: &dyn ObjectStore) -> Result<Identity> {
         let directory = &self.0.directory;
         let location_digest = hash_bytes(objects.get_location().as_bytes());
         let stored = directory.read_value::<Identity>(PATH, TAG)?;
-        let names = objects.list_directory(DIRECTORY)?;
+        let names = self.list_identity_objects(objects)?;
         let listed_ids: Vec<Digest> = names.keys().filter_map(|name| name.parse().ok()).collect();
         let may_adopt = match stored {
             Some(stored) if stored.location_digest == location_digest => {
@@ -63,7 +111,13 @@ impl BlockStore {
                 }
                 false
             }
-            _ => !listed_ids.is_empty() || self.has_first_window(objects, stored.is_some())?,
+            _ if !listed_ids.is_empty() => true,
+            None if directory.file_system.open_file(REQUIREMENT_PATH)?.is_some()
+                && list_archived_windows(objects)?.is_empty() =>
+            {
+                false
+            }
+            _ => self.has_first_window(objects, stored.is_some())?,
         };
         if !may_adopt && !names.contains_key(ACCEPTED_NAME) {
             return Err(build_error());

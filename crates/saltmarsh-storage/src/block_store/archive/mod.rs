@@ -6,6 +6,7 @@
 //! - Only a handle from [`BlockStore::with_archive`] sends requests, and it holds no lock meanwhile.
 
 mod catalog;
+mod confirmation;
 mod files;
 mod identity;
 mod index_file;
@@ -68,6 +69,8 @@ pub(super) struct ArchiveState {
     index_files: [RangeSet<u64>; 2],
     /// The union of `catalogs` and `pruned_headers`, if the store has an archive.
     pub heights: RangeSet<u64>,
+    /// The heights without a catalog that the writer has looked for in the archive, and not found.
+    absent_heights: RangeSet<u64>,
     /// The windows in which a read has failed since the writer last checked them.
     unreadable_heights: RangeSet<u64>,
     /// The file and the end offset of each such read of an index, by object name.
@@ -90,6 +93,7 @@ impl ArchiveState {
 
     fn insert_catalog(&mut self, heights: Range<u64>) {
         self.catalogs.insert(heights.start, heights.end);
+        self.absent_heights.remove(heights.clone());
         self.heights.insert(heights);
     }
 

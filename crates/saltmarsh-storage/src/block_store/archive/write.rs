@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 use saltmarsh_types::Height;
 
 use self::upload::Upload;
-use super::identity::Identity;
+use super::identity::{Identity, record_restart};
 use super::{IndexFileId, ObjectStore, get_window_heights, list_archived_windows};
 use crate::block_store::commit::{clip_ranges, contains_all, subtract_ranges};
 use crate::block_store::{BlockStore, State};
@@ -40,6 +40,9 @@ pub struct ArchiveWriter {
     repair_steps: BTreeMap<u64, u64>,
     /// The windows whose catalogs are yet to be compared with a listing of this archive.
     unlisted_heights: RangeSet<u64>,
+    /// Whether the archive had a certificate above the tip. Only a later tip shows whether it is reversed.
+    has_later_certificate: bool,
+    should_recheck_certificates: bool,
     is_backfill_stalled: bool,
     is_disk_space_low: bool,
 }
@@ -137,6 +140,8 @@ impl ArchiveWriter {
             inspected_heights: RangeSet::new(),
             repair_steps: BTreeMap::new(),
             unlisted_heights: RangeSet::new(),
+            has_later_certificate: false,
+            should_recheck_certificates: false,
             is_backfill_stalled: false,
             is_disk_space_low: false,
         }
@@ -155,6 +160,7 @@ impl ArchiveWriter {
         self.incomplete_heights.clear();
         self.unrecoverable_heights.clear();
         self.inspected_heights.clear();
+        self.should_recheck_certificates = self.has_later_certificate;
     }
 
     /// Does the most urgent work on one window or segment, and returns whether there was any. An
@@ -165,6 +171,10 @@ impl ArchiveWriter {
     pub fn step(&mut self, min_retained_height: Height) -> Result<bool> {
         if self.identity.is_none() {
             self.identify_archive()?;
+        }
+        if std::mem::take(&mut self.should_recheck_certificates) {
+            let identity = self.identify_archive()?;
+            self.withdraw_later_certificates(identity, &self.list_archived_heights()?)?;
         }
         let is_stalled = self.store.0.state.lock().recheck.is_backfill_stalled();
         if !std::mem::replace(&mut self.is_backfill_stalled, is_stalled) && is_stalled {
@@ -194,7 +204,7 @@ impl ArchiveWriter {
     fn identify_archive(&mut self) -> Result<Identity> {
         let objects = &*self.objects;
         if let Some(identity) = self.identity
-            && identity.check_archive(objects).is_ok()
+            && identity.check_archive(&self.store, objects).is_ok()
         {
             return Ok(identity);
         }
@@ -202,21 +212,36 @@ impl ArchiveWriter {
         if self.identity == Some(identity) {
             return Ok(identity);
         }
-        let listed_heights = self.list_archived_heights()?;
-        let later_heights = self.store.get_tip().height.0..u64::MAX;
-        for heights in list_windows(&clip_ranges(&listed_heights, &later_heights)) {
-            let mut upload = self.start_upload(identity, &heights)?;
-            upload.withdraw_reversed_certificates()?;
-            if upload.has_certificate_above_tip() {
-                break;
-            }
+        if let Some(header) = self.store.find_recent_restart()? {
+            record_restart(objects, &header)?;
         }
+        let listed_heights = self.list_archived_heights()?;
+        self.withdraw_later_certificates(identity, &listed_heights)?;
         let archive = &mut self.store.0.state.lock().archive;
         let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
         self.repair_steps
             .extend(list_windows(&absent_heights).map(|heights| (heights.start, 0)));
         self.unlisted_heights = subtract_ranges(&archive.heights, &archive.pruned_headers);
         Ok(*self.identity.insert(identity))
+    }
+
+    /// Withdraws the reversed certificates above the tip, up to one that may be of this chain.
+    fn withdraw_later_certificates(
+        &mut self,
+        identity: Identity,
+        listed_heights: &RangeSet<u64>,
+    ) -> Result<()> {
+        let (tip, mut has_later_certificate) = (self.store.get_tip(), false);
+        for heights in list_windows(&clip_ranges(listed_heights, &(tip.height.0..u64::MAX))) {
+            let mut upload = self.start_upload(identity, &heights)?;
+            upload.withdraw_reversed_certificates()?;
+            has_later_certificate = upload.has_certificate_above(tip.height);
+            if has_later_certificate {
+                break;
+            }
+        }
+        self.has_later_certificate = has_later_certificate;
+        Ok(())
     }
 
     /// Returns the heights of the windows that have a directory in the archive.
@@ -414,8 +439,9 @@ impl ArchiveWriter {
         min_retained_height: Height,
     ) -> Result<()> {
         let mut upload = self.start_upload(identity, heights)?;
+        let store = self.store.clone();
         let list_absent_heights = || {
-            let state = self.store.0.state.lock();
+            let state = store.0.state.lock();
             state.list_recoverable_heights(min_retained_height)
         };
         let absent_heights = list_absent_heights();
@@ -442,14 +468,22 @@ impl ArchiveWriter {
             let listed_heights = self.list_archived_heights()?;
             upload.check_identity()?;
             let unlisted_heights = subtract_ranges(&absent_heights, &listed_heights);
-            self.unrecoverable_heights.extend(unlisted_heights);
+            self.record_unrecoverable_heights(unlisted_heights);
         }
         if list_absent_heights().overlaps(heights)
             && !(self.is_backfill_stalled && upload.restore_headers()?)
         {
-            self.unrecoverable_heights.insert(heights.clone());
+            self.record_unrecoverable_heights([heights.clone()].into());
         }
         Ok(())
+    }
+
+    /// Records that the archive lacks those of `heights` that have no catalog.
+    fn record_unrecoverable_heights(&mut self, heights: RangeSet<u64>) {
+        let archive = &mut self.store.0.state.lock().archive;
+        let absent_heights = subtract_ranges(&heights, &archive.heights);
+        archive.absent_heights.extend(absent_heights);
+        self.unrecoverable_heights.extend(heights);
     }
 }
 

@@ -1,14 +1,15 @@
 //! Completes a backup with the blocks that only the previous backup still has.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use rangemap::RangeSet;
 use saltmarsh_types::{Epoch, Height};
 
-use super::super::commit::get_unit_range;
+use super::super::commit::{get_unit_range, subtract_ranges};
 use super::super::{BlockStore, Lookup, segment};
-use crate::Result;
 use crate::error::check_argument;
+use crate::{ObjectStore, Result};
 
 const OPERATION: &str = "back up the history";
 /// Bounds the memory of one backfill step.
@@ -18,13 +19,9 @@ const MAX_STEP_BLOCKS: usize = 4096;
 impl BlockStore {
     /// Makes each block of `previous` available in this store. `add_file` places a file of
     /// `previous` at the same relative path here; blocks whose segment ID is taken are copied.
-    ///
-    /// # Errors
-    /// Fails unless each intact block of `previous` is then local or, with `has_archive`, archived.
     pub(crate) fn merge_history(
         &self,
         previous: &Self,
-        has_archive: bool,
         mut add_file: impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
         let (tip_height, previous_height) = (self.get_tip().height, previous.get_tip().height);
@@ -49,16 +46,41 @@ impl BlockStore {
         if is_same_chain {
             self.merge_transitions(previous)?;
         }
-        let stored_heights = convert_ranges(self.list_stored_ranges(has_archive));
-        for range in convert_ranges(previous.list_available_ranges()) {
-            let gap = stored_heights.gaps(&range).next().unwrap_or_default();
-            check_argument!(
-                gap.is_empty(),
-                OPERATION,
-                "{}",
-                describe_unlinked_block(Height(gap.start))
-            );
+        Ok(())
+    }
+
+    /// Confirms the archived blocks, and fails unless each intact block of `previous` is then local
+    /// or in `archive`.
+    pub(crate) fn confirm_history(
+        &self,
+        previous: Option<&Self>,
+        archive: Option<Arc<dyn ObjectStore>>,
+    ) -> Result<()> {
+        let previous_ranges = previous.map(Self::list_available_ranges);
+        let previous_heights = convert_ranges(previous_ranges.unwrap_or_default());
+        let has_archive = archive.is_some();
+        let find_dropped_height = || {
+            let stored_heights = convert_ranges(self.list_stored_ranges(has_archive));
+            let dropped_heights = subtract_ranges(&previous_heights, &stored_heights);
+            dropped_heights.first().map(|range| Height(range.start))
+        };
+        let height = find_dropped_height();
+        check_argument!(
+            height.is_none(),
+            OPERATION,
+            "{}",
+            describe_unlinked_block(height.unwrap_or_default())
+        );
+        if let Some(objects) = archive {
+            self.confirm_archived_blocks(objects, &previous_heights)?;
         }
+        let height = find_dropped_height();
+        check_argument!(
+            height.is_none(),
+            OPERATION,
+            "block {} of the previous backup is pruned, and cannot be read from the archive; keep that backup, and repeat this one when the archive works, or without --previous",
+            height.unwrap_or_default()
+        );
         Ok(())
     }
 

@@ -34,9 +34,7 @@ fn neither_writes_to_an_empty_mount_point_nor_prunes() {
     }
 }
 
-/// Expected failure: without a stored identity, an empty mount point looks like a new archive.
 #[test]
-#[should_panic(expected = "a pruned block is not in the mounted archive")]
 fn empty_data_directory_does_not_prune_against_an_empty_mount_point() {
     let objects = Arc::<TestObjects>::default();
     let previous = Fixture::open(MemoryFileSystem::new(), objects.clone());
@@ -50,18 +48,23 @@ fn empty_data_directory_does_not_prune_against_an_empty_mount_point() {
     assert!(mounted.keys().any(|name| name.starts_with("identity/")));
 
     let fixture = Fixture::create(objects);
+    // A validator does so at each start with a lost WAL.
+    fixture.store.require_existing_archive().unwrap();
+    let fixture = Fixture::open(fixture.file_system, fixture.objects);
     let is_block_available = || {
         let lookup = fixture.open_reader().get_block(Height(2000));
         lookup.is_ok_and(|lookup| lookup == Lookup::Available(BLOCKS[2000].clone()))
     };
-    // Refusing the location is correct.
-    let _ = fixture.archive_and_prune();
+    assert!(fixture.archive_and_prune().is_err());
+    assert!(fixture.objects.objects.lock().is_empty());
     assert!(is_block_available());
     *fixture.objects.objects.lock() = mounted;
     assert!(
         is_block_available(),
         "a pruned block is not in the mounted archive"
     );
+    assert_eq!(fixture.archive_and_prune().unwrap(), PRUNE_HEIGHT);
+    assert!(is_block_available());
 }
 
 #[test]
@@ -166,6 +169,52 @@ fn validator_with_a_reversed_chain_changes_no_object_of_the_current_one() {
             append_empty_blocks(&current.store, 3000 + height, height);
         }
         current.run_writer().unwrap();
+        let expected = objects.objects.lock().clone();
+        let result = reversed.run_writer();
+        assert!(*objects.objects.lock() == expected);
+        assert!(result.unwrap_err().to_string().contains("later chain"));
+    }
+}
+
+/// Appends an empty block like that of a restart in `view`.
+fn append_restart_block(store: &BlockStore, view: u64) {
+    let parent = store.get_tip();
+    let lookup = store.get_history_frontier(parent.height.0).unwrap();
+    let block = build_child_block(&parent, &mut lookup.into_option().unwrap(), Vec::new());
+    let mut block = Arc::unwrap_or_clone(block);
+    (block.header.view, block.header.timestamp_ms) = (View(view), parent.timestamp_ms);
+    block.header.leader_state = Bytes::new();
+    block.digest = block.header.compute_digest();
+    store.append_blocks(&[Arc::new(block)], None).unwrap();
+    store.flush().unwrap();
+}
+
+#[test]
+fn reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more() {
+    // A validator with a replaced disk starts its writer before it has the restart block.
+    for is_disk_replaced in [false, true] {
+        let objects = Arc::<TestObjects>::default();
+        let [reversed, current] =
+            [(); 2].map(|()| Fixture::open(MemoryFileSystem::new(), objects.clone()));
+        for height in [100, 1500, 2100] {
+            append_empty_blocks(&reversed.store, height, height);
+        }
+        reversed.run_writer().unwrap();
+        append_empty_blocks(&reversed.store, 3100, 3100);
+
+        let mut writer = ArchiveWriter::new(&current.store, objects.clone());
+        if is_disk_replaced {
+            writer.step(Height(0)).unwrap();
+        }
+        append_empty_blocks(&current.store, 100, 100);
+        // Its timestamp is earlier than those of the reversed blocks.
+        append_restart_block(&current.store, 5000);
+        writer.retry_skipped_heights();
+        while writer.step(Height(0)).unwrap() {}
+        let window = IndexWindow::from_height(Height(1500));
+        let window = ArchiveWindow::open(objects.clone(), window).unwrap();
+        assert_eq!(window.list_finalization_heights(), []);
+
         let expected = objects.objects.lock().clone();
         let result = reversed.run_writer();
         assert!(*objects.objects.lock() == expected);

@@ -211,7 +211,7 @@ impl DiskFixture {
         back_up_history(
             &self.genesis,
             &get_path("data"),
-            true,
+            Some(self.objects.clone()),
             &path,
             previous_path.as_deref(),
         )

@@ -281,3 +281,25 @@ fn repairs_archived_empty_blocks_before_pruning_their_headers() {
     fixture.objects.remove_objects("replaced/");
     assert!(*fixture.objects.objects.lock() == expected);
 }
+
+#[test]
+fn block_without_a_catalog_reads_as_pruned_only_if_the_archive_lacks_it() {
+    for is_archived in [true, false] {
+        let fixture = Fixture::create_partly_pruned();
+        for (path, _) in list_files_in(&fixture.file_system, "archived-blocks/") {
+            fixture.file_system.remove_file(&path).unwrap();
+        }
+        if !is_archived {
+            fixture.objects.remove_objects("000000000000/");
+        }
+        let fixture = Fixture::open(fixture.file_system, fixture.objects);
+        let read_block = || fixture.open_reader().get_block(Height(1)).unwrap();
+        assert!(read_block() == Lookup::Missing);
+        fixture.run_writer().unwrap();
+        let expected = match is_archived {
+            true => Lookup::Available(BLOCKS[1].clone()),
+            false => Lookup::Pruned,
+        };
+        assert!(read_block() == expected);
+    }
+}

@@ -102,7 +102,11 @@ pub(super) fn check_unreplayed_blocks(history: &History, report: &mut Report) ->
             Height(0) => block.digest == history.genesis.build_block().digest,
             _ => {
                 let parent = history.blocks.get_header(height.previous())?.into_option();
-                parent.is_none_or(|parent| parent.compute_digest() == block.header.parent)
+                // A lower view starts the windows of a reversed chain, which validators have yet to replace.
+                parent.is_none_or(|parent| {
+                    parent.compute_digest() == block.header.parent
+                        || block.header.view < parent.view
+                })
             }
         };
         if !is_linked || block.verify_contents().is_err() {

@@ -5,20 +5,24 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use saltmarsh_node::{NodeConfig, read_json};
+use saltmarsh_node::{ArchiveStore, NodeConfig, read_json};
 use saltmarsh_storage::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore, back_up_history,
+    BlockStore, BlockStoreConfig, DiskFileSystem, ObjectStore, SnapshotStore, back_up_history,
     can_restore_ledger,
 };
-use saltmarsh_types::{Height, Validator};
+use saltmarsh_types::{Genesis, Height, Validator};
 
 pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
-    let (genesis, has_archive) = (read_json(&config.genesis_file)?, config.archive.is_some());
+    let genesis: Genesis = read_json(&config.genesis_file)?;
+    let archive: Option<Arc<dyn ObjectStore>> = match &config.archive {
+        Some(archive) => Some(Arc::new(ArchiveStore::open(archive, genesis.network_id())?)),
+        None => None,
+    };
     let summary = back_up_history(
         &genesis,
         &config.data_directory,
-        has_archive,
+        archive,
         directory,
         previous,
     )?;
@@ -30,7 +34,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     };
     if !summary.is_complete {
         print_diagnostic!(
-            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded; pass the last backup as --previous, and back up more often than the validator prunes"
+            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded, and that no readable archive has; pass the last backup as --previous, and back up more often than the validator prunes"
         );
     }
     print_line!(

@@ -5,12 +5,19 @@ use saltmarsh_types::{
 };
 
 use super::upload::{Upload, ignore_archive_error};
+use crate::block_store::archive::identity::record_restart;
 use crate::block_store::archive::window::{
     FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_directory, get_object_name,
 };
 use crate::block_store::commit::get_unit_range;
 use crate::block_store::lookup::{ReadError, ReadResult};
 use crate::{Lookup, Result, StorageError};
+
+/// Whether `header`, of another chain, is later than `tip`. After a restart, the timestamps of the
+/// current chain are the earlier ones for a while, and so are its views if release 0.3.0 planned it.
+fn is_later(header: &Header, tip: &Header) -> bool {
+    header.view > tip.view || header.timestamp_ms > tip.timestamp_ms
+}
 
 impl Upload {
     /// Stores the permanent finalizations of the consecutive `headers` in ascending order, and
@@ -103,18 +110,23 @@ impl Upload {
     /// Fails if it is this store's chain that appears to be reversed.
     fn is_reversed(&mut self, finalization: &Finalization) -> Result<bool> {
         let (header, tip) = (&finalization.header, self.store.get_tip());
+        if let Some(restart) = self.store.find_reversing_block(header)? {
+            let is_intact = self.is_intact(finalization)?;
+            // Another block would not show which chain is the current one.
+            if is_intact && restart.leader_state.is_empty() {
+                record_restart(&*self.objects, &restart)?;
+            }
+            return Ok(is_intact);
+        }
         let stored = self.store.get_header(header.height)?.into_option();
         let is_conflicting = match header.height > tip.height {
-            true => {
-                (header.epoch, header.view) <= (tip.epoch, tip.view)
-                    || header.timestamp_ms < tip.timestamp_ms
-            }
+            true => header.view <= tip.view || header.timestamp_ms < tip.timestamp_ms,
             false => stored.as_ref().is_some_and(|stored| stored != header),
         };
         if !is_conflicting || !self.is_intact(finalization)? {
             return Ok(false);
         }
-        match header.timestamp_ms > tip.timestamp_ms {
+        match is_later(header, &tip) {
             true => Err(self.build_later_chain_error()),
             false => Ok(true),
         }
@@ -133,7 +145,7 @@ impl Upload {
         Ok(ignore_archive_error(archived)?.flatten().is_some())
     }
 
-    /// Fails if the window has a block below the tip with a later timestamp than the tip's. A restart
+    /// Fails if the window has a block below the tip that is later than the tip. A restart
     /// has then reversed this store's chain, and its objects must not replace those of the current one.
     pub fn check_chain_is_latest(&mut self) -> Result<()> {
         let tip = self.store.get_tip();
@@ -148,7 +160,8 @@ impl Upload {
                 && let Some(header) = read_header(last_height.previous())?
                 && child.parent == header.compute_digest()
                 && header.height <= tip.height
-                && header.timestamp_ms > tip.timestamp_ms
+                && is_later(&header, &tip)
+                && self.store.find_reversing_block(&header)?.is_none()
                 && self.store.get_block_digest(last_height)?
                     != Lookup::Available(child.compute_digest())
             {
@@ -163,7 +176,7 @@ impl Upload {
         StorageError::archive(&get_directory(self.heights.start), reason)
     }
 
-    pub fn has_certificate_above_tip(&self) -> bool {
-        self.window.list_finalization_heights().pop() > Some(self.store.get_tip().height)
+    pub fn has_certificate_above(&self, height: Height) -> bool {
+        self.window.list_finalization_heights().pop() > Some(height)
     }
 }

@@ -85,7 +85,7 @@ impl Upload {
 
     /// Call it between a request and any local change that depends on its result.
     pub fn check_identity(&self) -> Result<()> {
-        self.identity.check_archive(&*self.objects)
+        self.identity.check_archive(&self.store, &*self.objects)
     }
 
     /// Stores the objects of the window and then its catalog. Returns `false` if neither the store

@@ -21,7 +21,7 @@ impl DiskFixture {
         back_up_history(
             &self.genesis,
             &source_path,
-            has_archive,
+            has_archive.then(|| self.objects.clone() as Arc<dyn ObjectStore>),
             &path,
             previous_path.as_deref(),
         )
@@ -292,4 +292,45 @@ fn backup_replaces_or_omits_a_damaged_checkpoint_finalization() {
     let [first, second] =
         [1024, 2048].map(|height| backup.get_checkpoint_finalization(Height(height)).unwrap());
     assert!(first.is_available() && second == Lookup::Missing);
+}
+
+#[test]
+fn backup_does_not_count_blocks_that_the_archive_has_lost() {
+    let mut fixture = DiskFixture::create();
+    drop([(); 3].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    let try_backup = || {
+        let summary = fixture.try_backup("data", true, None).unwrap();
+        fs::remove_dir_all(fixture.get_path("next")).unwrap();
+        summary
+    };
+    assert!(try_backup().is_complete);
+    fixture.objects.remove_objects("000000001024/");
+    let summary = try_backup();
+    assert!(!summary.is_complete);
+    assert_eq!(
+        summary.heights,
+        [Height(0)..=Height(1023), Height(2048)..=Height(3072)]
+    );
+    *fixture.objects.first_failure.lock() = Some(0);
+    let summary = try_backup();
+    assert_eq!(summary.heights, summary.local_heights);
+}
+
+#[test]
+fn backup_drops_no_block_of_the_previous_one_whose_archived_copy_is_damaged() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(fixture.back_up("previous", None));
+    drop([(); 2].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    // The previous backup has only the first block of the second window.
+    let objects = &fixture.objects;
+    objects.edit_objects("000000002047.metadata", |contents| flip_bit(contents, 100));
+    let error = fixture.try_backup("data", true, Some("previous"));
+    let error = error.unwrap_err().to_string();
+    assert!(
+        error.contains("block 1024 of the previous backup is pruned"),
+        "{error}"
+    );
 }
