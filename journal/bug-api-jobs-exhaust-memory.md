@@ -12,3 +12,7 @@ a balance read it when they open their reader. Queued jobs hold no reader at all
 transfers. Failing a job once its state is old was rejected, because a busy validator would then refuse large bundles.
 
 **Tests.** `running_and_queued_jobs_retain_no_balances`, `claimed_batches_count_with_their_decoded_size`.
+
+**Receipts trees.** A review of the fix, by a model, found that each started job still retained the eight receipts trees of its state,
+up to 2 MB that no budget counted. States now refer to them weakly, and the ledger owns the latest eight. See
+`reader_of_an_old_state_retains_no_receipts_tree`.

@@ -96,7 +96,7 @@ impl FinalizedMetadata {
     /// Returns the tree that validation built, if `digest` is one of the latest final blocks.
     pub fn find_receipts_tree(&self, digest: &Digest) -> Option<Arc<MerkleTree>> {
         let mut trees = self.state.receipts_trees.iter();
-        Some(trees.find(|entry| entry.0 == *digest)?.1.clone())
+        trees.find(|entry| entry.0 == *digest)?.1.upgrade()
     }
 
     pub fn height(&self) -> Height {

@@ -1,6 +1,6 @@
 //! Everything but the balances that the execution of a block's child depends on.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use saltmarsh_crypto::Hasher;
 use saltmarsh_crypto::merkle::{Frontier, MerkleTree};
@@ -56,7 +56,7 @@ pub(crate) struct BlockState {
     /// The weight of the executed batches, from an arbitrary origin. Only the mempool reads it.
     pub executed_weight: u64,
     /// Those of the latest validated blocks of this chain, newest first, each with its block's digest.
-    pub receipts_trees: Vec<(Digest, Arc<MerkleTree>)>,
+    pub receipts_trees: Vec<(Digest, Weak<MerkleTree>)>,
     pub window: DeduplicationWindow,
     /// The latest checkpoint at or below this block. Before the first, it has height 0.
     pub latest_checkpoint: Arc<CheckpointRoot>,

@@ -208,6 +208,18 @@ fn replay_keeps_descendants_and_prunes_other_forks() {
 }
 
 #[test]
+fn reader_of_an_old_state_retains_no_receipts_tree() {
+    let mut fixture = Fixture::default();
+    let states = [(); 9].map(|()| {
+        let batches = [fixture.sign_transfers(0, &[(0, 1, 5)])];
+        let block = fixture.extend_chain(&fixture.get_head(), &batches);
+        fixture.ledger.finalize_block(&block.digest);
+        fixture.ledger.get_reader().get_state()
+    });
+    assert_eq!(states[0].find_receipts_tree(&states[0].digest()), None);
+}
+
+#[test]
 fn finalized_state_keeps_the_receipts_trees_of_the_last_eight_blocks() {
     let mut fixture = Fixture::default();
     let blocks = [(); 9].map(|()| {
