@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use saltmarsh_api::{ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER};
+use saltmarsh_types::Height;
 
 use super::access::{ClientIdentity, authorize_request, is_public_path};
 use crate::api::error::{ApiError, ApiResult};
@@ -30,11 +31,8 @@ pub(super) async fn handle_request(
     };
     let read_height = context.read_height.clone();
     let mut response = run_handler(context, request, next).await.into_response();
-    // A block that became final during the request may contain what the request did not find.
-    let finalized_height = api
-        .node
-        .get_snapshot()
-        .map(|latest| read_height.lock().unwrap_or(latest.height()));
+    let latest_height = api.node.get_snapshot().map(|latest| latest.height());
+    let finalized_height = select_height(response.status(), *read_height.lock(), latest_height);
     if let Some(ApiError(error)) = response.extensions_mut().remove() {
         response = build_error_response(ErrorResponse {
             finalized_height,
@@ -48,6 +46,17 @@ pub(super) async fn handle_request(
     }
     api.node.metrics.record_response(response.status().as_u16());
     response
+}
+
+/// Prefers `read_height`, because a later block may contain what the request did not find. Without a
+/// `latest_height` the validator has stopped serving, and only a result that it has read shows a height.
+fn select_height(
+    status: StatusCode,
+    read_height: Option<Height>,
+    latest_height: Option<Height>,
+) -> Option<Height> {
+    let is_shown = latest_height.is_some() || !status.is_server_error();
+    read_height.filter(|_| is_shown).or(latest_height)
 }
 
 async fn run_handler(
@@ -83,4 +92,22 @@ fn build_error_response(error: ErrorResponse) -> Response {
         headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     (status, headers, Json(error)).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn result_keeps_its_height_if_the_validator_stops_serving_during_the_request() {
+        let (read_height, latest_height) = (Some(Height(5)), Some(Height(6)));
+        for (status, latest_height, expected) in [
+            (StatusCode::OK, latest_height, read_height),
+            (StatusCode::OK, None, read_height),
+            (StatusCode::NOT_FOUND, None, read_height),
+            (StatusCode::SERVICE_UNAVAILABLE, None, None),
+        ] {
+            assert_eq!(select_height(status, read_height, latest_height), expected);
+        }
+    }
 }
