@@ -13,4 +13,4 @@ A stronger fingerprint was rejected: it changes a stored format, and collisions 
 
 **Limit.** The colliding lookup itself stays slow. In an archived window, one step still reads all candidates.
 
-**Test.** `batch_search_returns_to_its_caller_after_each_block` covers the steps. No test covers the API's yield.
+**Test.** `batch_search_returns_to_its_caller_after_each_block` covers the steps. `batch_search_yields_to_other_jobs_after_each_block` covers the API's yield.

@@ -4,6 +4,7 @@
 //! the validator.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -178,18 +179,27 @@ impl ChainReader {
                     .get_validity_range(&key.id);
                 let heights =
                     self.require_available(store.find_heights_by_time(validity), SUBJECT)?;
-                let mut run_step = store.start_batch_search(key, heights);
-                let lookup = loop {
-                    if let Some(lookup) = run_step() {
-                        break lookup;
-                    }
-                    tokio::task::yield_now().await;
-                };
+                let lookup = search_blocks(store, key, heights).await;
                 Ok(self
                     .require_available(lookup, SUBJECT)?
                     .map_or(BatchSearch::Expired, BatchSearch::Executed))
             }
         }
+    }
+}
+
+/// Yields after each block, because a client can make the search decode all of them.
+async fn search_blocks(
+    store: &BlockStore,
+    key: BatchKey,
+    heights: RangeInclusive<Height>,
+) -> Result<Lookup<Option<FoundBatch>>, StorageError> {
+    let mut run_step = store.start_batch_search(key, heights);
+    loop {
+        if let Some(lookup) = run_step() {
+            return lookup;
+        }
+        tokio::task::yield_now().await;
     }
 }
 
@@ -301,5 +311,36 @@ impl RequestContext {
         let context = self.clone();
         self.run_job(is_long, async move { read(context.get_reader()?).await })
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+    use saltmarsh_storage::DiskFileSystem;
+    use saltmarsh_types::testing::{SampleHistory, build_batch_id};
+
+    use super::*;
+
+    #[test]
+    fn batch_search_yields_to_other_jobs_after_each_block() {
+        let (directory, sample) = (tempfile::tempdir().unwrap(), SampleHistory::build());
+        let file_system = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+        let store =
+            BlockStore::open(file_system, &sample.network.genesis, Default::default()).unwrap();
+        let blocks = Vec::from_iter(sample.chain.blocks[1..=3].iter().cloned().map(Arc::new));
+        store.append_blocks(&blocks, None).unwrap();
+        let key = BatchKey {
+            id: build_batch_id(0, 0),
+            participant: ParticipantId(0),
+        };
+        let mut search = pin!(search_blocks(&store, key, Height(1)..=Height(3)));
+        for _ in &blocks {
+            assert!(search.as_mut().now_or_never().is_none());
+        }
+        let result = search.now_or_never();
+        assert!(matches!(result, Some(Ok(Lookup::Available(None)))));
     }
 }
