@@ -27,7 +27,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         .connection
         .build_participant()?
         .open_accounts(owner, count)
-        .await?;
+        .await
+        .map_err(|error| super::batch::explain_unresolved_operation(error.into()))?;
     let (last_account, height) = (first_account.0 + count - 1, receipt.cursor.height);
     let report = json!({
         "owner": owner,

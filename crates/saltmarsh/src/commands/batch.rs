@@ -14,6 +14,23 @@ use crate::output::{
 };
 use crate::parsers::parse_signer;
 
+/// Adds how to retry safely, because commands that sign an operation have no `--batch-id`.
+pub fn explain_unresolved_operation(error: anyhow::Error) -> anyhow::Error {
+    let Some(SubmitError::Unresolved { key, .. }) = error.downcast_ref() else {
+        return error;
+    };
+    let signer = match (key.participant, key.participant.get_offline_key_owner()) {
+        (ParticipantId::AUTHORITY, _) => "authority".into(),
+        (_, Some(owner)) => format!("offline:{owner}"),
+        (signer, None) => signer.to_string(),
+    };
+    let advice = format!(
+        "repeating this command can execute the operation twice; run `saltmarsh batch {} --participant {signer} --wait`, and repeat it only if that exits with 3 or 6",
+        key.id
+    );
+    error.context(advice)
+}
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]

@@ -80,6 +80,11 @@ enum Action {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let result = run_action(arguments).await;
+    result.map_err(super::batch::explain_unresolved_operation)
+}
+
+async fn run_action(arguments: Arguments) -> Result<()> {
     let connection = &arguments.connection;
     let (summary, (participant, receipt)) = match &arguments.action {
         Action::Show { participant } => return show_participant(&arguments, *participant).await,

@@ -2,6 +2,10 @@
 
 use std::fs;
 
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_api::paths;
+
+use crate::outbox::omission::{forward_request, start_proxy};
 use crate::support::{INITIAL_BALANCE, Network};
 
 #[test]
@@ -105,4 +109,38 @@ fn rotates_the_key_of_the_authority() {
         .run_command(&format!("{issue} authority.toml"))
         .assert_result(1, "invalid_signature");
     network.get_json(&format!("{issue} new.toml"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operation_with_a_lost_response_names_the_command_that_resolves_it() {
+    let network = Network::start(1);
+    let mut file = ClientFile::read(&network.get_path("authority.toml")).unwrap();
+    let genesis = saltmarsh_client::read_genesis(&file.genesis_file).unwrap();
+    let validator_url = genesis.validator_set().members()[0].api_url.clone();
+    let lose_batch_responses = move |request: http::Request<_>| {
+        let is_lost = request.uri().path().starts_with(paths::BATCHES);
+        let response = forward_request(validator_url.clone(), request, false);
+        async move {
+            let response = response.await;
+            anyhow::ensure!(!is_lost, "the response is lost");
+            response
+        }
+    };
+    file.endpoints[0].url = Some(start_proxy(lose_batch_responses).await);
+    file.write(&network.get_path("proxy.toml")).unwrap();
+    network
+        .run_command("key generate --output bank.key")
+        .assert_result(0, "Wrote");
+    for command in [
+        "open-accounts --owner 0",
+        "participant register --name Harbour --public-key bank.key.pub",
+    ] {
+        let output = network.run_command(&format!("{command} --config proxy.toml --timeout-s 3"));
+        output.assert_result(4, "run `saltmarsh batch ");
+        let advised_command = output.stderr.split('`').nth(1).unwrap();
+        let arguments = advised_command.strip_prefix("saltmarsh ").unwrap();
+        network
+            .run_command(&format!("{arguments} --config authority.toml"))
+            .assert_result(0, "final");
+    }
 }
