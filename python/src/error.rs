@@ -44,7 +44,7 @@ impl IntoException for ClientError {
             Self::UnknownAccount(_) => {
                 return build_exception("PayeeError", "account_not_found", self, None);
             }
-            Self::PayeeMismatch { .. } => {
+            Self::PayeeMismatch { .. } | Self::AmbiguousPayee { .. } => {
                 return build_exception("PayeeError", "payee_mismatch", self, None);
             }
         };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use saltmarsh_api::files::FileError;
 use saltmarsh_api::{ErrorCode, ErrorResponse, Execution, MAX_BUNDLE_CLAIMS};
-use saltmarsh_types::{AccountId, BatchKey, DecodeError, Height, Outcome, Reference, ValidatorId};
+use saltmarsh_types::{
+    AccountId, BatchKey, DecodeError, Height, Outcome, ParticipantId, Reference, ValidatorId,
+};
 
 use crate::Institution;
 
@@ -94,6 +96,11 @@ pub enum ClientError {
         account: AccountId,
         owner: Institution,
         expected: String,
+    },
+    #[error("participants {} and {} both have the name {name:?}; identify the payee's institution by its number", participants[0], participants[1])]
+    AmbiguousPayee {
+        name: String,
+        participants: [ParticipantId; 2],
     },
 }
 

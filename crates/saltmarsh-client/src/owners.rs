@@ -2,6 +2,7 @@
 //! takes the first accounts from genesis, and caches what validators confirm about later ones.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
 use saltmarsh_api::{OwnerRange, OwnersQuery, OwnersResponse, paths};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId};
@@ -30,6 +31,11 @@ impl Institution {
     }
 }
 
+fn is_number(text: &str) -> bool {
+    let digits = crate::normalize_number(text.trim());
+    digits.bytes().all(|byte| byte.is_ascii_digit())
+}
+
 fn normalize_name(name: &str) -> String {
     let name = String::from_iter(name.nfkc()).to_uppercase();
     Vec::from_iter(name.split_whitespace()).join(" ")
@@ -41,6 +47,10 @@ pub struct OwnerDirectory {
     /// The exclusive end and the owner of each range, in ascending order.
     ranges: Vec<(u32, ParticipantId)>,
     institutions: HashMap<ParticipantId, Institution>,
+    /// The first owner with each normalized name.
+    first_owners: HashMap<String, ParticipantId>,
+    /// For each owner whose name is not unique, another owner with that name.
+    duplicate_owners: HashMap<ParticipantId, ParticipantId>,
 }
 
 impl OwnerDirectory {
@@ -60,12 +70,21 @@ impl OwnerDirectory {
     fn append_range(&mut self, account_count: u32, participant: ParticipantId, name: &str) {
         self.ranges
             .push((self.count_accounts() + account_count, participant));
-        self.institutions
-            .entry(participant)
-            .or_insert_with(|| Institution {
-                participant,
-                name: name.into(),
-            });
+        let Entry::Vacant(entry) = self.institutions.entry(participant) else {
+            return;
+        };
+        entry.insert(Institution {
+            participant,
+            name: name.into(),
+        });
+        let first_owner = *self
+            .first_owners
+            .entry(normalize_name(name))
+            .or_insert(participant);
+        if first_owner != participant {
+            self.duplicate_owners
+                .extend([(participant, first_owner), (first_owner, participant)]);
+        }
     }
 
     pub fn get_owner(&self, account: AccountId) -> Result<&Institution, ClientError> {
@@ -78,10 +97,19 @@ impl OwnerDirectory {
     }
 
     /// Fails unless `expected` is the number or the name of the owner of `account`. Letter case,
-    /// repeated spaces and Unicode normalization do not matter.
+    /// repeated spaces and Unicode normalization do not matter. A name that several owners in this
+    /// directory have identifies none of them.
     pub fn confirm_payee(&self, account: AccountId, expected: &str) -> Result<(), ClientError> {
         match self.get_owner(account)? {
-            owner if owner.is_identified_by(expected) => Ok(()),
+            owner if owner.is_identified_by(expected) => {
+                match self.duplicate_owners.get(&owner.participant) {
+                    Some(&other) if !is_number(expected) => Err(ClientError::AmbiguousPayee {
+                        name: expected.into(),
+                        participants: [owner.participant.min(other), owner.participant.max(other)],
+                    }),
+                    _ => Ok(()),
+                }
+            }
             owner => Err(ClientError::PayeeMismatch {
                 account,
                 owner: owner.clone(),
@@ -173,6 +201,27 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn name_of_two_owners_confirms_neither() {
+        let mut directory = OwnerDirectory::default();
+        for (number, name) in [(0, "Bank A"), (1, "Bank B"), (2, "BANK  a"), (1, "Bank B")] {
+            directory.append_range(1, ParticipantId(number), name);
+        }
+        for account in [0, 2] {
+            let error = directory
+                .confirm_payee(AccountId(account), "Bank A")
+                .unwrap_err();
+            assert!(
+                error.to_string().contains("participants 0 and 2"),
+                "{error}"
+            );
+            directory
+                .confirm_payee(AccountId(account), &account.to_string())
+                .unwrap();
+        }
+        directory.confirm_payee(AccountId(3), "Bank B").unwrap();
+    }
 
     #[test]
     fn identifies_an_institution_by_its_number_or_whole_name() {
