@@ -45,3 +45,25 @@ in two waves.
 | 400 ms | 70 to 350 ms, and two near validators lie | 0.21 to 3.9 s | 0.58 to 2.4 s |
 | 50 ms | 0 to 240 ms | 4.1 to 7.5 s | 1.0 to 6.1 s |
 | 50 ms | 70 to 350 ms, and two near validators lie | not finished | 1.5 to 8.1 s |
+
+## The fix ended failover for clients with few endpoints
+
+**Found by** a review of the fix, by a model. A client with 2 to f + 1 endpoints needed them all, so with one down its balances,
+statements and feeds failed. Release 0.3.0 failed over.
+
+**Fix.** A read that has no spare endpoint asks the missing ones for `/v1/network`. A stopped one is among the f faulty validators,
+so f + 1 − d answers include an honest one if d are stopped. An unreachable one may be honest, so only one is omitted, and only if two
+others agree. An endpoint that has answered the read is never omitted, and an omitted one's votes of earlier rounds do not count.
+Otherwise a faulty validator could lie and then pretend to stop. Expiry, owners and absence of a payment still need f + 1.
+
+**Not possible.** With two endpoints, of which one is silent, the client cannot tell an honest remaining one from a liar during a
+partition: no proof covers a current balance or the completeness of a feed. That read still fails.
+
+**Costs.** With exactly f + 1 endpoints, a false result now needs only f liars and a partition from the honest endpoint, for f ≥ 2;
+before, that read failed. A firewall that rejects connections looks like a stopped validator. An explicit `confirmation_count` restores
+the strict rule. A silent endpoint adds timeouts of 2 s to the poll and to the read.
+
+**Tests.** `reads_while_one_of_few_endpoints_is_stopped`, `reads_while_one_of_three_endpoints_is_silent` and
+`validator_that_lies_and_then_stops_confirms_nothing` failed before. `one_validator_cannot_falsify_a_balance_while_another_is_unavailable`
+bounds the rule. Python lacked `pin_validator`, the remedy while too few validators answer; see
+`test_pinned_client_reads_from_the_only_validator_that_answers`.

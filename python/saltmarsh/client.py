@@ -1,5 +1,6 @@
 """Reads, proofs, the feed, and submissions of signed batches."""
 
+import copy
 import json
 import logging
 from collections import deque
@@ -120,6 +121,15 @@ class Client:
         """Raise `min_height`, for example to the value saved before a restart."""
         self._native.raise_min_height(height)
 
+    def pin_validator(self, validator: int) -> "Client":
+        """Return a client whose reads trust `validator` alone, and ignore `min_height`.
+
+        It works while too few validators answer for a confirmed read.
+        """
+        client = copy.copy(self)
+        client._native = self._native.pin_validator(validator)
+        return client
+
     def generate_batch_id(self) -> UUID:
         """Return a new UUIDv7 that follows the chain's time. Only the first call reads it."""
         return UUID(self._native.generate_batch_id())
@@ -226,7 +236,7 @@ class Client:
         """Return the transfers from `cursor` that match all the given filters.
 
         It merges the feeds of f + 1 validators, so that none can omit an entry. If fewer are
-        configured, it merges them all, or with `confirm_completeness` raises an error.
+        configured or running, it merges those, or with `confirm_completeness` raises an error.
         """
         options = (participant, account, include_rejected, confirm_completeness)
         return Feed(cursor, self._native.open_feed(options, reference).read_page)

@@ -11,7 +11,7 @@ use saltmarsh_client::api::{BatchQuery, ClaimRequest};
 use saltmarsh_client::types::Encode;
 use saltmarsh_client::{
     AccountId, BatchKey, CheckedProof, ClientOptions, FeedOptions, Height, ParticipantId,
-    read_genesis,
+    ValidatorId, read_genesis,
 };
 
 use crate::convert::{
@@ -78,6 +78,13 @@ impl Client {
                 inner,
             })
         })
+    }
+
+    fn pin_validator(&self, validator: u32) -> Self {
+        Self {
+            inner: self.inner.pin_validator(ValidatorId(validator)),
+            executor: self.executor.clone(),
+        }
     }
 
     /// Returns the network ID, currency and currency scale.

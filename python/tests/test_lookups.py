@@ -11,6 +11,7 @@ from saltmarsh import (
     Client,
     Participant,
     PayeeError,
+    RequestError,
     Transfer,
     generate_key,
     open_outbox,
@@ -70,3 +71,16 @@ def test_feed_yields_each_entry_of_prefetched_pages_once(bank):
     # The third page was prefetched before this transfer.
     bank.send_transfer(transfers[-1])
     assert [entry.reference for entry in feed.read_page()] == references[-1:]
+
+
+def test_pinned_client_reads_from_the_only_validator_that_answers(bank, devnet):
+    expected = bank.client.get_balance(63)
+    entries = [f'validator = {index}\ntoken_file = "operator.token"' for index in range(4)]
+    for index in range(3):
+        entries[index] += f'\nurl = "http://127.0.0.1:0/{index}"'
+    config_file = devnet / "one-running-validator.toml"
+    config_file.write_text("\n[[endpoint]]\n".join(['genesis_file = "genesis.json"', *entries]))
+    client = Client(config_file, read_timeout_s=3)
+    assert client.pin_validator(3).get_balance(63) == expected
+    with pytest.raises(RequestError):
+        client.get_balance(63)

@@ -14,8 +14,8 @@ pub(crate) enum Confirmation {
     /// Any one validator.
     #[default]
     None,
-    /// `confirmation_count` members, or all that the client can use if they are fewer. One validator
-    /// suffices without `verify_proofs`.
+    /// `confirmation_count` members, or all that the client can use if they are fewer, less those
+    /// that [`Outages`](crate::outage::Outages) omits. One validator suffices without `verify_proofs`.
     Configured,
     /// `confirmation_count` members.
     Full,

@@ -183,6 +183,12 @@ fn build_http2_client(connector: impl Connect + Clone + Send + Sync + 'static) -
     Arc::new(move |request| client.request(request))
 }
 
+pub(crate) fn is_connection_refused(error: &(dyn Error + 'static)) -> bool {
+    std::iter::successors(Some(error), |&error| error.source())
+        .filter_map(|error| error.downcast_ref::<std::io::Error>())
+        .any(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
 /// Returns the messages of `error` and of all its causes.
 pub(crate) fn describe_error(error: &(dyn Error + 'static)) -> String {
     let messages: Vec<_> = std::iter::successors(Some(error), |&error| error.source())

@@ -18,7 +18,9 @@ use saltmarsh_api::{
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::time::Instant;
 
-use crate::connection::{Address, ConnectionSettings, HttpClient, describe_error};
+use crate::connection::{
+    Address, ConnectionSettings, HttpClient, describe_error, is_connection_refused,
+};
 use crate::message::Lane;
 use crate::observer::Observation;
 use crate::{ClientError, Observer, Request, Response, TransportError};
@@ -44,6 +46,8 @@ struct LaneConnection {
 pub(crate) struct Endpoint {
     pub validator: ValidatorId,
     pub url: String,
+    /// A later `api_url` to which the token is not sent.
+    ignored_url: Mutex<Option<String>>,
     /// The address and the authorization header. A validator can publish an unusable URL.
     destination: Result<(Address, Option<HeaderValue>), String>,
     settings: Arc<ConnectionSettings>,
@@ -51,6 +55,7 @@ pub(crate) struct Endpoint {
     /// By [`Lane`].
     connections: Mutex<[LaneConnection; 2]>,
     last_response_at: Mutex<Option<Instant>>,
+    last_refusal_at: Mutex<Option<Instant>>,
     /// The time and cause, if the latest health check failed.
     health_failure: Mutex<Option<(Instant, ClientError)>>,
 }
@@ -86,17 +91,38 @@ impl Endpoint {
         Self {
             validator,
             url: url.to_owned(),
+            ignored_url: Mutex::default(),
             destination: parse_destination(url, token),
             settings,
             observer,
             connections: Mutex::default(),
             last_response_at: Mutex::default(),
+            last_refusal_at: Mutex::default(),
             health_failure: Mutex::default(),
         }
     }
 
+    pub fn set_published_url(&self, url: &str) {
+        *self.ignored_url.lock() = (url != self.url).then(|| url.to_owned());
+    }
+
+    fn build_connect_error(&self, mut reason: String) -> TransportError {
+        if let Some(url) = &*self.ignored_url.lock() {
+            reason += &format!(
+                "; the validator's api_url is now {url:?}; if its operator confirms that, set it as the endpoint's url"
+            );
+        }
+        let url = self.url.clone();
+        TransportError::Connect { url, reason }
+    }
+
     pub fn has_responded_since(&self, time: Instant) -> bool {
         *self.last_response_at.lock() >= Some(time)
+    }
+
+    /// Whether the host has refused a connection since `time`.
+    pub fn has_refused_since(&self, time: Instant) -> bool {
+        *self.last_refusal_at.lock() >= Some(time)
     }
 
     pub fn get_health_failure(&self) -> Option<(Instant, ClientError)> {
@@ -153,10 +179,7 @@ impl Endpoint {
         &self,
         request: &Request,
     ) -> Result<(http::Response<Incoming>, Duration), TransportError> {
-        let build_error = |reason: String| TransportError::Connect {
-            url: self.url.clone(),
-            reason,
-        };
+        let build_error = |reason| self.build_connect_error(reason);
         let (address, authorization) = self
             .destination
             .as_ref()
@@ -185,6 +208,9 @@ impl Endpoint {
                 response.await
             }
         };
+        if matches!(&result, Err(error) if is_connection_refused(error)) {
+            *self.last_refusal_at.lock() = Some(Instant::now());
+        }
         let response = result.map_err(|error| match describe_error(&error) {
             reason if error.is_connect() => build_error(reason),
             reason => TransportError::Stream(reason),
@@ -205,10 +231,8 @@ impl Endpoint {
             }
             Err(ClientError::Transport {
                 validator: self.validator,
-                cause: TransportError::Connect {
-                    url: self.url.clone(),
-                    reason: format!("no response within {HEALTH_CHECK_TIMEOUT:?}"),
-                },
+                cause: self
+                    .build_connect_error(format!("no response within {HEALTH_CHECK_TIMEOUT:?}")),
             })
         });
         *self.health_failure.lock() = result.clone().err().map(|error| (Instant::now(), error));

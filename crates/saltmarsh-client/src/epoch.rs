@@ -17,9 +17,10 @@ use tokio::time::Instant;
 
 use crate::chain_time::get_unix_time_ms;
 use crate::client::SharedState;
-use crate::confirmation::is_removed;
+use crate::confirmation::{Confirmation, is_removed};
 use crate::endpoint::Endpoint;
 use crate::hedge::find_most_common;
+use crate::outage::Outages;
 use crate::retry::get_retry_delay;
 use crate::task::BackgroundTask;
 use crate::{Client, ClientError, Request};
@@ -53,6 +54,7 @@ struct Poll {
     refusals: Vec<ClientError>,
     /// Those whose request has failed in any way.
     failed: BTreeSet<ValidatorId>,
+    outages: Outages,
     last_error: Option<ClientError>,
     max_height: Height,
 }
@@ -63,7 +65,12 @@ impl Poll {
     fn covers_validators(&self, validators: &[ValidatorId], max_faulty: usize) -> bool {
         let answer_count = self.count_answers(validators);
         answer_count + max_faulty >= validators.len()
-            && answer_count >= validators.len().clamp(1, max_faulty + 1)
+            && self.has_honest_answer(validators, max_faulty)
+    }
+
+    fn has_honest_answer(&self, validators: &[ValidatorId], max_faulty: usize) -> bool {
+        let remaining_count = self.outages.count_remaining(validators, max_faulty);
+        self.count_answers(validators) >= remaining_count.min(max_faulty + 1)
     }
 
     fn count_answers(&self, validators: &[ValidatorId]) -> usize {
@@ -91,7 +98,23 @@ impl Poll {
             true => {
                 is_covered
                     || member_count >= set.quorum()
-                    || (is_recent && member_count >= members.len().clamp(1, set.max_faulty() + 1))
+                    || (is_recent && self.has_honest_answer(&members, set.max_faulty()))
+            }
+        }
+    }
+
+    /// Checks the validators whose request has failed, or with `has_grace_elapsed` all without an answer.
+    fn check_outages(&mut self, client: &Client, has_grace_elapsed: bool) {
+        if self.failed.is_empty() && !has_grace_elapsed {
+            return;
+        }
+        let voters = client.list_voters(Confirmation::Configured);
+        for &validator in &voters {
+            if (has_grace_elapsed || self.failed.contains(&validator))
+                && !self.refused.contains(&validator)
+                && let Some(endpoint) = client.shared.dispatch.pool.find_endpoint(validator)
+            {
+                self.outages.start_check(client, voters.len(), endpoint);
             }
         }
     }
@@ -155,6 +178,8 @@ impl Client {
                     || client.shared.dispatch.pool.has_outdated_url()
                 {
                     client.run_poll(&mut poll, PollMode::Strict).await?;
+                    // Otherwise faulty and lagging validators together could confirm an old state.
+                    client.raise_min_height(poll.max_height);
                     *confirmed_at = Some(Instant::now());
                 }
                 Ok(())
@@ -223,14 +248,19 @@ impl Client {
                 };
                 return Err(find_most_common(&poll.refusals).map_or(unconfirmed, Clone::clone));
             }
+            if mode == PollMode::Strict {
+                poll.check_outages(self, has_grace_elapsed);
+            }
             let (result, endpoint, delay) = tokio::select! {
                 biased;
                 Some(completed) = attempts.next() => completed,
+                () = poll.outages.wait_for_change() => continue,
                 () = tokio::time::sleep_until(grace_deadline), if !has_grace_elapsed => continue,
             };
             let error = match result {
                 Ok(height) => {
                     poll.answered.insert(endpoint.validator);
+                    poll.outages.record_answer(endpoint.validator);
                     poll.refused.remove(&endpoint.validator);
                     poll.max_height = poll.max_height.max(height);
                     continue;

@@ -38,8 +38,7 @@ pub struct FeedOptions {
     pub include_rejected: bool,
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
     /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has
-    /// fewer endpoints, it merges them all, or with this option fails with
-    /// [`ClientError::Unconfirmed`]. See `journal/client-trust.md`.
+    /// fewer endpoints, or some are stopped, it merges the others, or with this option fails. See `journal/client-trust.md`.
     pub confirm_completeness: bool,
 }
 
@@ -51,6 +50,8 @@ pub struct Feed {
     participant_filter: Option<ParticipantFilter>,
     buffer: VecDeque<FeedEntry>,
     confirmation: Confirmation,
+    /// Whether `confirmation_count` validators have supplied every page so far.
+    is_confirmed: bool,
     /// The source of the last page, if that was the only one and ended early.
     short_page_source: Option<ValidatorId>,
     /// The validators to whose first retained block the cursor has been moved.
@@ -70,6 +71,7 @@ impl Client {
                 true => Confirmation::Full,
                 false => Confirmation::Configured,
             },
+            is_confirmed: true,
             short_page_source: None,
             retention_sources: BTreeSet::new(),
         }
@@ -86,6 +88,10 @@ impl Feed {
             self.confirmation = Confirmation::None;
         }
         self
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     /// The position at which a new feed continues after the entries returned so far.
@@ -221,6 +227,17 @@ impl Feed {
             entries.sort_by_key(|entry: &FeedEntry| entry.cursor);
             entries.dedup_by_key(|entry| entry.cursor);
         }
+        // With one source, the owners would be only its statement too.
+        if let Some(filter) = self
+            .participant_filter
+            .as_mut()
+            .filter(|_| required_count > 1)
+        {
+            filter
+                .remove_unrelated_entries(client, &mut entries)
+                .await?;
+        }
+        self.is_confirmed &= required_count >= client.get_confirmation_count();
         self.buffer = entries.into();
         self.options.cursor = next_cursor;
         Ok(())

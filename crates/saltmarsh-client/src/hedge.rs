@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::confirmation::{Confirmation, Demand};
 use crate::endpoint::Endpoint;
+use crate::outage::Outages;
 use crate::retry::RetryState;
 use crate::{Client, ClientError, Request, Response};
 
@@ -76,13 +77,51 @@ struct Race<'a, T> {
     confirming: Vec<ValidatorId>,
     /// Whether only those are asked.
     needs_confirmation: bool,
-    required_count: usize,
+    confirmation: Confirmation,
+    /// The count that the policy requires if no endpoint is down.
+    configured_count: usize,
+    max_faulty: usize,
+    outages: Outages,
     results: Vec<T>,
     /// Of confirming validators, unless the client has no other endpoints.
     definitive_errors: Vec<ClientError>,
 }
 
 impl<T> Race<'_, T> {
+    /// Returns the number of confirming validators without those that the read can omit.
+    fn count_remaining(&self) -> usize {
+        let remaining_count = self
+            .outages
+            .count_remaining(&self.confirming, self.max_faulty);
+        remaining_count.min(self.confirming.len())
+    }
+
+    fn get_required_count(&self) -> usize {
+        match self.confirmation {
+            Confirmation::Full => self.configured_count,
+            _ => self.configured_count.min(self.count_remaining().max(1)),
+        }
+    }
+
+    /// Checks the confirming validators whose absence delays a result or an error.
+    fn check_outages(&mut self, client: &Client, timely: &[TimelyAttempt]) {
+        if self.confirmation == Confirmation::Full
+            || (!self.needs_confirmation && self.definitive_errors.is_empty())
+        {
+            return;
+        }
+        for &validator in &self.confirming {
+            if !timely
+                .iter()
+                .any(|attempt| attempt.endpoint.validator == validator)
+                && let Some(endpoint) = client.shared.dispatch.pool.find_endpoint(validator)
+            {
+                self.outages
+                    .start_check(client, self.confirming.len(), endpoint);
+            }
+        }
+    }
+
     fn select_endpoint(&mut self) -> Option<Arc<Endpoint>> {
         self.retry.select_endpoint(|validator| {
             !self.needs_confirmation || self.confirming.binary_search(&validator).is_ok()
@@ -93,7 +132,7 @@ impl<T> Race<'_, T> {
     /// validator has stated it, or if too few validators remain for a result.
     fn find_refusal(&self, client: &Client, has_timed_out: bool) -> Option<ClientError> {
         let is_hopeless =
-            self.definitive_errors.len() + self.required_count > self.confirming.len();
+            self.definitive_errors.len() + self.configured_count > self.confirming.len();
         // Validators for which the client has no token say nothing about the others.
         let mut errors = self.definitive_errors.clone();
         errors.retain(|error| {
@@ -108,7 +147,11 @@ impl<T> Race<'_, T> {
                 .cloned();
         };
         let actual = count_matches(&errors, error);
-        let required = client.get_required_count(Confirmation::Configured);
+        let mut required = client.get_required_count(Confirmation::Configured);
+        // A validator that is down may be the only one that has the history, or accepts the token.
+        if !error.code().is_some_and(is_validator_specific) {
+            required = required.min(self.count_remaining().max(1));
+        }
         let is_exhausted = has_timed_out || !self.retry.has_untried_validator(&self.confirming);
         if actual < required && !error.code().is_some_and(is_validator_specific) {
             return (is_hopeless && is_exhausted)
@@ -167,8 +210,9 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let get_demand =
-            |results: &[T], required_count| Demand::Required(required_count - results.len());
+        let get_demand = |results: &[T], required_count: usize| {
+            Demand::Required(required_count.saturating_sub(results.len()))
+        };
         let (results, _) = self
             .collect_on_demand(request, policy, check_response, get_demand)
             .await?;
@@ -207,18 +251,21 @@ impl Client {
                 self.confirm_epoch(get_remaining_time()).await?;
             }
             let epoch = self.validator_set().epoch();
-            let required_count = self.get_required_count(policy.confirmation);
             let mut race = Race {
                 retry: RetryState::new(dispatch, policy.preferred),
                 confirming: self.list_voters(policy.confirmation),
                 needs_confirmation,
-                required_count,
+                confirmation: policy.confirmation,
+                configured_count: self.get_required_count(policy.confirmation),
+                max_faulty: self.validator_set().max_faulty(),
+                outages: Outages::default(),
                 results: Vec::new(),
                 definitive_errors: Vec::new(),
             };
             let attempts =
                 self.race_attempts(request, policy, &mut race, &check_response, &get_demand);
             let result = tokio::time::timeout(get_remaining_time(), attempts).await;
+            let required_count = race.get_required_count();
             let result = match (result, get_demand(&race.results, required_count)) {
                 (Ok(result), _) => result,
                 (Err(_), Demand::Optional(_)) => Ok(()),
@@ -298,7 +345,8 @@ impl Client {
         let mut probe = pin!(Fuse::terminated());
         let (mut probed_count, mut are_others_silent) = (0, false);
         loop {
-            let demand = get_demand(&race.results, race.required_count);
+            let required_count = race.get_required_count();
+            let demand = get_demand(&race.results, required_count);
             let (Demand::Required(missing_count) | Demand::Optional(missing_count)) = demand;
             let is_optional = matches!(demand, Demand::Optional(_));
             if missing_count == 0 {
@@ -307,8 +355,8 @@ impl Client {
             let available_count = race.confirming.len().saturating_sub(race.results.len());
             if race.needs_confirmation && !is_optional && available_count < missing_count {
                 return Err(ClientError::Unconfirmed {
-                    actual: (race.required_count + available_count).saturating_sub(missing_count),
-                    required: race.required_count,
+                    actual: (required_count + available_count).saturating_sub(missing_count),
+                    required: required_count,
                 });
             }
             if let Some(error) = final_error.take_if(|_| attempts.is_empty()) {
@@ -326,12 +374,16 @@ impl Client {
                     if is_optional && timely.is_empty() {
                         return Ok(());
                     }
+                    race.check_outages(self, &timely);
                     // Unless enough validators have refused, an unavailable one may still answer.
-                    if !is_optional && let Some(error) = race.find_refusal(self, false) {
+                    if !is_optional
+                        && let Some(error) = race.find_refusal(self, false)
+                        && (error.is_definitive() || !race.outages.has_unchecked_validator())
+                    {
                         let is_abandoned = are_others_silent && timely.is_empty();
                         // An open attempt can also confirm an unconfirmed error.
                         let is_decided = error.is_definitive()
-                            && attempts.len() + race.results.len() < race.required_count;
+                            && attempts.len() + race.results.len() < required_count;
                         if attempts.is_empty() || is_decided || is_abandoned {
                             return Err(error);
                         }
@@ -372,6 +424,10 @@ impl Client {
             let (endpoint, result) = tokio::select! {
                 biased;
                 Some(completed) = attempts.next() => completed,
+                () = race.outages.wait_for_change() => {
+                    next_attempt_at = now;
+                    continue;
+                }
                 is_healthy = &mut probe => {
                     (are_others_silent, next_attempt_at) = (!is_healthy, now);
                     continue;
@@ -391,6 +447,9 @@ impl Client {
             open_endpoints.retain(|other| other.validator != endpoint.validator);
             if lacks_endpoint {
                 next_attempt_at = now;
+            }
+            if result.as_ref().err().is_none_or(ClientError::is_definitive) {
+                race.outages.record_answer(endpoint.validator);
             }
             let error = match result {
                 Ok(value) => {

@@ -24,6 +24,7 @@ pub mod keys;
 mod message;
 mod observer;
 mod options;
+mod outage;
 pub mod outbox;
 mod owners;
 mod participant;

@@ -49,7 +49,7 @@ impl Default for ClientOptions {
 #[derive(Clone, Default)]
 pub struct EndpointOptions {
     pub validator: ValidatorId,
-    /// By default, the validator's `api_url` in the current validator set.
+    /// By default, the validator's `api_url`: the current one, or with a token its first one.
     pub url: Option<String>,
     /// The bearer token. It is sent to this validator only, and only over TLS or to loopback.
     pub token: Option<String>,

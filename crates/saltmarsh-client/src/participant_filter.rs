@@ -1,16 +1,18 @@
-//! Checks feed entries against the `participant` filter, using only trusted data.
+//! Checks feed entries against the `participant` filter, so that no validator can add others' transfers.
 //!
 //! An account's owner never changes, so genesis decides it for the accounts that genesis creates.
-//! The owner of a later account is unknown here, and counts as a possible match.
+//! A later account is a possible match until a confirmed read of the participant decides it.
 
 use std::ops::Range;
 
-use saltmarsh_api::FeedEntry;
+use saltmarsh_api::{ErrorCode, FeedEntry};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId};
+
+use crate::{Client, ClientError};
 
 pub(crate) struct ParticipantFilter {
     participant: ParticipantId,
-    /// The participant's genesis accounts, in ascending order.
+    /// The participant's known accounts, in ascending order.
     owned_ranges: Vec<Range<u32>>,
     genesis_account_count: u32,
 }
@@ -38,10 +40,41 @@ impl ParticipantFilter {
             || self.may_own_account(entry.payee)
     }
 
-    fn may_own_account(&self, account: AccountId) -> bool {
-        if account.0 >= self.genesis_account_count {
-            return account != AccountId::ISSUANCE;
+    /// The `min_height` of `client` must be at or above the height of all `entries`.
+    pub async fn remove_unrelated_entries(
+        &mut self,
+        client: &Client,
+        entries: &mut Vec<FeedEntry>,
+    ) -> Result<(), ClientError> {
+        if entries.iter().all(|entry| self.matches_entry(entry)) {
+            return Ok(());
         }
+        // The box keeps the feed's future small.
+        let accounts = match Box::pin(client.get_participant(self.participant)).await {
+            Err(error) if error.code() == Some(ErrorCode::ParticipantNotFound) => Vec::new(),
+            result => result?.accounts,
+        };
+        self.owned_ranges = Vec::from_iter(accounts.iter().map(|range| {
+            range.first_account.0..range.first_account.0.saturating_add(range.account_count)
+        }));
+        entries.retain(|entry| self.matches_entry(entry));
+        Ok(())
+    }
+
+    fn matches_entry(&self, entry: &FeedEntry) -> bool {
+        entry.participant == self.participant
+            || self.owns_account(entry.payer)
+            || self.owns_account(entry.payee)
+    }
+
+    fn may_own_account(&self, account: AccountId) -> bool {
+        match account.0 >= self.genesis_account_count {
+            true => account != AccountId::ISSUANCE,
+            false => self.owns_account(account),
+        }
+    }
+
+    fn owns_account(&self, account: AccountId) -> bool {
         let index = self
             .owned_ranges
             .partition_point(|range| range.end <= account.0);

@@ -53,17 +53,21 @@ impl Pool {
     }
 
     /// Adopts the members of `validators`. Those that remain keep their endpoint, with its URL.
+    /// A token stays at the URL with which its validator became a member, because a thief of that
+    /// validator's administration key can publish any other.
     pub fn set_validators(&self, validators: &ValidatorSet) {
         let mut replacements = self.replacements.lock();
         replacements.clear();
-        let mut build_endpoint = |validator, url: &str, token| {
+        let mut build_endpoint = |validator, url: &str, token: Option<&str>| {
             let (settings, observer) = (self.settings.clone(), self.observer.clone());
             let create_endpoint =
                 || Arc::new(Endpoint::new(validator, url, token, settings, observer));
             let Some(endpoint) = self.find_endpoint(validator) else {
                 return create_endpoint();
             };
-            if endpoint.url != url {
+            if token.is_some() {
+                endpoint.set_published_url(url);
+            } else if endpoint.url != url {
                 replacements.insert(validator, create_endpoint());
             }
             endpoint

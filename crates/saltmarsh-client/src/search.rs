@@ -131,21 +131,21 @@ impl Client {
         to_height: Height,
     ) -> Result<FoundTransfers, ClientError> {
         let heights = from_height..=to_height;
-        let found = self.collect_entries(reference, &heights, false).await?;
-        let is_confirmed = self.shared.options.verify_proofs
-            && self.get_required_count(Confirmation::Configured) == self.get_confirmation_count();
+        let (found, is_confirmed) = self.collect_entries(reference, &heights, false).await?;
+        let is_confirmed = is_confirmed && self.shared.options.verify_proofs;
         if found.has_settled_entry() || is_confirmed || self.pinned_validator.is_some() {
             return Ok(found);
         }
-        self.collect_entries(reference, &heights, true).await
+        Ok(self.collect_entries(reference, &heights, true).await?.0)
     }
 
+    /// Also returns whether `confirmation_count` validators supplied every page.
     async fn collect_entries(
         &self,
         reference: Reference,
         heights: &RangeInclusive<Height>,
         confirm_completeness: bool,
-    ) -> Result<FoundTransfers, ClientError> {
+    ) -> Result<(FoundTransfers, bool), ClientError> {
         let (&from_height, &to_height) = (heights.start(), heights.end());
         let mut feed = self.open_feed(FeedOptions {
             cursor: Cursor::from_height(from_height),
@@ -161,14 +161,15 @@ impl Client {
                 return Err(ClientError::TooManyMatches(reference));
             }
         }
-        Ok(FoundTransfers {
+        let found = FoundTransfers {
             to_height: entries
                 .last()
                 .map_or(to_height, |entry| entry.cursor.height.max(to_height)),
             entries,
             proof: None,
             from_height,
-        })
+        };
+        Ok((found, feed.is_confirmed()))
     }
 }
 

@@ -45,6 +45,10 @@ fn find_confirmed<'a, T: PartialEq + 'a>(
     Some(confirmed.max_by_key(|(_, vote)| vote.height)?.0)
 }
 
+fn has_voted<T>(votes: &[Vote<T>], validator: ValidatorId) -> bool {
+    votes.iter().any(|vote| vote.validator == validator)
+}
+
 impl Client {
     /// `build_request` gets the `min_height` of a round.
     pub(crate) async fn read_state<T: DeserializeOwned + PartialEq>(
@@ -53,7 +57,12 @@ impl Client {
         access_height: fn(&mut T) -> &mut Height,
     ) -> Result<T, ClientError> {
         let (started_at, timeout) = (Instant::now(), self.shared.options.read_timeout);
+        if self.pinned_validator.is_none() && self.shared.options.verify_proofs {
+            // It raises `min_height`, so it precedes the first request.
+            self.confirm_epoch(timeout).await?;
+        }
         let (mut votes, mut round_count, mut lead_blocks) = (Vec::<Vote<T>>::new(), 0, 0);
+        let omits_validators = |count| count < self.get_required_count(Confirmation::Configured);
         loop {
             let min_height = self.get_read_height();
             let requested_height = min_height.map(|height| Height(height.0 + lead_blocks));
@@ -70,13 +79,18 @@ impl Client {
                 })
             };
             let get_demand = |new_votes: &[Vote<T>], required_count: usize| {
-                if find_confirmed(votes.iter().chain(new_votes), required_count).is_some() {
+                // A round that omits validators needs all others, so their earlier votes do not count.
+                let accepts_all = !omits_validators(required_count);
+                let earlier_votes = votes
+                    .iter()
+                    .filter(|vote| accepts_all || has_voted(new_votes, vote.validator));
+                if find_confirmed(earlier_votes.chain(new_votes), required_count).is_some() {
                     Demand::Required(0)
+                } else if new_votes.len() < required_count {
+                    Demand::Required(required_count - new_votes.len())
                 } else if round_count > 0 {
                     // Simultaneous requests are answered at similar heights.
                     Demand::Optional((2 * required_count - 1).saturating_sub(new_votes.len()))
-                } else if new_votes.len() < required_count {
-                    Demand::Required(required_count - new_votes.len())
                 } else {
                     Demand::for_honest_majority(new_votes.len(), 0, required_count)
                 }
@@ -95,6 +109,9 @@ impl Client {
             let lowest_height = new_votes.iter().map(|vote| vote.height).min();
             let values = Vec::from_iter(new_votes.iter().map(|vote| &vote.value));
             let is_constant = find_most_frequent(&values).0 >= required_count;
+            if omits_validators(required_count) {
+                votes.retain(|vote| has_voted(&new_votes, vote.validator));
+            }
             votes.extend(new_votes);
             if required_count > 1 {
                 let members = self.list_confirming_validators();

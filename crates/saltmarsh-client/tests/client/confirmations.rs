@@ -217,6 +217,19 @@ async fn nearest_validator_cannot_end_a_statement_early() {
 }
 
 #[tokio::test]
+async fn new_client_reads_no_old_state_from_one_faulty_and_one_lagging_validator() {
+    let fixture = Fixture::start_with(&[0, 0, 80, 80], |_| {}).await;
+    let (_, execution) = fixture.settle_amounts(&[5]).await;
+    fixture
+        .network
+        .set_behavior(0..2, Behavior::HideLaterBlocks);
+    let client = create_client(&fixture);
+    client.connect_all().await;
+    let account = client.get_account(PAYEE).await.unwrap();
+    assert!(account.finalized_height >= execution.height, "{account:?}");
+}
+
+#[tokio::test]
 async fn one_of_two_endpoints_cannot_deny_an_account() {
     let fixture =
         Fixture::start_with(&[0, 80, 0, 0], |options| options.endpoints.truncate(2)).await;

@@ -4,7 +4,7 @@ use saltmarsh_api::FeedEntry;
 use saltmarsh_client::*;
 use saltmarsh_types::testing::build_transfer;
 
-use crate::mock::Behavior;
+use crate::mock::{Behavior, OPENED_ACCOUNT, OPENED_ACCOUNT_OWNER};
 use crate::support::Fixture;
 
 async fn start_with_entries() -> (Fixture, Vec<FeedEntry>) {
@@ -79,6 +79,26 @@ async fn rejects_proven_entries_that_the_participant_filter_excludes() {
         });
         assert_eq!(feed.next_page(false).await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn participant_filter_checks_the_owner_of_an_account_opened_after_genesis() {
+    let fixture = Fixture::start_near_first().await;
+    let transfers =
+        [OPENED_ACCOUNT.0, OPENED_ACCOUNT.0 + 1].map(|payee| build_transfer(0, payee, 1));
+    for result in fixture.build_participant().send_transfers(&transfers).await {
+        assert_eq!(result.unwrap().outcome, Outcome::Settled);
+    }
+    fixture
+        .network
+        .set_behavior([0], Behavior::IgnoreFeedFilters);
+    let mut feed = fixture.client.open_feed(FeedOptions {
+        participant: Some(OPENED_ACCOUNT_OWNER),
+        ..FeedOptions::default()
+    });
+    let entries = feed.next_page(false).await.unwrap();
+    let payees = Vec::from_iter(entries.iter().map(|entry| entry.payee));
+    assert_eq!(payees, [OPENED_ACCOUNT]);
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ mod feed;
 mod ingress;
 mod lying;
 mod mock;
+mod outages;
 mod overload;
 mod reads;
 mod support;

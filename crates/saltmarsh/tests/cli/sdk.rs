@@ -281,10 +281,8 @@ async fn new_client_ignores_the_wrong_api_url_of_a_past_epoch() {
     network.get_json("transfer --from 0 --to 1 --amount 1");
 }
 
-/// Expected failure: the token of an endpoint without `url` follows the `api_url`, which the holder of
-/// the validator's administration key can change alone.
+/// The holder of a validator's administration key can change its `api_url` alone.
 #[tokio::test]
-#[should_panic(expected = "the token was sent to the changed api_url")]
 async fn client_without_url_sends_no_token_to_a_changed_api_url() {
     let network = Network::start(1);
     let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
@@ -304,8 +302,7 @@ async fn client_without_url_sends_no_token_to_a_changed_api_url() {
     let client = Client::from_config(&file).unwrap();
     client.sync_transitions().await.unwrap();
     assert_eq!(client.validator_set().members()[0].api_url, proxy_url);
-    // A client that withholds its token may be refused.
-    let _ = client.get_account(PAYEE).await;
+    client.get_account(PAYEE).await.unwrap();
     assert_eq!(
         authorized_uris.try_recv().ok(),
         None,

@@ -12,13 +12,17 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use saltmarsh_api::ErrorCode;
-use saltmarsh_client::{EndpointOptions, ValidatorId};
+use saltmarsh_client::{AccountId, EndpointOptions, ParticipantId, ValidatorId};
 use saltmarsh_types::Parameters;
 use saltmarsh_types::testing::{TestConfig, TestNetwork};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 pub use ledger::{Ledger, Timing};
+
+/// An account that is not in genesis.
+pub const OPENED_ACCOUNT: AccountId = AccountId(900_000);
+pub const OPENED_ACCOUNT_OWNER: ParticipantId = ParticipantId(98);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Behavior {

@@ -18,7 +18,7 @@ use saltmarsh_types::{
     ParticipantId, Proof, ReceiptSubject,
 };
 
-use super::{Behavior, MockValidator};
+use super::{Behavior, MockValidator, OPENED_ACCOUNT, OPENED_ACCOUNT_OWNER};
 
 type Validator = axum::extract::State<Arc<MockValidator>>;
 
@@ -34,6 +34,7 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::NETWORK, get(get_network))
         .route(paths::STATUS, get(get_status))
         .route(paths::SUPPLY, get(get_supply))
+        .route(paths::PARTICIPANT, get(get_participant))
         .route(paths::OWNERS, get(list_owners))
         .route(paths::AUTHORITY, get(get_authority))
         .route(paths::BLOCK, get(get_block))
@@ -422,6 +423,25 @@ async fn get_supply(validator: Validator) -> Json<SupplyResponse> {
     })
 }
 
+/// Describes only [`OPENED_ACCOUNT_OWNER`], which is not in genesis either.
+async fn get_participant(validator: Validator) -> Json<ParticipantResponse> {
+    let state = validator.ledger.state();
+    let genesis = state.chain.transitions.genesis().fields();
+    let record = &genesis.participants[0];
+    Json(ParticipantResponse {
+        participant: OPENED_ACCOUNT_OWNER,
+        name: record.name.clone(),
+        public_key: record.public_key.clone(),
+        offline_key: None,
+        suspension_height: None,
+        accounts: vec![AccountRangeJson {
+            first_account: OPENED_ACCOUNT,
+            account_count: 1,
+        }],
+        finalized_height: state.get_height(),
+    })
+}
+
 async fn list_owners(validator: Validator, query: Query<OwnersQuery>) -> Json<OwnersResponse> {
     let is_false = matches!(
         validator.get_behavior(),
@@ -459,14 +479,14 @@ async fn get_feed(validator: Validator, query: Query<FeedQuery>, headers: Header
         entries.retain(|entry| Some(entry.cursor) >= query.cursor);
     }
     if validator.get_behavior() != Behavior::IgnoreFeedFilters {
-        // In the feed tests, the signer of a transfer also owns its accounts.
+        // In the feed tests, the signer of a transfer also owns its accounts, except `OPENED_ACCOUNT`.
         entries.retain(|entry| {
-            query
-                .participant
-                .is_none_or(|participant| participant == entry.participant)
-                && query
-                    .reference
-                    .is_none_or(|reference| entry.reference == Some(reference))
+            query.participant.is_none_or(|participant| {
+                participant == entry.participant
+                    || (participant, entry.payee) == (OPENED_ACCOUNT_OWNER, OPENED_ACCOUNT)
+            }) && query
+                .reference
+                .is_none_or(|reference| entry.reference == Some(reference))
         });
     }
     let end_cursor = Cursor::from_height(state.get_height().next());

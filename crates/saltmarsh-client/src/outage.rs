@@ -1,0 +1,113 @@
+//! Which endpoints a read can do without, if the client lists too few to spare any.
+//!
+//! A stopped validator is one of the f faulty ones, so fewer of the others can lie. An unreachable one
+//! may be honest and cut off, so a read omits at most one, and only if two others remain. See
+//! `journal/bug-one-validator-falsifies-reads.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use http::StatusCode;
+use saltmarsh_api::{ErrorCode, paths};
+use saltmarsh_types::ValidatorId;
+use tokio::time::Instant;
+
+use crate::endpoint::Endpoint;
+use crate::{Client, Request};
+
+/// An endpoint that does not answer within this time is unreachable.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Outage {
+    /// Its host refuses connections, its proxy cannot reach it, or it serves no reads yet.
+    Stopped,
+    Unreachable,
+}
+
+/// The request has no `min_height`, because another validator can be ahead of an honest one at will.
+async fn find_outage(endpoint: &Endpoint) -> Option<Outage> {
+    let (request, started_at) = (Request::new(paths::NETWORK, &[], ()), Instant::now());
+    let exchange = async { endpoint.start_request(&request).await?.read_body().await };
+    match tokio::time::timeout(CHECK_TIMEOUT, exchange).await {
+        Ok(Ok(response)) if response.status == StatusCode::BAD_GATEWAY => Some(Outage::Stopped),
+        Ok(Ok(response)) => match response.check_status().err()?.code() {
+            Some(ErrorCode::NotReady) => Some(Outage::Stopped),
+            Some(ErrorCode::Unrecognized) => Some(Outage::Unreachable),
+            _ => None,
+        },
+        Ok(Err(_)) if endpoint.has_refused_since(started_at) => Some(Outage::Stopped),
+        _ => Some(Outage::Unreachable),
+    }
+}
+
+/// The outages that one read has observed. A validator that has answered it has none.
+#[derive(Default)]
+pub(crate) struct Outages {
+    outages: BTreeMap<ValidatorId, Outage>,
+    answered: BTreeSet<ValidatorId>,
+    /// The validators with a check in progress, and those with a completed one.
+    checking: BTreeSet<ValidatorId>,
+    checked: BTreeSet<ValidatorId>,
+    checks: FuturesUnordered<BoxFuture<'static, (ValidatorId, Option<Outage>)>>,
+}
+
+impl Outages {
+    /// Does nothing while a check of `endpoint` is in progress, or if no outage could lower the count
+    /// that `client` requires of its `voter_count` validators.
+    pub fn start_check(&mut self, client: &Client, voter_count: usize, endpoint: Arc<Endpoint>) {
+        let validator = endpoint.validator;
+        if client.shared.options.confirmation_count.is_none()
+            && (2..=2 * client.validator_set().max_faulty()).contains(&voter_count)
+            && !self.answered.contains(&validator)
+            && self.checking.insert(validator)
+        {
+            let check = async move { (validator, find_outage(&endpoint).await) };
+            self.checks.push(check.boxed());
+        }
+    }
+
+    /// Waits until a check changes the outages, or is the first of its validator.
+    /// Cancelling the call loses no result.
+    pub async fn wait_for_change(&mut self) {
+        while let Some((validator, outage)) = self.checks.next().await {
+            self.checking.remove(&validator);
+            let is_first = self.checked.insert(validator);
+            let outage = outage.filter(|_| !self.answered.contains(&validator));
+            let previous = match outage {
+                Some(outage) => self.outages.insert(validator, outage),
+                None => self.outages.remove(&validator),
+            };
+            if is_first || previous != outage {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub fn has_unchecked_validator(&self) -> bool {
+        !self.checking.is_subset(&self.checked)
+    }
+
+    pub fn record_answer(&mut self, validator: ValidatorId) {
+        self.answered.insert(validator);
+        self.outages.remove(&validator);
+    }
+
+    /// Returns how many of `voters` remain without those that the read can omit. Some remain.
+    pub fn count_remaining(&self, voters: &[ValidatorId], max_faulty: usize) -> usize {
+        let count_outages = |outage| {
+            let has_outage = |voter: &&ValidatorId| self.outages.get(voter) == Some(&outage);
+            voters.iter().filter(has_outage).count()
+        };
+        let stopped_count = count_outages(Outage::Stopped).min(max_faulty);
+        let running_count = voters.len() - stopped_count;
+        let can_omit_unreachable = running_count > 2 && stopped_count < max_faulty;
+        let unreachable_count = count_outages(Outage::Unreachable).min(can_omit_unreachable.into());
+        (running_count - unreachable_count).max(1)
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads of a client with at most f + 1 endpoints, while some of them are down.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use saltmarsh_api::{ErrorCode, StatementQuery};
+use saltmarsh_client::*;
+use tokio::net::TcpSocket;
+
+use crate::mock::Behavior;
+use crate::support::{Fixture, PAYEE};
+
+/// Exceeds the grace period of a poll plus the timeout of an outage check.
+const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(6);
+
+async fn start_with_payment(validator_count: usize) -> Fixture {
+    let fixture = Fixture::start(validator_count).await;
+    fixture.settle_amounts(&[5]).await;
+    fixture
+}
+
+fn build_options(fixture: &Fixture, endpoint_count: usize) -> ClientOptions {
+    ClientOptions {
+        endpoints: fixture.network.list_endpoints()[..endpoint_count].to_vec(),
+        read_timeout: Duration::from_secs(60),
+        ..ClientOptions::default()
+    }
+}
+
+/// Makes validator 0 refuse connections while the returned socket exists.
+fn close_first_endpoint(options: &mut ClientOptions) -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    options.endpoints[0].url = Some(format!("http://{}", socket.local_addr().unwrap()));
+    socket
+}
+
+fn create_client(fixture: &Fixture, options: ClientOptions) -> Client {
+    Client::new(fixture.client.genesis().clone(), options).unwrap()
+}
+
+async fn assert_reads(client: &Client) {
+    let mut feed = client.open_feed(FeedOptions::default());
+    let (account, statement, page) = tokio::join!(
+        client.get_account(PAYEE),
+        client.get_statement(PAYEE, StatementQuery::default()),
+        feed.next_page(false)
+    );
+    assert_eq!(account.unwrap().balance, 5);
+    assert_eq!(statement.unwrap().closing_balance, 5);
+    assert_eq!(page.unwrap()[0].amount, 5);
+}
+
+#[tokio::test]
+async fn reads_while_one_of_few_endpoints_is_stopped() {
+    for (validator_count, endpoint_count) in [(4, 2), (7, 2), (7, 3)] {
+        let fixture = start_with_payment(validator_count).await;
+        let mut options = build_options(&fixture, endpoint_count);
+        let warm_client = create_client(&fixture, options.clone());
+        assert_reads(&warm_client).await;
+        let _socket = close_first_endpoint(&mut options);
+        let client = create_client(&fixture, options);
+        assert_reads(&client).await;
+        let restart = Behavior::Refuse(ErrorCode::NotReady);
+        fixture.network.set_behavior([0], restart);
+        assert_reads(&warm_client).await;
+
+        let code = ErrorCode::AccountNotFound;
+        fixture.network.set_behavior(1..3, Behavior::Refuse(code));
+        let error = client.get_account(PAYEE).await.unwrap_err();
+        assert_eq!(error.code(), Some(code), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn reads_while_one_of_three_endpoints_is_silent() {
+    let fixture = start_with_payment(7).await;
+    fixture.network.set_behavior([0], Behavior::Silent);
+    assert_reads(&create_client(&fixture, build_options(&fixture, 3))).await;
+}
+
+#[tokio::test]
+async fn one_validator_cannot_falsify_a_balance_while_another_is_unavailable() {
+    let fixture = start_with_payment(7).await;
+    fixture.network.set_behavior([0], Behavior::Silent);
+    fixture.network.set_behavior([1], Behavior::FalseState);
+    let read_balance = async |endpoint_count, is_stopped: bool, confirmation_count| {
+        let mut options = ClientOptions {
+            read_timeout: SHORT_READ_TIMEOUT,
+            confirmation_count: NonZeroUsize::new(confirmation_count),
+            ..build_options(&fixture, endpoint_count)
+        };
+        let _socket = is_stopped.then(|| close_first_endpoint(&mut options));
+        create_client(&fixture, options).get_account(PAYEE).await
+    };
+    let results = tokio::join!(
+        read_balance(2, false, 0),
+        read_balance(3, false, 0),
+        read_balance(3, true, 0),
+        read_balance(2, true, 2)
+    );
+    assert!(
+        matches!(results, (Err(_), Err(_), Err(_), Err(_))),
+        "{results:?}"
+    );
+}
+
+#[tokio::test]
+async fn validator_that_lies_and_then_stops_confirms_nothing() {
+    let fixture = start_with_payment(4).await;
+    fixture.network.set_behavior([0], Behavior::FalseState);
+    let options = ClientOptions {
+        observer: Some(fixture.recorder.clone()),
+        ..build_options(&fixture, 2)
+    };
+    let client = create_client(&fixture, options);
+    let mut read = std::pin::pin!(client.get_account(PAYEE));
+    let route = saltmarsh_api::paths::ACCOUNT;
+    fixture.assert_retrying(&mut read, route, 6).await;
+    let restart = Behavior::Refuse(ErrorCode::NotReady);
+    fixture.network.set_behavior([0], restart);
+    assert_eq!(read.await.unwrap().balance, 5);
+}
+
+#[tokio::test]
+async fn absence_of_a_payment_needs_f_plus_one_validators_despite_a_stopped_one() {
+    let fixture = start_with_payment(4).await;
+    let mut options = build_options(&fixture, 2);
+    options.read_timeout = Duration::from_secs(1);
+    let _socket = close_first_endpoint(&mut options);
+    let client = create_client(&fixture, options);
+    let result = client.find_transfers(parse_reference("other")).await;
+    assert!(result.is_err(), "{result:?}");
+}
