@@ -145,4 +145,3 @@ Rejected by calculation:
 - A faulty peer that is asked for bulk data can send 16 MiB per request. Lagging new leaders received about 2 MB/s on the sync lane.
 - Faulty peers that offer real batches get grants for their duplicates, within the relay's 5 MB/s and equal shares. No benchmark behavior does that.
 - Small buffers were measured on loopback and the emulator only. A network card that charges more memory per packet yields smaller windows.
-- The batch lane's rate follows a change of `max_payload_bytes_per_s` only after a restart. The other limits are constants.

@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use saltmarsh_net::{PeerId, RateLimit, TransportConfig};
+use saltmarsh_net::{Peer, PeerId, RateLimit, TransportConfig};
 
 use crate::support::*;
 
@@ -103,6 +103,23 @@ fn throttled_messages_are_delivered_later() {
     let mut network = Network::new(2)
         .configure(|config| config.batch.byte_rate = limit)
         .start_mesh();
+    network.assert_delivery(0, 1, BATCH, &vec![3; 1_000_000]);
+}
+
+#[test]
+fn batch_lane_follows_a_change_of_its_byte_rate() {
+    let mut network = Network::new(2)
+        .configure(|config| config.batch.byte_rate = RateLimit::new(1000, 100_000))
+        .start_mesh();
+    // With more than three entries, one throttled peer gets no grant for a backlog.
+    let mut peers = network.configs[1].peers.clone();
+    peers.extend((2..5).map(|id| Peer {
+        id: PeerId(id),
+        ..network.configs[1].peers[0].clone()
+    }));
+    let transport = &network.get_node(1).transport;
+    transport.set_peers(peers);
+    transport.set_batch_byte_rate(100_000_000);
     network.assert_delivery(0, 1, BATCH, &vec![3; 1_000_000]);
 }
 
