@@ -36,11 +36,13 @@ with each chain longer. It passed 22 of 22 runs, 11 of them with three or four n
 
 ## Open
 
-- The priority of a suspension is not a validity rule. A faulty leader can delay it as long as the service rule tolerates.
+- The priority of a suspension is not a validity rule. A faulty leader can delay it as long as the service rule tolerates. No rule of
+  validity can help, because a block cannot show which batches its leader had received.
 - The simulator generates no proposals or suspensions, and the witness replays no operation.
-- After a proposal expires, `authority submit` may be unable to tell whether it executed, and says so.
+- After a proposal expires, `authority submit` cannot confirm that it did not execute, and says so.
 - The feed lists no operations, so a review after a theft must query each participant.
-- New authority and offline keys have no proof of possession.
+- New authority and offline keys have no proof of possession. A wrong key loses no funds: the validators can replace the authority, and
+  the authority an offline key.
 - A whole-batch proof of an approved action shows its content, but not which keys approved it. The block has that.
 
 ## Open findings of an independent review

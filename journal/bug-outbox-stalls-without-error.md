@@ -9,6 +9,7 @@ After a `rotate_key` that timed out and then executed, every payment was refused
 After a rotation without a result, each refusal makes the outbox select the key that the chain has. An outbox whose runtime has ended is `Closed`.
 
 A host that needs more than 64 blocks to read the others' payments and to sign still cannot pay while they do. That window is a rule of the ledger, so only a new protocol
-version can change it. Beside a host that paid 10,000 references/s, a command with an empty record caught up with about 550,000 payments and paid in 5.6 s.
+version can change it. Version 4 does not. A window of a batch's whole validity would hold 4.8 million references at 50 ms and full blocks, instead of
+256,000. A window bounded by its entries helps only on a quiet network, and needs a new index, because a lookup now visits each block. Beside a host that paid 10,000 references/s, a command with an empty record caught up with about 550,000 payments and paid in 5.6 s.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/stalls.rs`.

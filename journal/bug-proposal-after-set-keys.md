@@ -6,11 +6,14 @@ Found by an independent test of the ledger's rules, by a model.
 
 **Cause.** Approvals and the revision are checked against the parent block only.
 
-**Fix.** An honest leader adds no batch of the authority after a `set-keys`, or after the validators' replacement of the authority. Those batches
-are invalid in the next block.
+**Fix.** Since protocol version 4, a block is invalid if a batch of the authority follows a `set-keys`, the rotation of its single key, or the
+validators' replacement of the authority. The first fix only made honest leaders avoid that order, and missed the rotation; it still applies to version 3.
 
-**Open.** A faulty leader can still propose that order, if it holds proposals with enough approvals of the old keys. It could also execute them first.
-Refusing such a block changes validity, so it needs a new protocol version.
+**The same kind elsewhere.** A participant's replaced key, a replaced offline key and a suspended participant also act until the end of the block.
+That gives a leader nothing that it cannot get by putting those batches first: version 3 already refuses the one operation that would undo the
+replacement, and a resumption must name a suspension of an earlier block. Validator updates are checked against the block's earlier updates.
 
-**Tests.** `honest_leader_proposes_no_batch_of_the_authority_after_its_replacement`, and the expected failure
-`faulty_leader_cannot_execute_a_proposal_after_the_replacement_of_its_authority`.
+**Limit.** Whoever holds enough approvals of the old keys can still execute them before the replacement.
+
+**Tests.** `faulty_leader_cannot_execute_a_proposal_after_the_replacement_of_its_authority`, which also replays such blocks of version 3, and
+`honest_leader_proposes_no_batch_of_the_authority_after_its_replacement`.

@@ -6,7 +6,13 @@
 
 **Cause.** A replacement is bound to the membership revision, which an update does not change. That is intended: the holder of a stolen administration key must not be able to invalidate it.
 
-**Fix.** `submit` refuses a change that gives a member a key that it has replaced. That stops mistakes, but not a thief who has the approvals and another client, because a new validity
-rule would need a protocol version. So the incident procedure now revokes a pending descriptor by a membership change, and `request update --new-keys` warns if the key directory suggests one.
+**Fix.** Since protocol version 4, a replacement that keeps the administration key must name its entry's `changed_height`, so any update revokes it.
+One with a new administration key is the remedy for a theft of the old one, and stays unbound. The first fix was a check in `submit`, which stops
+mistakes but not a thief with the approvals and another client. It remains for unbound descriptors.
 
-**Test.** `refuses_a_descriptor_that_reinstates_a_retired_key`.
+**Rejected.** A list of retired keys in the ledger grows with every update, and misses a stolen key that only the pending descriptor names.
+
+**Cost.** A member can invalidate a proposal that replaces it, by an update; the others then remove it or give it a new administration key.
+Release 0.3.0 cannot sign such a descriptor.
+
+**Tests.** `pending_replacement_does_not_reinstate_retired_keys` and the two tests after it, and `refuses_a_descriptor_that_reinstates_a_retired_key`.

@@ -1,18 +1,20 @@
 #!/usr/bin/env bash
-# Upgrades seven running validators from release 0.1.0 or 0.2.0 by the steps of CHANGELOG.md, and checks
-# that no acknowledged transfer is lost, that old proofs verify and that every history passes the audit.
+# Upgrades seven running validators from release 0.1.0, 0.2.0 or 0.3.0 by the steps of CHANGELOG.md, and
+# checks that no acknowledged transfer is lost, that old proofs verify and that every history passes the audit.
 #
-# Usage: tools/check_upgrade.sh OLD_PROGRAM NEW_PROGRAM [SCENARIO...]    (default: every scenario)
+# Usage: tools/check_upgrade.sh OLD_PROGRAM NEW_PROGRAM [SCENARIO...]    (default: every scenario of that release)
 #
 #   stopped    All validators get SIGTERM at once.
 #   running    All validators are killed at once, in the middle of a term.
 #   pipelined  The same with a block interval of 1 ms, so that several views are in progress.
 #   one-down   Like pipelined, with one validator down before the others are killed.
 #   nullified  The others are killed as soon as a view is nullified without one, which stays down
-#              until version 3.
+#              until the version change.
 #   stalled    Three are down, so the others hold nullify votes without a certificate.
 #   mixed      They are replaced one at a time, and all are killed again around the version change.
 #   payments   The command-line program pays a file, instead of the load.
+#   rolling    Only from 0.3.0, instead of mixed. They are replaced one at a time while finality continues.
+#              The last one is replaced after the version change, and the old client then still pays.
 #
 # The directory of OLD_PROGRAM must contain its saltmarsh-bench, and that of NEW_PROGRAM its
 # saltmarsh-witness. SEED varies the load and the moments of the kills; TRANSFERS_PER_S is the load.
@@ -23,7 +25,11 @@ shopt -s inherit_errexit
 old_program=$(realpath -e "$1")
 new_program=$(realpath -e "$2")
 scenarios=("${@:3}")
-((${#scenarios[@]} > 0)) || scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
+if ((${#scenarios[@]} == 0)); then
+    scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
+    [[ $("$old_program" --version) != *' 0.3.'* ]] || scenarios=(rolling stopped running pipelined stalled)
+fi
+protocol_version=4
 control_script=$(realpath "$(dirname "$0")/../benchmarks/validators.sh")
 witness=${new_program%/*}/saltmarsh-witness
 host=127.$((RANDOM % 250 + 1)).$((RANDOM % 250)).1
@@ -100,8 +106,9 @@ wait_until_all_vote() {
     wait_until is_metric_above 0 voting_peers $((last_validator - 1))
 }
 
-# The old releases ignore the token on loopback, so their clients can send it before the upgrade.
+# Releases before 0.3.0 ignore the token on loopback, so their clients can send it before the upgrade.
 add_operator_token() {
+    [[ ! -e network/operator.token ]] || return 0
     (umask 077 && tr -d '\n' < /proc/sys/kernel/random/uuid > network/operator.token)
     printf '[[endpoint]]\nvalidator = %s\ntoken_file = "operator.token"\n' {0..6} >> network/client.toml
     printf 'network/validators/%s/keys\n' {0..6} | xargs -n 1 cp -p network/operator.token
@@ -176,6 +183,10 @@ stop_old_validators() {
             cause_nullify_votes kill
             sleep_randomly
             ;;
+        rolling)
+            replace_validators_in_turn
+            return
+            ;;
         mixed)
             local validator
             for validator in {0..5}; do
@@ -189,6 +200,30 @@ stop_old_validators() {
         *) echo "unknown scenario $scenario" >&2 && return 1 ;;
     esac
     control_validators "$old_program" kill all
+}
+
+# Validator 6 keeps the old program.
+replace_validators_in_turn() {
+    local validator
+    for validator in {0..5}; do
+        control_validators "$old_program" stop "$validator"
+        start_new_validators "$validator"
+        wait_until_all_vote
+        wait_for_increase 6 finalized_height 3
+    done
+    run_logged control_validators "$new_program" rotate 2
+    wait_until_all_vote
+    last_validator=5
+}
+
+# The old program pays, reads and verifies under the new protocol version.
+check_old_client() {
+    local options=(--from 0 --to 4000 --amount 1 --reference upgrade --json)
+    mkdir old-client
+    SALTMARSH_STATE_DIRECTORY=$PWD/old-client run_logged "$old_program" transfer "${options[@]}" --proof old-client.proof
+    run_logged "$old_program" balance 4000
+    run_logged "$old_program" export chain --output old-chain.bin
+    run_logged "$old_program" verify old-client.proof --genesis network/genesis.json --chain old-chain.bin
 }
 
 has_voted_to_nullify() {
@@ -217,7 +252,7 @@ start_new_validators() {
 change_protocol_version() {
     local validator
     run_logged "$new_program" export validators
-    run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version 3 \
+    run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version "$protocol_version" \
         "${parameter_options[@]}"
     for validator in {0..4}; do
         run_logged "$new_program" governance approve proposal.json --genesis network/genesis.json \
@@ -231,16 +266,20 @@ change_protocol_version() {
         control_validators "$new_program" start all
     fi
     wait $submit_pid
+    if [[ $scenario == rolling ]]; then
+        wait_until grep "protocol_version $protocol_version is outside the range" data/validator-6.log
+        control_validators "$old_program" kill 6
+    fi
     last_validator=6
     start_new_validators 6
     wait_until_all_vote
-    wait_until is_version_3
+    wait_until has_new_version
     fetch_path 0 v1/network | grep -q '"term_duration_ms":60000'
     wait_for_increase 0 term
 }
 
-is_version_3() {
-    [[ $(fetch_path 0 v1/network) == *'"protocol_version":3'* ]]
+has_new_version() {
+    [[ $(fetch_path 0 v1/network) == *"\"protocol_version\":$protocol_version"* ]]
 }
 
 # A file that the old program paid is not paid again after the upgrade.
@@ -258,7 +297,7 @@ run_payments() {
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
             run_logged "$new_program" import-journals files
             ;;
-        version-3)
+        new-version)
             cp files/payments.csv copy.csv
             run_logged "$new_program" transfer --file files/payments.csv
             run_logged "$new_program" transfer --file copy.csv
@@ -279,6 +318,7 @@ check_history() {
         recorder_pid=
         "$witness" check network --output-directory . --interval-s 10
     fi
+    [[ $scenario != rolling ]] || check_old_client
     run_logged "$new_program" export chain --output chain.bin
     run_logged "$new_program" proof block 2 --output new-block.proof
     for proof in *.proof; do
@@ -311,7 +351,7 @@ for scenario in "${scenarios[@]}"; do
     ((last_validator < 6)) || wait_until "$new_program" status --all
     run_payments old-version
     change_protocol_version
-    run_payments version-3
+    run_payments new-version
     check_history
 done
 echo "Every upgrade passed."

@@ -49,9 +49,9 @@ check_issuance() {
 }
 
 check_protocol_upgrade() {
-    VERSION=3 execute_proposal 'A protocol upgrade' 1 0
+    VERSION=4 execute_proposal 'A protocol upgrade' 1 0
     check_network
-    assert_output '"version": 3' run_block 'A protocol upgrade' 2 0
+    assert_output '"version": 4' run_block 'A protocol upgrade' 2 0
 }
 
 check_authority() {

@@ -96,9 +96,14 @@ impl AuthorityState {
     }
 
     /// Records the proposals in `batches`, and removes those that expired before `parent_timestamp_ms`.
-    pub(crate) fn record_proposals(&mut self, batches: &[Batch], parent_timestamp_ms: u64) {
+    /// Since protocol version 4 they stay until the record is full, so that a submitter learns their result.
+    pub(crate) fn record_proposals(
+        &mut self,
+        batches: &[Batch],
+        parent_timestamp_ms: u64,
+        version: ProtocolVersion,
+    ) {
         let proposals = &mut self.executed_proposals;
-        proposals.retain(|_, proposal| proposal.valid_until_ms >= parent_timestamp_ms);
         proposals.extend(batches.iter().filter_map(|batch| {
             let authorization = batch.authorization()?;
             let proposal = ExecutedProposal {
@@ -107,6 +112,9 @@ impl AuthorityState {
             };
             Some((authorization.proposal_digest(), proposal))
         }));
+        if version < ProtocolVersion::V4 || proposals.len() > MAX_EXECUTED_PROPOSALS {
+            proposals.retain(|_, proposal| proposal.valid_until_ms >= parent_timestamp_ms);
+        }
         if proposals.len() > MAX_EXECUTED_PROPOSALS {
             proposals.clear();
             self.revision += 1;

@@ -4,11 +4,11 @@
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, MAX_TRANSFERS, Operation, Outcome, ParticipantId,
-    ValidatorChange, ValidatorSet, View, encode_payload, hash_receipts,
+    Batch, Block, Digest, Header, MAX_TRANSFERS, Outcome, ParticipantId, ValidatorSet, View,
+    encode_payload, hash_receipts,
 };
 
-use crate::admission::{PayloadChecker, is_governance, verify_signatures};
+use crate::admission::{PayloadChecker, is_governance, replaces_authority, verify_signatures};
 use crate::state::BlockState;
 use crate::{InvalidBlock, Ledger, Mempool, VerifiedBatch};
 
@@ -68,17 +68,6 @@ pub(crate) fn complete_header(
     receipts_tree
 }
 
-/// Whether `batch`, which is valid in its block, sets the authority's keys.
-fn replaces_authority(batch: &Batch) -> bool {
-    match ValidatorChange::from_batch(batch) {
-        Some(Ok(ValidatorChange::Membership { proposal, .. })) => proposal.authority.is_some(),
-        _ => {
-            batch.key().participant == ParticipantId::AUTHORITY
-                && matches!(batch.operation(), Some(Operation::SetAuthority(_)))
-        }
-    }
-}
-
 /// Every method stores nothing, leaves `shard_root` zero and `leader_state` empty, and raises `timestamp_ms` to the
 /// parent's. It returns `None` if the block's state root is unfinished, `parent` is unknown, or
 /// `view` is not above the parent's.
@@ -86,8 +75,8 @@ impl Ledger {
     /// Builds a child of `parent` from the batches in `mempool`, whose tip `parent` becomes.
     ///
     /// The batches total at most `max_payload_bytes`, except that governance batches do not count.
-    /// The payload never exceeds `max_block_bytes`. No batch of the authority follows its replacement, although
-    /// validation checks it against `parent` and would accept it.
+    /// The payload never exceeds `max_block_bytes`. No batch of the authority follows its replacement, which
+    /// is valid before protocol version 4.
     pub fn build_block(
         &self,
         parent: &Digest,
@@ -109,7 +98,7 @@ impl Ledger {
                     let is_revoked = is_authority_replaced
                         && batch.key().participant == ParticipantId::AUTHORITY;
                     let is_added = !is_revoked && add_batch(candidate);
-                    is_authority_replaced |= is_added && replaces_authority(batch);
+                    is_authority_replaced |= is_added && replaces_authority(state, batch);
                     is_added
                 };
                 mempool.fill_block(

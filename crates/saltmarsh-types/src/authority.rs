@@ -43,6 +43,8 @@ pub enum AuthorityError {
     },
     #[error("the proposal has already executed")]
     AlreadyExecuted,
+    #[error("an earlier batch of the block replaces the authority")]
+    Replaced,
     #[error("approval_count {approval_count} is below the authority's threshold {threshold}")]
     TooFewApprovals {
         approval_count: usize,

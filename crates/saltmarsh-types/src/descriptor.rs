@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{MAX_STRING_BYTES, write_bytes};
 use crate::{
-    Decode, DecodeError, Encode, Height, NetworkId, Reader, TRANSPORT_KEY_BYTES, Validator,
-    ValidatorId, ValidatorSet, define_format_version, json,
+    Decode, DecodeError, Encode, Height, NetworkId, ProtocolVersion, Reader, TRANSPORT_KEY_BYTES,
+    Validator, ValidatorId, ValidatorSet, define_format_version, json,
 };
 
 const DESCRIPTOR_TAG: &[u8; 8] = b"SM1:DESC";
@@ -41,6 +41,14 @@ pub enum DescriptorContext {
         network_id: NetworkId,
         membership_revision: u32,
     },
+    /// Since protocol version 4, a replaced entry that keeps its administration key. It names the
+    /// entry's current `changed_height`, so an update revokes it.
+    Replacement {
+        network_id: NetworkId,
+        membership_revision: u32,
+        validator: ValidatorId,
+        changed_height: Height,
+    },
 }
 
 impl DescriptorContext {
@@ -58,6 +66,27 @@ impl DescriptorContext {
         Self::Membership {
             network_id: *current.network_id(),
             membership_revision: current.fields().membership_revision,
+        }
+    }
+
+    /// The context of a descriptor with `administration_key` that replaces `member`, an entry of `current`.
+    ///
+    /// One with a new administration key survives updates, because the old key may be stolen.
+    pub fn for_replacement(
+        current: &ValidatorSet,
+        member: &Validator,
+        administration_key: &PublicKey,
+    ) -> Self {
+        if current.protocol_version() < ProtocolVersion::V4
+            || *administration_key != member.administration_key
+        {
+            return Self::for_membership(current);
+        }
+        Self::Replacement {
+            network_id: *current.network_id(),
+            membership_revision: current.fields().membership_revision,
+            validator: member.id,
+            changed_height: member.changed_height,
         }
     }
 }
@@ -82,6 +111,15 @@ impl std::fmt::Display for DescriptorContext {
             } => write!(
                 formatter,
                 "a membership change at membership_revision {membership_revision} in network {network_id}"
+            ),
+            Self::Replacement {
+                network_id,
+                membership_revision,
+                validator,
+                changed_height,
+            } => write!(
+                formatter,
+                "a replacement of validator {validator} at changed_height {changed_height} and membership_revision {membership_revision} in network {network_id}"
             ),
         }
     }
@@ -112,6 +150,18 @@ impl Encode for DescriptorContext {
                 network_id.encode(output);
                 membership_revision.encode(output);
             }
+            Self::Replacement {
+                network_id,
+                membership_revision,
+                validator,
+                changed_height,
+            } => {
+                output.push(3);
+                network_id.encode(output);
+                membership_revision.encode(output);
+                validator.encode(output);
+                changed_height.encode(output);
+            }
         }
     }
 }
@@ -130,6 +180,12 @@ impl Decode for DescriptorContext {
             2 => Self::Membership {
                 network_id: reader.read()?,
                 membership_revision: reader.read()?,
+            },
+            3 => Self::Replacement {
+                network_id: reader.read()?,
+                membership_revision: reader.read()?,
+                validator: reader.read()?,
+                changed_height: reader.read()?,
             },
             kind => return Err(DecodeError::unsupported("descriptor context", kind)),
         })

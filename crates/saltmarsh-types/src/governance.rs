@@ -469,12 +469,20 @@ impl MembershipProposal {
                 return Err(GovernanceError::RepeatedValidator(id));
             }
         }
-        let context = DescriptorContext::for_membership(current);
-        self.list_descriptors().try_for_each(|descriptor| {
+        let check_descriptor = |descriptor: &ValidatorDescriptor, context| {
             check_schemes(current, descriptor)?;
             descriptor
                 .check_fields(&context)
                 .map_err(map_descriptor_error(descriptor))
+        };
+        for replacement in &self.replace {
+            let member = &current.members()[find_member_index(current, replacement.validator)?];
+            let key = &replacement.descriptor.fields.administration_key;
+            let context = DescriptorContext::for_replacement(current, member, key);
+            check_descriptor(&replacement.descriptor, context)?;
+        }
+        self.add.iter().try_for_each(|descriptor| {
+            check_descriptor(descriptor, DescriptorContext::for_membership(current))
         })
     }
 

@@ -43,7 +43,7 @@ define_format_version! {
 }
 
 /// A change of the membership, the protocol or the authority, without its approvals. Its descriptors have
-/// the membership context.
+/// the membership or the replacement context.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct MembershipProposal {
     pub network_id: NetworkId,

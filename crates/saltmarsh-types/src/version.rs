@@ -23,8 +23,11 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     /// Adds guarded batches, Falcon-1024, an authority of several keys, and suspension.
     pub const V3: Self = Self(3);
+    /// No batch of the authority follows its replacement in a block, and a validator's update
+    /// revokes its pending replacement.
+    pub const V4: Self = Self(4);
     /// The version of new networks.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
     /// The versions whose epochs this build can execute.
     pub const SUPPORTED: RangeInclusive<Self> = Self::V1..=Self::LATEST;
 

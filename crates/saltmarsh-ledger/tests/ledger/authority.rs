@@ -205,6 +205,39 @@ fn proposal_executes_once_in_any_order_across_a_snapshot_and_until_it_expires() 
 }
 
 #[test]
+fn record_keeps_an_expired_proposal_since_version_4_until_it_is_full() {
+    for protocol_version in [ProtocolVersion::V3, ProtocolVersion::V4] {
+        let (mut fixture, keys) = start_quorum(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let expired = approve_issuance(&fixture, &keys);
+        let digest = expired.authorization().unwrap().proposal_digest();
+        let is_recorded = |fixture: &Fixture| {
+            let state = fixture.ledger.get_reader().get_state();
+            state
+                .authority_state()
+                .find_proposal_batch(&digest)
+                .is_some()
+        };
+        fixture.finalize_batches(&[expired]);
+        fixture.now_ms += 3_600_001;
+        fixture.finalize_batches(&[]);
+        fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]);
+        assert_eq!(
+            is_recorded(&fixture),
+            protocol_version == ProtocolVersion::V4
+        );
+        let batches = Vec::from_iter((1..16_384).map(|_| approve_issuance(&fixture, &keys)));
+        for chunk in batches.chunks(4000) {
+            fixture.finalize_batches(chunk);
+        }
+        assert!(!is_recorded(&fixture));
+        assert_eq!(build_context(&fixture).authority_revision, 1);
+    }
+}
+
+#[test]
 fn full_record_of_proposals_starts_a_revision_instead_of_permitting_a_replay() {
     let (mut fixture, keys) = start_quorum(&build_config());
     let batches = Vec::from_iter((0..16_385).map(|_| approve_issuance(&fixture, &keys)));
@@ -265,7 +298,15 @@ fn mempool_drops_copies_and_approvals_of_an_earlier_revision() {
 
 #[test]
 fn replacement_by_validators_overrides_the_authority_in_the_same_block_and_applies_once() {
-    let (mut fixture, old_keys) = start_quorum(&build_config());
+    check_replacement_by_validators(ProtocolVersion::V3);
+    check_replacement_by_validators(ProtocolVersion::V4);
+}
+
+fn check_replacement_by_validators(protocol_version: ProtocolVersion) {
+    let (mut fixture, old_keys) = start_quorum(&TestConfig {
+        protocol_version,
+        ..build_config()
+    });
     let new_keys = build_keys("second");
     let [replacement, copy] = [(); 2].map(|()| build_replacement(&fixture, &new_keys.authority));
     let renew = |fixture: &Fixture| {
@@ -276,10 +317,11 @@ fn replacement_by_validators_overrides_the_authority_in_the_same_block_and_appli
         )
     };
     assert_eq!(fixture.finalize_batches(&[renew(&fixture)]), [Settled]);
-    assert_eq!(
-        fixture.finalize_batches(&[replacement, renew(&fixture)]),
-        [Settled; 2]
-    );
+    let batches = match protocol_version {
+        ProtocolVersion::V3 => [replacement, renew(&fixture)],
+        _ => [renew(&fixture), replacement],
+    };
+    assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
     assert_eq!(
         fixture.get_rejection(&[renew(&fixture)]),
         AuthorityError::InvalidApproval(0).into()
@@ -301,7 +343,10 @@ fn replacement_by_validators_overrides_the_authority_in_the_same_block_and_appli
 #[test]
 fn honest_leader_proposes_no_batch_of_the_authority_after_its_replacement() {
     for is_replaced_by_validators in [false, true] {
-        let (mut fixture, old_keys) = start_quorum(&build_config());
+        let (mut fixture, old_keys) = start_quorum(&TestConfig {
+            protocol_version: ProtocolVersion::V3,
+            ..build_config()
+        });
         let (mempool, new_keys) = (fixture.create_mempool(), build_keys("second"));
         let set_keys = |keys: &TestAuthority| {
             approve_operation(
@@ -327,21 +372,46 @@ fn honest_leader_proposes_no_batch_of_the_authority_after_its_replacement() {
     }
 }
 
-/// Expected failure: the fix changes validity or outcomes, so it needs a new protocol version.
 #[test]
-#[should_panic(expected = "a proposal of the replaced authority settled")]
 fn faulty_leader_cannot_execute_a_proposal_after_the_replacement_of_its_authority() {
-    let (mut fixture, old_keys) = start_quorum(&build_config());
-    let operation = Operation::SetAuthority(build_keys("second").authority);
-    let batches = [
-        approve_operation(&fixture, &old_keys, operation),
-        approve_issuance(&fixture, &old_keys),
-    ];
-    let outcomes = fixture.finalize_batches(&batches);
-    assert_ne!(
-        outcomes, [Settled; 2],
-        "a proposal of the replaced authority settled"
-    );
+    let new_authority = build_keys("second").authority;
+    let build_batches = |protocol_version, replacement_kind| {
+        let config = TestConfig {
+            protocol_version,
+            ..build_config()
+        };
+        if replacement_kind == "rotation" {
+            let fixture = Fixture::new(&config);
+            let batches = [
+                fixture.sign_key_rotation(AUTHORITY, AUTHORITY),
+                fixture.sign_operation(AUTHORITY, Operation::SetAuthority(new_authority.clone())),
+            ];
+            return (fixture, batches);
+        }
+        let (fixture, old_keys) = start_quorum(&config);
+        let operation = Operation::SetAuthority(new_authority.clone());
+        let replacement = match replacement_kind {
+            "governance" => build_replacement(&fixture, &new_authority),
+            _ => approve_operation(&fixture, &old_keys, operation),
+        };
+        let issuance = approve_issuance(&fixture, &old_keys);
+        (fixture, [replacement, issuance])
+    };
+    for kind in ["set-keys", "governance", "rotation"] {
+        let (mut fixture, [replacement, revoked]) = build_batches(ProtocolVersion::V4, kind);
+        assert_eq!(
+            fixture.get_rejection(&[replacement.clone(), revoked]),
+            AuthorityError::Replaced.into()
+        );
+        let payment = fixture.sign_sized_batch(0, 1);
+        assert_eq!(
+            fixture.finalize_batches(&[replacement, payment])[0],
+            Settled
+        );
+        // The history of version 3 can have such a block.
+        let (mut fixture, batches) = build_batches(ProtocolVersion::V3, kind);
+        assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
+    }
 }
 
 #[test]
@@ -398,8 +468,8 @@ fn guard_policy_of_a_replaced_key_does_not_block_the_next_authority() {
         is_guard_required: true,
     };
     let batches = [
-        build_replacement(&fixture, &keys.authority),
         fixture.sign_operation(AUTHORITY, policy),
+        build_replacement(&fixture, &keys.authority),
     ];
     assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
     assert_eq!(

@@ -4,7 +4,10 @@ use std::sync::Barrier;
 
 use saltmarsh_ledger::{AccountState, Supply};
 use saltmarsh_types::Outcome::*;
-use saltmarsh_types::{AccountId, Batch, Height, Operation, Outcome, ParticipantId};
+use saltmarsh_types::testing::TestConfig;
+use saltmarsh_types::{
+    AccountId, Batch, Height, Operation, Outcome, ParticipantId, ProtocolVersion,
+};
 
 use crate::fixture::*;
 
@@ -131,8 +134,16 @@ fn registers_participants_and_opens_accounts() {
 
 #[test]
 fn rotated_key_applies_from_the_next_block() {
-    for (signer, participant) in [(0, 0), (AUTHORITY, 0), (AUTHORITY, AUTHORITY)] {
-        let mut fixture = Fixture::default();
+    // Since version 4, no batch of the authority can follow its own rotation.
+    for (signer, participant, protocol_version) in [
+        (0, 0, ProtocolVersion::LATEST),
+        (AUTHORITY, 0, ProtocolVersion::LATEST),
+        (AUTHORITY, AUTHORITY, ProtocolVersion::V3),
+    ] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
         let [first, second] = [(); 2].map(|()| fixture.sign_transfers(participant, &[(0, 1, 1)]));
         let (rotation, resigned) = (
             fixture.sign_key_rotation(signer, participant),

@@ -37,6 +37,7 @@ pub fn build_config() -> TestConfig {
     TestConfig {
         scheme: register_hash_scheme(),
         initial_balance: INITIAL_BALANCE,
+        protocol_version: ProtocolVersion::LATEST,
         ..TestConfig::default()
     }
 }

@@ -2,7 +2,9 @@
 
 use saltmarsh_ledger::{BatchError, InvalidBlock, Validity};
 use saltmarsh_types::testing::{
-    TestConfig, approve_proposal, build_key_rotation, build_membership_change, sign_descriptor,
+    TestConfig, approve_proposal, build_descriptor_fields, build_key_rotation,
+    build_membership_change, derive_validator_keys, find_validator_keys, sign_descriptor,
+    sign_replacement,
 };
 use saltmarsh_types::*;
 
@@ -93,7 +95,7 @@ fn version_1_network_moves_to_version_2_at_an_epoch_boundary() {
 fn executes_no_block_of_an_unsupported_version() {
     let mut fixture = Fixture::default();
     let mut block = fixture.build_child(&fixture.get_head(), &[]);
-    fixture.change_protocol(ProtocolVersion(4), |_| {});
+    fixture.change_protocol(ProtocolVersion(5), |_| {});
     let (parent, view) = (fixture.get_head(), fixture.allocate_view());
     assert_eq!(
         fixture
@@ -102,7 +104,7 @@ fn executes_no_block_of_an_unsupported_version() {
         None
     );
     (block.header.parent, block.header.view) = (parent, view);
-    let expected = UnsupportedProtocol(ProtocolVersion(4));
+    let expected = UnsupportedProtocol(ProtocolVersion(5));
     assert_eq!(fixture.ledger.validate_block(&block), Err(expected.into()));
 }
 
@@ -261,37 +263,88 @@ fn copies_of_one_update_do_not_displace_another() {
     assert_eq!(count_admitted(&fixture, 0), 1);
 }
 
-/// Expected failure: an update does not revoke pending proposals, and only `governance submit` checks
-/// for retired keys.
+/// It is not among the approvers, whose updates invalidate their approvals.
+const REPLACED_ID: ValidatorId = ValidatorId(3);
+
+fn get_replaced_member(fixture: &Fixture) -> Validator {
+    let validators = fixture.ledger.get_validator_set();
+    validators.find_member(REPLACED_ID).unwrap().clone()
+}
+
+/// Returns the approved replacement of [`REPLACED_ID`] by the keys of `generation`.
+fn approve_replacement(fixture: &Fixture, generation: u32) -> Batch {
+    let (validators, member) = (
+        fixture.ledger.get_validator_set(),
+        get_replaced_member(fixture),
+    );
+    let mut proposal = MembershipProposal::new(validators);
+    proposal.replace = vec![sign_replacement(
+        validators,
+        &member,
+        validators.scheme(),
+        generation,
+    )];
+    fixture.build_change_batch(&approve_proposal(validators, proposal))
+}
+
+fn assert_wrong_context(error: BatchError) {
+    assert!(error.to_string().contains("it was signed for"), "{error}");
+}
+
 #[test]
-#[should_panic(expected = "a pending descriptor reinstated a retired key")]
 fn pending_replacement_does_not_reinstate_retired_keys() {
-    // It is not among the approvers, whose updates invalidate their approvals.
-    const VALIDATOR: ValidatorId = ValidatorId(3);
-    let get_voting_key = |fixture: &Fixture| {
-        let validators = fixture.ledger.get_validator_set();
-        validators
-            .find_member(VALIDATOR)
-            .unwrap()
-            .voting_key
-            .clone()
-    };
+    for keeps_administration_key in [false, true] {
+        let mut fixture = Fixture::default();
+        let pending_change = approve_replacement(&fixture, 0);
+        let (validators, member) = (
+            fixture.ledger.get_validator_set(),
+            get_replaced_member(&fixture),
+        );
+        let administration_key = find_validator_keys(&member).administration_key;
+        let mut keys = derive_validator_keys(validators.scheme(), REPLACED_ID, 1);
+        if keeps_administration_key {
+            keys.administration_key = administration_key.clone();
+        }
+        let descriptor = ValidatorDescriptor::sign(
+            DescriptorContext::for_update(validators, &member),
+            build_descriptor_fields(REPLACED_ID, &keys),
+            &keys,
+        );
+        let update = ValidatorChange::sign_update(descriptor, &administration_key);
+        fixture.finalize_batches(&[fixture.build_change_batch(&update)]);
+        assert_wrong_context(fixture.get_rejection(&[pending_change]));
+    }
+}
+
+#[test]
+fn replacement_that_keeps_the_administration_key_must_name_the_entry() {
     let mut fixture = Fixture::default();
-    let retired_key = get_voting_key(&fixture);
     let validators = fixture.ledger.get_validator_set();
     let context = DescriptorContext::for_membership(validators);
     let mut proposal = MembershipProposal::new(validators);
     proposal.replace.push(Replacement {
-        validator: VALIDATOR,
-        descriptor: sign_descriptor(context, validators.scheme(), VALIDATOR, 0),
+        validator: REPLACED_ID,
+        descriptor: sign_descriptor(context, validators.scheme(), REPLACED_ID, 0),
     });
-    let pending_change = approve_proposal(validators, proposal);
+    let change = fixture.build_change_batch(&approve_proposal(validators, proposal));
+    assert_wrong_context(fixture.get_rejection(&[change]));
+    fixture.finalize_batches(&[approve_replacement(&fixture, 0)]);
+    assert_eq!(get_replaced_member(&fixture).changed_height, Height(1));
+}
 
-    fixture.finalize_batches(&[build_update(&fixture, VALIDATOR.0, 1)]);
-    assert!(get_voting_key(&fixture) != retired_key);
-    fixture.finalize_batches(&[fixture.build_change_batch(&pending_change)]);
-    assert!(
-        get_voting_key(&fixture) != retired_key,
-        "a pending descriptor reinstated a retired key"
-    );
+/// The holder of a stolen administration key can make that update.
+#[test]
+fn replacement_survives_an_update_if_it_has_a_new_administration_key_or_precedes_version_4() {
+    for (protocol_version, generation) in [(ProtocolVersion::V4, 2), (ProtocolVersion::V3, 0)] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let pending_change = approve_replacement(&fixture, generation);
+        fixture.finalize_batches(&[build_update(&fixture, REPLACED_ID.0, 1)]);
+        fixture.finalize_batches(&[pending_change]);
+        let voting_key = get_replaced_member(&fixture).voting_key;
+        let expected = derive_validator_keys(voting_key.scheme(), REPLACED_ID, generation);
+        assert!(voting_key == *expected.voting_key.public_key());
+    }
 }

@@ -46,7 +46,7 @@ pub(super) enum Fault {
     ValidatorAddition,
     ValidatorRemoval,
     SchemeChange,
-    /// New timing parameters, with an upgrade if the epoch has protocol version 1.
+    /// New timing parameters, with an upgrade to the latest protocol version.
     ProtocolChange,
 }
 

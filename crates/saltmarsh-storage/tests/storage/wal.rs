@@ -345,7 +345,7 @@ fn sector_matches_documented_format() {
 
 #[test]
 fn refuses_intact_manifest_of_later_format_version() {
-    for version in [1, 3, 4] {
+    for version in [1, 3, 4, 5] {
         let mut manifest = [&b"SM1:WALM"[..], &[version], &[0; 32], &OWNER.0, &[0, 0]].concat();
         manifest.extend(crc32fast::hash(&manifest).to_be_bytes());
         let file_system = MemoryFileSystem::new();
@@ -353,15 +353,15 @@ fn refuses_intact_manifest_of_later_format_version() {
         let result = open_wal(&file_system)
             .map(|(wal, _)| wal.is_lost())
             .map_err(|error| error.to_string());
-        let expected = if version <= 3 {
+        let expected = if version <= 4 {
             Ok(false)
         } else {
-            Err("wal/manifest has format version 4, which a later release wrote; install that release".to_owned())
+            Err("wal/manifest has format version 5, which a later release wrote; install that release".to_owned())
         };
         assert_eq!(result, expected);
-        // Releases 0.1.0 and 0.2.0 refuse every version except 1.
+        // Releases 0.1.0 and 0.2.0 refuse every version except 1, and 0.3.0 those above 3.
         let manifest = file_system.read_file("wal/manifest").unwrap().unwrap();
-        assert_eq!(manifest[8], version.max(3));
+        assert_eq!(manifest[8], version.max(4));
     }
 }
 

@@ -73,6 +73,21 @@ pub fn sign_descriptor(
     ValidatorDescriptor::sign(context, build_descriptor_fields(id, &keys), &keys)
 }
 
+/// Returns the replacement of `member`, an entry of `current`, with the keys of `scheme` and `generation`.
+pub fn sign_replacement(
+    current: &ValidatorSet,
+    member: &Validator,
+    scheme: Scheme,
+    generation: u32,
+) -> Replacement {
+    let key = derive_validator_keys(scheme, member.id, generation).administration_key;
+    let context = DescriptorContext::for_replacement(current, member, key.public_key());
+    Replacement {
+        validator: member.id,
+        descriptor: sign_descriptor(context, scheme, member.id, generation),
+    }
+}
+
 /// Returns the update that replaces all three keys of validator `id` with those of `generation`.
 pub fn build_key_rotation(
     current: &ValidatorSet,
@@ -108,10 +123,7 @@ pub fn build_membership_change(
             .members()
             .iter()
             .filter(|member| new_scheme.is_some() && !remove.contains(&member.id))
-            .map(|member| Replacement {
-                validator: member.id,
-                descriptor: sign(member.id),
-            })
+            .map(|member| sign_replacement(current, member, scheme, 0))
             .collect(),
         add: (first_id..first_id + added_count)
             .map(ValidatorId)
@@ -225,7 +237,8 @@ impl Default for TestConfig {
             network_name: "test".to_owned(),
             timestamp_ms: 1_700_000_000_000,
             scheme: Scheme::falcon512(),
-            protocol_version: ProtocolVersion::LATEST,
+            // The network ID depends on it and determines the leaders, so it is part of each simulation's seed.
+            protocol_version: ProtocolVersion::V3,
             parameters: Parameters::default(),
             validator_count: 4,
             participant_count: 2,

@@ -135,6 +135,12 @@ fn governance_decoders_are_canonical() {
         &current.members()[1],
     ));
     check_decoder(&DescriptorContext::for_membership(current));
+    let member = &current.members()[0];
+    check_decoder(&DescriptorContext::for_replacement(
+        current,
+        member,
+        &member.administration_key,
+    ));
     check_decoder(&MembershipProposal {
         remove: vec![ValidatorId(1)],
         ..MembershipProposal::new(current)

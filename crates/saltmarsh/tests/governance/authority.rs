@@ -1,7 +1,10 @@
 //! The authority's quorum and suspensions, while participant 0 pays.
 
+use saltmarsh_types::Parameters;
+
 use crate::load::Load;
 use crate::network::Network;
+use crate::workspace::PROGRAM;
 use crate::{start_network, wait_until_auditable};
 
 /// Proposes `action` as `NAME.json`, approves it with `keys`, and returns the command that submits it.
@@ -170,4 +173,33 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
     assert_eq!(account["balance"], "599");
     load.finish();
     wait_until_auditable(&network, 0, 2);
+}
+
+/// Both usually wait for the same block. The one that executes cancels the other.
+#[test]
+fn submission_fails_as_soon_as_a_replacement_of_the_authority_cancels_it() {
+    let mut network = Network::run_ceremony(1, Parameters::default());
+    network.start_validators();
+    let action = "set-keys --threshold 2 --public-keys authority-0.key.pub authority-1.key.pub";
+    let children = ["first", "second"]
+        .map(|name| approve_action(&network, name, action, &["authority-0", "authority-2"]))
+        .map(|command| {
+            std::process::Command::new(PROGRAM)
+                .args(command.split(' '))
+                .env_remove("SALTMARSH_CONFIG")
+                .current_dir(network.workspace.get_path(""))
+                .stdout(std::process::Stdio::null())
+                .stderr(std::process::Stdio::piped())
+                .spawn()
+                .unwrap()
+        });
+    let mut outputs = children.map(|child| child.wait_with_output().unwrap());
+    outputs.sort_by_key(|output| output.status.code());
+    let message = String::from_utf8_lossy(&outputs[1].stderr);
+    let exit_codes = outputs.each_ref().map(|output| output.status.code());
+    assert_eq!(exit_codes, [Some(0), Some(1)], "{message}");
+    assert!(
+        message.contains("authority_revision 0; the current one is 1"),
+        "{message}"
+    );
 }

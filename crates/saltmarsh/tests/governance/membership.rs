@@ -295,13 +295,29 @@ fn backfills_from_validators_that_were_removed_two_epochs_ago() {
 
 #[test]
 fn refuses_a_descriptor_that_reinstates_a_retired_key() {
-    let network = start_network(16);
-    let descriptor = network.sign_request(3, "replace --name renamed");
-    let approvals = network.approve_proposal(&format!("--replace {descriptor}"));
-    std::fs::remove_file(network.workspace.get_path(&descriptor)).unwrap();
-    network.rotate_keys(3);
-    network.workspace.assert_failure(
-        &format!("governance submit proposal.json {}", approvals.join(" ")),
-        "a key that it retired after epoch 0",
-    );
+    // The ledger refuses the first. It accepts the second, so that a stolen key cannot revoke it.
+    for (administration_key, expected) in [
+        (
+            "administration-3.key",
+            "signed for a replacement of validator 3 at changed_height 0",
+        ),
+        ("next.key", "a key that it retired after epoch 0"),
+    ] {
+        let network = start_network(16);
+        let workspace = &network.workspace;
+        workspace.run_command("key generate --output next.key");
+        workspace.run_command(&format!(
+            "{} request replace --administration-public-key {administration_key}.pub",
+            crate::network::select_validator(3)
+        ));
+        workspace.run_command(&format!(
+            "validator sign request.json --administration-key {administration_key}"
+        ));
+        let approvals = network.approve_proposal("--replace descriptor.json");
+        network.rotate_keys(3);
+        workspace.assert_failure(
+            &format!("governance submit proposal.json {}", approvals.join(" ")),
+            expected,
+        );
+    }
 }

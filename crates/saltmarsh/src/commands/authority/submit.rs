@@ -39,7 +39,7 @@ pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
         None => {
             let batch = build_batch(&client, &proposal, &arguments.approvals, current).await?;
             tokio::select! {
-                id = wait_for_other_batch(&client, digest, batch.key().id) => id,
+                id = wait_for_invalidation(&client, &proposal, batch.key().id) => id?,
                 result = client.submit_batch(&batch) => match result {
                     Ok(execution) => {
                         return report_execution(&arguments, batch.key(), &execution, false);
@@ -65,23 +65,57 @@ async fn find_executed_id(client: &Client, digest: Digest) -> Result<Option<Batc
     if response.proposal_batch_id.is_none() {
         return Ok(None);
     }
-    client.raise_min_height(response.finalized_height);
-    let confirmed = client.confirm_authority(Some(digest)).await;
-    Ok(confirmed
-        .context("cannot confirm a validator's claim that the proposal has executed")?
-        .proposal_batch_id)
+    let confirmed = confirm_claim(client, digest, &response).await?;
+    Ok(confirmed.proposal_batch_id)
 }
 
-/// Waits until a concurrent submission has executed the proposal, which makes batch `own_id` invalid.
-async fn wait_for_other_batch(client: &Client, digest: Digest, own_id: BatchId) -> BatchId {
+/// Returns the answer of `confirmation_count` validators that have reached the height of `claim`.
+async fn confirm_claim(
+    client: &Client,
+    digest: Digest,
+    claim: &AuthorityResponse,
+) -> Result<AuthorityResponse> {
+    client.raise_min_height(claim.finalized_height);
+    let confirmed = client.confirm_authority(Some(digest)).await;
+    confirmed.context("cannot confirm a validator's claim that the proposal has executed")
+}
+
+/// Waits until batch `own_id` is invalid. Returns the batch of a concurrent submission that executed
+/// `proposal`, or fails if a replacement of the authority cancelled it.
+async fn wait_for_invalidation(
+    client: &Client,
+    proposal: &Proposal,
+    own_id: BatchId,
+) -> Result<BatchId> {
+    let digest = proposal.compute_digest();
+    let has_changed = |response: &AuthorityResponse| {
+        response.proposal_batch_id.is_some()
+            || response.authority_revision > proposal.context.authority_revision
+    };
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        if let Ok(Some(id)) = find_executed_id(client, digest).await
-            && id != own_id
+        if let Ok(claim) = client.get_authority(Some(digest)).await
+            && has_changed(&claim)
+            && let Ok(confirmed) = confirm_claim(client, digest, &claim).await
+            && has_changed(&confirmed)
         {
-            return id;
+            match confirmed.proposal_batch_id {
+                Some(id) if id == own_id => {}
+                Some(id) => return Ok(id),
+                None => check_revision(proposal, &confirmed)?,
+            }
         }
     }
+}
+
+fn check_revision(proposal: &Proposal, current: &AuthorityResponse) -> Result<()> {
+    ensure!(
+        proposal.context.authority_revision == current.authority_revision,
+        "the proposal is for authority_revision {}; the current one is {}. Check its effect before you propose it again",
+        proposal.context.authority_revision,
+        current.authority_revision
+    );
+    Ok(())
 }
 
 async fn build_batch(
@@ -100,12 +134,7 @@ async fn build_batch(
         id.timestamp_ms() <= context.valid_until_ms,
         "the proposal has expired. It may have executed earlier, so check its effect before you propose it again"
     );
-    ensure!(
-        context.authority_revision == current.authority_revision,
-        "the proposal is for authority_revision {}; the current one is {}. Check its effect before you propose it again",
-        context.authority_revision,
-        current.authority_revision
-    );
+    check_revision(proposal, &current)?;
     let authority = Authority::new(current.threshold, current.keys)?;
     let approvals = read_approvals(approval_files, |approval| {
         Ok(authority.verify_approval(approval, &digest)?)

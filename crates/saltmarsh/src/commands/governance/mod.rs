@@ -13,8 +13,7 @@ use saltmarsh_api::files::read_json_document;
 use saltmarsh_client::Signer;
 use saltmarsh_client::keys::sign_and_verify;
 use saltmarsh_types::{
-    Approval, DescriptorContext, DescriptorFields, Digest, Height, MembershipProposal, ValidatorId,
-    ValidatorSet,
+    Approval, DescriptorFields, Digest, Height, MembershipProposal, ValidatorId, ValidatorSet,
 };
 
 use self::protocol::{CurrentSetArguments, print_protocol_changes};
@@ -146,9 +145,9 @@ fn check_proposal(proposal: &MembershipProposal, current: &ValidatorSet) -> Resu
     let next = proposal.preview_validator_set(current, Height(0))?;
     next.protocol_version().check_supported()?;
     check_timing_change(current.parameters(), next.parameters())?;
-    let context = DescriptorContext::for_membership(current);
+    // The preview has checked the contexts.
     for descriptor in proposal.list_descriptors() {
-        check_descriptor(descriptor, &context).with_context(|| {
+        check_descriptor(descriptor, &descriptor.context).with_context(|| {
             format!("the descriptor of {:?} is invalid", descriptor.fields.name)
         })?;
     }

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use saltmarsh_api::files::read_json_document;
 use saltmarsh_crypto::Scheme;
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
-    DescriptorContext, DescriptorFields, MembershipProposal, Replacement, ValidatorId, ValidatorSet,
+    DescriptorContext, DescriptorFields, MembershipProposal, Replacement, Validator,
+    ValidatorDescriptor, ValidatorId, ValidatorSet,
 };
 
 use super::protocol::{CurrentSetArguments, ProtocolArguments};
@@ -48,10 +50,9 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
     let current = arguments
         .current
         .read_set(arguments.protocol.has_change())?;
-    let context = DescriptorContext::for_membership(&current);
     let scheme = arguments.scheme.unwrap_or(current.scheme());
     let mut used_values = UsedValues::default();
-    let mut read_entry = |path: &PathBuf| -> Result<_> {
+    let mut read_entry = |path: &PathBuf, context| -> Result<_> {
         let descriptor = read_descriptor(path, &context, scheme)?;
         used_values.insert_entry(path.display(), &descriptor.fields)?;
         Ok(descriptor)
@@ -67,21 +68,23 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
         add: arguments
             .add
             .iter()
-            .map(&mut read_entry)
+            .map(|path| read_entry(path, DescriptorContext::for_membership(&current)))
             .collect::<Result<_>>()?,
         ..MembershipProposal::new(&current)
     };
     for path in &arguments.replace {
-        let descriptor = read_entry(path)?;
-        let validator = find_replaced_member(&current, &descriptor.fields).with_context(|| {
+        let ValidatorDescriptor { fields, .. } = read_json_document(path)?;
+        let member = find_replaced_member(&current, &fields).with_context(|| {
             format!(
                 "neither the administration key nor the name in {} identifies one validator",
                 path.display()
             )
         })?;
+        let context =
+            DescriptorContext::for_replacement(&current, member, &fields.administration_key);
         proposal.replace.push(Replacement {
-            validator,
-            descriptor,
+            validator: member.id,
+            descriptor: read_entry(path, context)?,
         });
     }
     proposal.remove.sort();
@@ -119,12 +122,15 @@ pub fn write_proposal(arguments: Arguments) -> Result<()> {
     )
 }
 
-fn find_replaced_member(current: &ValidatorSet, fields: &DescriptorFields) -> Option<ValidatorId> {
+fn find_replaced_member<'a>(
+    current: &'a ValidatorSet,
+    fields: &DescriptorFields,
+) -> Option<&'a Validator> {
     let members = current.members();
     let key_owner = members
         .iter()
         .find(|member| member.administration_key == fields.administration_key);
     let mut name_owners = members.iter().filter(|member| member.name == fields.name);
     let only_name_owner = name_owners.next().filter(|_| name_owners.next().is_none());
-    Some(key_owner.or(only_name_owner)?.id)
+    key_owner.or(only_name_owner)
 }

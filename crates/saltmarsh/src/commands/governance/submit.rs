@@ -97,8 +97,8 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Fails if `next` gives a member a key that it has replaced. The descriptor of a replacement stays
-/// valid across updates, so it can be older than a rotation.
+/// Fails if `next` gives a member a key that it has replaced. Before protocol version 4, or with a new
+/// administration key, the descriptor of a replacement stays valid across updates.
 fn check_retired_keys(chain: &TransitionChain, next: &ValidatorSet) -> Result<()> {
     fn list_keys(member: &Validator) -> [&[u8]; 3] {
         [

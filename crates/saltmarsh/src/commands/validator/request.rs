@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use saltmarsh_crypto::Scheme;
+use saltmarsh_crypto::{PublicKey, Scheme};
 use saltmarsh_node::{KeyDirectory, NodeKeys, read_json};
 use saltmarsh_types::json::parse_scheme;
 use saltmarsh_types::{
@@ -131,7 +131,7 @@ impl NewEntry {
 impl EntryChange {
     fn sign_request(
         self,
-        build_context: fn(&ValidatorSet, &Validator) -> DescriptorContext,
+        build_context: fn(&ValidatorSet, &Validator, &PublicKey) -> DescriptorContext,
         new_scheme: Option<Scheme>,
         new_name: Option<String>,
         directory: &KeyDirectory,
@@ -143,20 +143,22 @@ impl EntryChange {
                 .ok_or(GovernanceError::UnknownValidator(id))?,
             None => find_own_entry(directory, &validators).context("cannot determine --id")?,
         };
-        let (context, member) = (build_context(&validators, member), member.clone());
+        let member = member.clone();
         let administration_key = self
             .administration_public_key
             .as_deref()
             .map(read_public_key)
-            .transpose()?;
+            .transpose()?
+            .unwrap_or_else(|| member.administration_key.clone());
+        let context = build_context(&validators, &member, &administration_key);
         let keys = if self.new_keys {
             let voting_keys = directory.read_voting_keys().unwrap_or_default();
             let mut earlier_keys = voting_keys.iter().rev().skip(1);
-            if context != DescriptorContext::for_membership(&validators)
+            if matches!(context, DescriptorContext::Update { .. })
                 && earlier_keys.any(|key| *key.public_key() == member.voting_key)
             {
                 print_diagnostic!(
-                    "warning: {} has keys of an earlier request. If you signed that one as a replacement, an update does not revoke it; see \"A stolen voting or transport key\" in docs/incidents.md",
+                    "warning: {} has keys of an earlier request. If you signed that one as a replacement, an update may not revoke it; see \"A stolen voting or transport key\" in docs/incidents.md",
                     directory.path().display()
                 );
             }
@@ -186,7 +188,7 @@ impl EntryChange {
         };
         let fields = DescriptorFields {
             name: new_name.unwrap_or(member.name),
-            administration_key: administration_key.unwrap_or(member.administration_key),
+            administration_key,
             voting_key: keys.voting_key.public_key().clone(),
             transport_key: encode_transport_key(&keys),
             peer_address: self.peer_address.unwrap_or(member.peer_address),
@@ -216,19 +218,17 @@ pub fn write_request(arguments: Arguments, directory: &KeyDirectory) -> Result<(
             DescriptorContext::for_membership(&read_json(&validators)?),
             directory,
         ),
-        Purpose::Update(change) => {
-            change.sign_request(DescriptorContext::for_update, None, None, directory)
-        }
+        Purpose::Update(change) => change.sign_request(
+            |validators, member, _| DescriptorContext::for_update(validators, member),
+            None,
+            None,
+            directory,
+        ),
         Purpose::Replace {
             scheme,
             name,
             change,
-        } => change.sign_request(
-            |validators, _| DescriptorContext::for_membership(validators),
-            scheme,
-            name,
-            directory,
-        ),
+        } => change.sign_request(DescriptorContext::for_replacement, scheme, name, directory),
     }?;
     write_json_output(&arguments.output, &request)?;
     print_request(&request)?;
