@@ -51,11 +51,12 @@ pub fn check_timing_change(current: &Parameters, next: &Parameters) -> Result<()
     if next.view_timeout_ms < current.view_timeout_ms {
         check_view_timeout(next)?;
     }
-    if get_max_batch_delay_ms(next) <= get_max_batch_delay_ms(current) {
+    let has_skew_margin = check_batch_ttl(current, current.max_clock_skew_ms).is_ok();
+    let skew_ms = u64::from(has_skew_margin) * next.max_clock_skew_ms;
+    if get_min_ttl_ms(next, skew_ms) <= get_min_ttl_ms(current, skew_ms) {
         return Ok(());
     }
-    let has_skew_margin = check_batch_ttl(current, current.max_clock_skew_ms).is_ok();
-    check_batch_ttl(next, u64::from(has_skew_margin) * next.max_clock_skew_ms)
+    check_batch_ttl(next, skew_ms)
 }
 
 fn check_view_timeout(parameters: &Parameters) -> Result<()> {
@@ -67,18 +68,18 @@ fn check_view_timeout(parameters: &Parameters) -> Result<()> {
     Ok(())
 }
 
-/// An idle network proposes at the nominal interval, even if `block_interval_ms` is lower.
-fn get_max_batch_delay_ms(parameters: &Parameters) -> u64 {
-    let interval_ms = parameters.block_interval_ms.max(NOMINAL_BLOCK_INTERVAL_MS);
-    MIN_TTL_VIEWS * (interval_ms + parameters.view_timeout_ms)
+/// Returns the time within which a batch executes, although block time is `skew_ms` ahead.
+///
+/// An idle network proposes at the nominal interval, even if `block_interval_ms` is lower. It delays only
+/// the first view, so a margin for the skew covers it too.
+fn get_min_ttl_ms(parameters: &Parameters, skew_ms: u64) -> u64 {
+    let get_delay_ms = |interval_ms| MIN_TTL_VIEWS * (interval_ms + parameters.view_timeout_ms);
+    (skew_ms + get_delay_ms(parameters.block_interval_ms))
+        .max(get_delay_ms(NOMINAL_BLOCK_INTERVAL_MS))
 }
 
-/// Checks that batches can execute before they expire, although block time is `skew_ms` ahead.
 fn check_batch_ttl(parameters: &Parameters, skew_ms: u64) -> Result<()> {
-    let (ttl_ms, min_ttl_ms) = (
-        parameters.batch_ttl_ms,
-        skew_ms + get_max_batch_delay_ms(parameters),
-    );
+    let (ttl_ms, min_ttl_ms) = (parameters.batch_ttl_ms, get_min_ttl_ms(parameters, skew_ms));
     let skew_term = if skew_ms > 0 {
         "max_clock_skew_ms + "
     } else {
@@ -86,7 +87,7 @@ fn check_batch_ttl(parameters: &Parameters, skew_ms: u64) -> Result<()> {
     };
     ensure!(
         ttl_ms >= min_ttl_ms,
-        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, which is {skew_term}{MIN_TTL_VIEWS} * (max(block_interval_ms, {NOMINAL_BLOCK_INTERVAL_MS}) + view_timeout_ms), so batches would expire before they execute"
+        "batch_ttl_ms {ttl_ms} is below {min_ttl_ms}, the larger of {skew_term}{MIN_TTL_VIEWS} * (block_interval_ms + view_timeout_ms) and {MIN_TTL_VIEWS} * ({NOMINAL_BLOCK_INTERVAL_MS} + view_timeout_ms), so batches would expire before they execute"
     );
     Ok(())
 }
@@ -97,12 +98,25 @@ mod tests {
 
     #[test]
     fn batch_ttl_must_cover_the_block_interval_of_an_idle_network() {
-        for (batch_ttl_ms, is_accepted) in [(500, false), (2099, false), (2100, true)] {
+        for (batch_ttl_ms, is_accepted) in [(500, false), (1999, false), (2000, true)] {
             let parameters = Parameters {
                 batch_ttl_ms,
                 block_interval_ms: 0,
                 view_timeout_ms: 100,
                 max_clock_skew_ms: 100,
+                ..Parameters::default()
+            };
+            assert_eq!(check_timing(&parameters).is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn margin_for_the_default_skew_covers_an_idle_network() {
+        for (batch_ttl_ms, is_accepted) in [(7439, false), (7440, true)] {
+            let parameters = Parameters {
+                batch_ttl_ms,
+                block_interval_ms: 10,
+                view_timeout_ms: 600,
                 ..Parameters::default()
             };
             assert_eq!(check_timing(&parameters).is_ok(), is_accepted);
