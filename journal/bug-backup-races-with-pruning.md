@@ -11,4 +11,5 @@ a later segment vanishes, or a pruned history has no intact snapshot to start fr
 
 Copying the slots last was rejected: it can mark the blocks above the backup's snapshot as pruned.
 
-**Test.** `backup_keeps_the_windows_that_are_pruned_while_it_runs`, which blocks the backup at a named pipe.
+**Test.** `backup_keeps_the_windows_that_are_pruned_while_it_runs`, which blocks the backup at a named pipe after the slots.
+The original reproduction pauses it before the catalogs. It finds that moment by the directories that exist, so each is created when its copy starts.

@@ -108,28 +108,14 @@ struct BackupWriter<'a> {
 
 impl BackupWriter<'_> {
     fn copy_files(&mut self) -> Result<()> {
-        let mut builder = fs::DirBuilder::new();
-        builder.recursive(true).mode(0o700);
         // A catalog is written before its segments are pruned, and removed after the slot in
         // `MUTABLE_DIRECTORY` that replaces it is written. Finalizations are removed with it.
-        let mut directories = Vec::from(IMMUTABLE_DIRECTORIES);
+        let mut directories = vec![evidence_store::DIRECTORY];
+        directories.extend(IMMUTABLE_DIRECTORIES);
         directories.retain(|&directory| directory != SEGMENT_DIRECTORY);
-        directories.extend([
-            CATALOG_DIRECTORY,
-            MUTABLE_DIRECTORY,
-            evidence_store::DIRECTORY,
-        ]);
-        let destinations = Vec::from_iter(
-            (directories
-                .iter()
-                .chain(&[snapshot_store::DIRECTORY, SEGMENT_DIRECTORY]))
-            .map(|directory| self.directory.join(directory)),
-        );
-        for destination in &destinations {
-            builder
-                .create(destination)
-                .add_context("create", destination)?;
-        }
+        directories.extend([CATALOG_DIRECTORY, MUTABLE_DIRECTORY]);
+        self.create_directory(MUTABLE_DIRECTORY)?;
+        self.create_directory(SEGMENT_DIRECTORY)?;
 
         // A snapshot is written after the commit of its block, so snapshots precede the commit files.
         self.copy_directory(snapshot_store::DIRECTORY)?;
@@ -141,7 +127,7 @@ impl BackupWriter<'_> {
         self.size.copied_bytes += copy_commit_files(&self.source, self.directory)?;
         segment_paths = self.list_paths(SEGMENT_DIRECTORY)?;
         segment_paths.extend(open_segments.keys().cloned());
-        for directory in directories {
+        for directory in &directories {
             self.copy_directory(directory)?;
         }
         for path in segment_paths {
@@ -156,7 +142,14 @@ impl BackupWriter<'_> {
             );
             file.map_or(Ok(()), |file| self.add_file(file, &path))?;
         }
-        destinations.iter().try_for_each(|path| sync_path(path))
+        directories.extend([snapshot_store::DIRECTORY, SEGMENT_DIRECTORY]);
+        (directories.iter()).try_for_each(|directory| sync_path(&self.directory.join(directory)))
+    }
+
+    fn create_directory(&self, directory: &str) -> Result<()> {
+        let (path, mut builder) = (self.directory.join(directory), fs::DirBuilder::new());
+        builder.recursive(true).mode(0o700);
+        builder.create(&path).add_context("create", &path)
     }
 
     fn list_paths(&self, directory: &str) -> Result<BTreeSet<String>> {
@@ -178,6 +171,7 @@ impl BackupWriter<'_> {
 
     /// Copies in reverse order of names.
     fn copy_directory(&mut self, directory: &str) -> Result<()> {
+        self.create_directory(directory)?;
         for path in self.list_paths(directory)?.iter().rev() {
             if let Some(file) = self.open_file(path)? {
                 self.add_file(file, path)?;

@@ -105,8 +105,7 @@ fn backup_keeps_the_windows_that_are_pruned_while_it_runs() {
     let mut fixture = DiskFixture::create();
     let blocks = [(); 3].map(|()| fixture.append_window()).concat();
     // The backup blocks at each pipe, after the headers and before the segments.
-    fs::create_dir(fixture.get_path("data/evidence")).unwrap();
-    let pipes = ["data/evidence/2", "data/evidence/1"].map(|name| fixture.get_path(name));
+    let pipes = ["data/blocks/.2", "data/blocks/.1"].map(|name| fixture.get_path(name));
     assert!(
         Command::new("mkfifo")
             .args(&pipes)
