@@ -62,6 +62,7 @@ fn describe_cause(cause: FailureCause) -> &'static str {
         FailureCause::Equivocation => "because it proposed two blocks for one view",
         FailureCause::InvalidBlock => "because it proposed an invalid block",
         FailureCause::Censorship => "because its blocks omitted pending batches",
+        FailureCause::StaleTimestamp => "because its blocks' timestamps were too old",
         FailureCause::ProposalTimeout => "because its proposal did not arrive in time",
         FailureCause::FinalizationTimeout => "because its block did not become final in time",
         FailureCause::TermTimeout => "because it did not end the term in time",

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use saltmarsh_consensus::Message;
-use saltmarsh_sim::{Cluster, FilterAction, NodeIndex, Payload};
-use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Height, VoteKind};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, NodeIndex, Payload};
+use saltmarsh_types::testing::{build_batch_id, build_transfer};
+use saltmarsh_types::{Height, ParticipantId, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(200);
 
@@ -33,6 +33,58 @@ fn leader_whose_clock_is_ahead_admits_forwarded_and_submitted_batches() {
         }
         settle_transfer(&mut cluster, ingress_node, Duration::from_secs(1));
     }
+}
+
+/// Starts 4 nodes with terms of 10 minutes, and sets the leader's clock back by that much. Returns the leader too.
+fn start_cluster_with_slow_leader() -> (Cluster, NodeIndex) {
+    let mut config = ClusterConfig::new(4);
+    config.genesis.parameters.term_duration_ms = 600_000;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3], Height(3));
+    let leader = cluster.get_leader(0).unwrap();
+    cluster.set_clock_offset(leader, -600_000);
+    (cluster, leader)
+}
+
+fn get_block_time_ms(cluster: &Cluster) -> u64 {
+    let chain = cluster.chain();
+    chain.get_block(chain.get_height()).header.timestamp_ms
+}
+
+/// Like [`settle_transfer`], with the latest ID that is valid at the block time, as the SDK selects it.
+#[track_caller]
+fn settle_transfer_of_block_time(cluster: &mut Cluster, node: NodeIndex) {
+    let network = cluster.test_network();
+    let id_time_ms = get_block_time_ms(cluster) + network.genesis.parameters().max_clock_skew_ms;
+    let id = build_batch_id(id_time_ms, 0);
+    let batch = network.sign_transfers(ParticipantId(0), id, vec![build_transfer(0, 1, 1)]);
+    cluster.submit_batch(node, &batch).unwrap().unwrap();
+    cluster.wait_until(Duration::from_secs(10), |cluster| {
+        cluster.chain().find_batch(&batch.key()).is_some()
+    });
+}
+
+#[test]
+fn idle_leader_cannot_hold_block_time_back_until_new_batches_expire() {
+    let (mut cluster, leader) = start_cluster_with_slow_leader();
+    let ttl_ms = cluster.test_network().genesis.parameters().batch_ttl_ms;
+    for _ in 0..70 {
+        cluster.run_for(Duration::from_secs(1));
+        let lag_ms = cluster.get_true_unix_ms() - get_block_time_ms(&cluster);
+        assert!(lag_ms < ttl_ms / 2, "block time is {lag_ms} ms behind");
+    }
+    settle_transfer_of_block_time(&mut cluster, (leader + 1) % 4);
+}
+
+/// Block time must follow the slow clock, because another node is down.
+#[test]
+fn batches_of_block_time_become_final_while_a_needed_clock_holds_it_back() {
+    let (mut cluster, leader) = start_cluster_with_slow_leader();
+    cluster.kill_node((leader + 1) % 4);
+    cluster.run_for(Duration::from_secs(70));
+    assert_eq!(cluster.get_leader(leader), Some(leader));
+    settle_transfer_of_block_time(&mut cluster, (leader + 2) % 4);
 }
 
 /// Starts 7 nodes. Nodes 0 and 1 advertise `can_lead` and do not vote, so a quorum needs node 2,

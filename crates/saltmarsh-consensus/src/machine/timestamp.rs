@@ -47,6 +47,25 @@ impl Consensus {
             < overdue_view
     }
 
+    /// Whether the current term has finalized a block whose timestamp is far behind a quorum's clocks (L3).
+    ///
+    /// Clients derive batch IDs from block time, so the next correct timestamp would expire their batches.
+    /// A term's first block is not judged before it is final, because it may repeat its parent's timestamp (L5).
+    pub(super) fn is_block_time_stale(&self) -> bool {
+        let (header, timeouts) = (self.finalized(), self.get_timeouts());
+        let parameters = self.config.validators.parameters();
+        let max_block_age = timeouts.get_idle_interval() + 3 * timeouts.view_timeout;
+        let stale_at_ms = header.timestamp_ms
+            + parameters.max_clock_skew_ms
+            + (parameters.batch_ttl_ms / 3).max(max_block_age.as_millis() as u64);
+        (header.epoch, self.layout.get_term(header.view)) == (self.epoch(), self.pacemaker.term())
+            && self.clock.unix_ms() > stale_at_ms
+            && self
+                .peers
+                .estimate_quorum_time_ms(self.clock.now(), |peer, _| self.is_live(peer))
+                .is_some_and(|time_ms| time_ms > stale_at_ms)
+    }
+
     /// Returns by how much this validator's clock exceeds every timestamp that q - 1 peers accept.
     /// The validity of a batch must be judged without that excess, as a block's would be.
     pub fn get_clock_excess_ms(&self) -> u64 {
