@@ -170,6 +170,21 @@ impl PeerTable {
         Duration::from_millis((*delays_ms.select_nth_unstable(self.peers.len() / 2).1).into())
     }
 
+    /// Returns the lowest delay that a quorum of validators with a message since `earliest_time` does
+    /// not exceed (L7). While all honest validators are among those, it is at most an honest one's.
+    pub fn compute_quorum_delay(&self, own_delay_ms: u16, earliest_time: Duration) -> Duration {
+        let peers = self.peers.iter();
+        let recent_peers = peers.filter(|peer| peer.status_received_at >= earliest_time);
+        let mut delays_ms = vec![own_delay_ms];
+        delays_ms.extend(recent_peers.filter_map(|peer| Some(peer.status?.delay_ms)));
+        delays_ms.sort_unstable();
+        Duration::from_millis(
+            delays_ms
+                .get(self.quorum - 1)
+                .map_or(0, |&delay_ms| delay_ms.into()),
+        )
+    }
+
     /// Whether a quorum has advertised its round trip, which takes some seconds after a start.
     pub fn knows_distances(&self) -> bool {
         let claims = self

@@ -50,6 +50,22 @@ fn busy_leader_does_not_stall_finality_after_a_voter_pauses() {
 }
 
 #[test]
+fn timeout_follows_one_slow_disk_that_the_quorum_needs() {
+    for (validator_count, sync_ms) in [(4, 500), (4, 1000), (7, 300), (7, 500), (7, 1000)] {
+        let report = run_scenario(&format!(
+            "crash --validators {validator_count} --onset-s 0 --transfers-per-s 10 --batch-size 1 \
+             --disk-sync-ms {sync_ms} --disturb-leader --disturbance-start-s 5 --duration-s 60"
+        ));
+        assert!(
+            report.network_gap < Duration::from_secs(10)
+                && report.count_failed_honest_terms() <= 6
+                && report.load.unacknowledged_count == 0,
+            "{validator_count} validators, sync_ms {sync_ms}: {report}"
+        );
+    }
+}
+
+#[test]
 fn timeout_far_below_the_round_trip_grows_until_blocks_are_final() {
     for attack in ["none", "crash"] {
         let report = run_scenario(&format!(
