@@ -23,8 +23,28 @@ Without that bound, one late honest voter and one false clock would freeze block
 forward for good. With four validators, a voter cannot tell these two cases apart. A clock that is behind by more than about twice the skew therefore still counts toward f: either
 it refuses the blocks, or new batches wait until block time reaches them.
 
+With more validators, no fix can keep both V2 and the validity of batches. The needed voter accepts no timestamp above its clock and the skew, and a batch with a correct ID time is
+valid in no such block. Nor can it rely on its peers as V2 requires: it sees q − 1 of them agree, and f of those may be faulty, which leaves only f honest clocks where V2 needs f + 1.
+Following q − 1 peers from five validators on would remove this limit, and tolerate one fast clock fewer. That changes a voting rule, and was not built.
+
 **Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`.
 The expected failure `transfers_become_final_while_a_needed_clock_is_far_behind` shows the remaining limit.
+
+## A leader whose clock is behind
+
+Found by an independent test of the consensus core, by a model.
+
+**Symptom.** All four validators voted, and the leader's clock was 10 minutes behind. After an outage of 70 s, or with a `batch_ttl_ms` of 10 s, a transfer waited for the
+rest of the term, 44 to 57 s, and then expired.
+
+**Cause.** The leader repeated its parent's timestamp. Clients derive batch IDs from block time, but validators judged expiry by their clocks. No mempool held a
+batch, so the service rule had no evidence, and no other rule looked at old timestamps.
+
+**Fix.** Validators suspect a leader whose final block is far behind a quorum's clocks: 25 s by default, with the cause `stale_timestamp`.
+
+**Cost.** A new value of the label `cause`.
+
+**Tests.** `idle_leader_cannot_hold_block_time_back_until_new_batches_expire`.
 
 ## One leader made every validator unready
 

@@ -35,8 +35,11 @@ Found by an independent test of this fix, by a model. No release had this bug.
 
 **Cause.** A few duplicates paused all its forwarding. Its batches were then only requested, at 2.05 MB/s with 7 validators and, by calculation, 0.69 MB/s with 151.
 
-**Fix.** Each new byte of a participant earns its sender a credit for two duplicate bytes of that participant, with a read grant. A validator is thus paused only if over two
+**Fix.** Each new byte of a participant earns its sender a credit for two duplicate bytes of that participant, with a read grant. A validator that forwards over C/16 of it, the rate of granted requests, is thus paused only if over two
 thirds of what it forwards are duplicates, or if all credited duplicates together exceed C/2.
+
+**Failed attempt.** Credits at any rate. Pauses also relieve a new leader's link during an overload: with 80,000 transfers/s on 50 Mbit/s in the simulator, 13 honest terms failed
+in four runs instead of 5.
 
 **Rejected on paper.** One credit per participant, for all senders: a faulty validator could use it up by repeating the batches of a block.
 

@@ -34,6 +34,28 @@ fn faulty_peers_can_neither_raise_the_timeout_nor_hide_slow_honest_ones() {
 }
 
 #[test]
+fn after_two_failed_terms_the_timeout_follows_the_quorum_but_not_f_peers() {
+    let mut fixture = Fixture::start_leader(7, 0);
+    let advertise_delays = |fixture: &mut Fixture, delays_ms: [u16; 6]| {
+        for (peer, delay_ms) in fixture.peers.clone().into_iter().zip(delays_ms) {
+            fixture.peer_status.delay_ms = delay_ms;
+            fixture.deliver_body(peer, Body::Status);
+        }
+        fixture.now.monotonic += Duration::from_millis(20);
+        fixture.run_step();
+        get_timeout_ms(fixture)
+    };
+    let delays_ms = [9000, 9000, 400, 0, 0, 0];
+    for (term, expected_ms) in [(1, 600), (2, 2000)] {
+        fixture.deliver_quorum(build_nullify_vote(term));
+        assert_eq!(advertise_delays(&mut fixture, delays_ms), expected_ms);
+    }
+    for delays_ms in [[9000, 9000, 0, 0, 0, 0], delays_ms] {
+        assert_eq!(advertise_delays(&mut fixture, delays_ms), 600);
+    }
+}
+
+#[test]
 fn repeated_lateness_is_advertised_for_some_seconds_but_alone_raises_no_timeout() {
     let mut fixture = Fixture::start_voter();
     for lateness_ms in [400, 150] {
