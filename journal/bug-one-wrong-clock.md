@@ -41,10 +41,11 @@ rest of the term, 44 to 57 s, and then expired.
 batch, so the service rule had no evidence, and no other rule looked at old timestamps.
 
 **Fix.** Validators suspect a leader whose final block is far behind a quorum's clocks: 25 s by default, with the cause `stale_timestamp`.
+A quorum that needs the slow clock cannot advance block time, so a mempool also admits every ID that has half of its lifetime left by block time.
 
-**Cost.** A new value of the label `cause`.
+**Cost.** A new value of the label `cause`. During a stall, a batch can be `pending` although the next block will expire it.
 
-**Tests.** `idle_leader_cannot_hold_block_time_back_until_new_batches_expire`.
+**Tests.** `idle_leader_cannot_hold_block_time_back_until_new_batches_expire` and `batches_of_block_time_become_final_while_a_needed_clock_holds_it_back`.
 
 ## One leader made every validator unready
 

@@ -220,9 +220,23 @@ impl LedgerReader {
         now_ms: u64,
     ) -> Vec<Result<VerifiedBatch, BatchError>> {
         let finalized = self.get_state();
-        let timestamp_ms = now_ms.max(finalized.header().timestamp_ms);
         verify_signatures(&finalized.state, batches, |batch| {
+            let timestamp_ms = select_admission_time_ms(&finalized, batch, now_ms);
             check_admission(&finalized.state, batch, timestamp_ms)
         })
+    }
+}
+
+/// Returns the block time at which to check `batch`. Clients derive IDs from the latest certified
+/// time, which can lag `now_ms` by any amount, so `now_ms` expires no ID that is recent by that time.
+fn select_admission_time_ms(finalized: &FinalizedState, batch: &Batch, now_ms: u64) -> u64 {
+    let (header, parameters) = (finalized.header(), finalized.state.parameters());
+    let valid_until_ms = *parameters.get_validity_range(&batch.key().id).end();
+    let is_certified = header.height > Height(0);
+    let timestamp_ms = now_ms.max(header.timestamp_ms);
+    if is_certified && valid_until_ms >= header.timestamp_ms + parameters.batch_ttl_ms / 2 {
+        timestamp_ms.min(valid_until_ms)
+    } else {
+        timestamp_ms
     }
 }
