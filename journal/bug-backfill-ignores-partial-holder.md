@@ -13,6 +13,7 @@ by at most one window. It starts over after the last gap, or a disconnection.
 **Cost.** A validator with a gap that nobody can fill sends about one request per gap every 10 s.
 
 **Not fixed.** A holder that lacks the headers between its blocks and the requester's next header cannot prove them. Its checkpoint finalizations could serve as
-anchors, but one of a reversed chain, or of retired keys, verifies too. `holder_with_a_gap_in_its_headers_supplies_the_blocks_below_that_gap` is expected to fail.
+anchors, but one of a reversed chain, or of retired keys, verifies too. No hash links such blocks to the requester's chain, because each path
+crosses the headers that nobody has. `holder_with_a_gap_in_its_headers_supplies_the_blocks_below_that_gap` is expected to fail.
 
 **Tests.** `returning_holder_supplies_the_later_part_of_an_abandoned_gap` and `headers_that_peers_refuse_without_a_next_height_do_not_block_later_blocks`.

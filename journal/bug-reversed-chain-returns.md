@@ -23,7 +23,7 @@ chain passes in 100 minutes. The archive compared timestamps, but the restarted 
 most 1,024 missing nullifications at a time.
 
 **Limits.** A validator below the restart block cannot tell the chains apart; at most f have not signed it. If the restart block is the last of its epoch, both chains
-use the same views in the next one. The reporters' clocks must be right.
+use the same views in the next one (`restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views` is expected to fail). The reporters' clocks must be right.
 
 **Tests.** `validator_that_returns_with_a_reversed_chain_stops_only_itself`, `restart_with_data_loss_is_above_every_view_of_the_reversed_chain`,
 `reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_window_a_restart_has_reversed`.

@@ -366,3 +366,17 @@ fn restart_with_data_loss_is_above_every_view_of_the_reversed_chain() {
     let plan = validator.build_plan(&[validator.sign_report()]).unwrap();
     assert!(Some(plan.vote().view) > get_last_view(&cluster));
 }
+
+/// Expected failure: the next epoch starts after the block's own view (E2), as on the reversed chain.
+#[test]
+#[should_panic(expected = "the chain continues in the views of the reversed one")]
+fn restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views() {
+    let network = StoppedNetwork::with_removal(ValidatorId(0));
+    let reports = network.collect_reports();
+    let votes = [0, 1, 3].map(|node| network.sign_restart(node, &reports, true).unwrap());
+    network.open_validator(1).finish_restart(&votes).unwrap();
+    assert!(
+        network.open_engine(1).validator.get_view().unwrap() >= votes[0].vote.view,
+        "the chain continues in the views of the reversed one"
+    );
+}

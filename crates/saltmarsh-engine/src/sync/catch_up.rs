@@ -11,7 +11,7 @@ use saltmarsh_types::{Finalization, Height, RateLimit, TokenBucket, ValidatorSet
 use super::block_window::{BlockWindow, build_range_task};
 use super::import::{ImportContent, ImportPermits, MAX_PENDING_IMPORTS};
 use super::message::Request;
-use super::requester::{Purpose, Requester, Task};
+use super::requester::{PeerRecord, Purpose, Requester, Task};
 use super::snapshot_download::SnapshotDownload;
 use super::verify::{Anchor, Verified};
 use super::{Step, SyncConfig, SyncPhase, SyncProgress, store_finalization};
@@ -362,7 +362,7 @@ impl CatchUp {
         download: &mut Download,
     ) -> Result<Vec<Task>> {
         self.select_snapshot(step, requester, download);
-        let ancestor_task = self.plan_ancestor_task(step, download);
+        let ancestor_task = self.plan_ancestor_task(step, requester, download);
         if self.permits.get_pending_count() < MAX_PENDING_IMPORTS
             && ancestor_task.is_none()
             && let Some(snapshot) = download.snapshot.take_if(|snapshot| snapshot.is_complete())
@@ -394,14 +394,29 @@ impl CatchUp {
         Ok(tasks)
     }
 
-    /// A snapshot must not replace the state of a forked chain. If no peer has the header that would
-    /// show a fork, the snapshot is installed after a stall, and backfill finds the fork.
-    fn plan_ancestor_task(&self, step: &Step, download: &Download) -> Option<Task> {
+    /// A snapshot must not replace the state of a forked chain. If an honest peer cannot supply the
+    /// header that would show a fork, the snapshot is installed after a stall, and backfill finds the fork.
+    fn plan_ancestor_task(
+        &self,
+        step: &Step,
+        requester: &Requester,
+        download: &Download,
+    ) -> Option<Task> {
         let (anchor, height) = (&self.target.as_ref()?.header, step.tip.height);
+        let sources = step
+            .claims
+            .iter()
+            .filter(|claim| *claim.1 >= anchor.height.previous());
+        let failed_sources = sources.clone().filter(|(peer, _)| {
+            let record = requester.get_record(**peer, Purpose::Ancestor);
+            record.is_some_and(PeerRecord::has_refused)
+        });
+        let is_refused =
+            failed_sources.count() >= sources.count().clamp(1, step.validators.max_faulty() + 1);
         let is_needed = download.snapshot.is_some()
             && (Height(1)..anchor.height).contains(&height)
             && !download.is_tip_ancestor
-            && !download.has_stalled;
+            && !(download.has_stalled && is_refused);
         is_needed.then(|| {
             build_range_task(
                 &self.config,

@@ -130,6 +130,13 @@ pub(super) struct PeerRecord {
     retry_at: Duration,
 }
 
+impl PeerRecord {
+    /// Whether the latest request ended with a failure or with `Busy`.
+    pub fn has_refused(&self) -> bool {
+        self.failed_at > self.succeeded_at
+    }
+}
+
 pub(super) struct Requester {
     config: SyncConfig,
     /// Generates request IDs, which therefore differ across restarts, and breaks ties.

@@ -1,5 +1,10 @@
 //! A validator whose stored chain contradicts that of its peers.
 
+use std::time::Duration;
+
+use saltmarsh_engine::sync::Response;
+use saltmarsh_types::Height;
+
 use crate::cluster::{Cluster, SUBJECT};
 
 /// Returns a cluster whose chain differs from that of [`Cluster::new`] within `block_count` blocks.
@@ -60,4 +65,41 @@ fn fork_is_detected_whichever_chain_is_higher_or_in_a_later_epoch() {
             assert_fork_detected(other_cluster, cluster);
         }
     }
+}
+
+/// Starts a subject whose forked chain is far below that of its peers, who pass each range to
+/// `filter_range` and send it after the returned delay.
+fn assert_no_snapshot_is_installed(filter_range: fn(&mut Response) -> Duration) {
+    let (mut other_cluster, mut cluster) = (build_diverging_cluster(6), Cluster::new(4));
+    cluster.stop_subject_for(60);
+    other_cluster.get_store(SUBJECT).flush().unwrap();
+    other_cluster.crash_node(SUBJECT);
+    cluster.disks[SUBJECT] = other_cluster.disks[SUBJECT].clone();
+    cluster.is_subject_silent = true;
+    cluster.response_filter = Box::new(move |_, response| match response {
+        Response::Range { .. } => Some(filter_range(response)),
+        // On a real connection, the answer to a retransmission cannot overtake the response.
+        Response::Unavailable => None,
+        _ => Some(Duration::ZERO),
+    });
+    cluster.start_node(SUBJECT);
+    cluster.wait_until(|cluster| cluster.fork.is_some() || cluster.installed_snapshot_count > 0);
+    assert!(cluster.fork.is_some(), "a snapshot replaced a forked chain");
+}
+
+#[test]
+fn slow_peers_cause_no_snapshot_on_a_forked_chain() {
+    assert_no_snapshot_is_installed(|_| Duration::from_secs(8));
+}
+
+/// Expected failure: waiting instead would keep a validator out whose tip no peer can confirm.
+#[test]
+#[should_panic(expected = "a snapshot replaced a forked chain")]
+fn peers_without_the_header_cause_no_snapshot_on_a_forked_chain() {
+    assert_no_snapshot_is_installed(|response| {
+        *response = Response::Missing {
+            end_height: Height(60),
+        };
+        Duration::ZERO
+    });
 }

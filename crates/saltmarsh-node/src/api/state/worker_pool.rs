@@ -281,6 +281,34 @@ mod tests {
         });
     }
 
+    /// Expected failure: a job cannot be suspended within a read, and more threads would not be bounded.
+    #[test]
+    #[should_panic(expected = "a job was refused because the others are slow")]
+    fn slow_blocked_jobs_cause_no_refusal() {
+        let (pool, owner) = (Arc::new(WorkerPool::default()), Owner::Anonymous);
+        let lock = Arc::new(Mutex::new(7));
+        let guard = lock.lock();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let spawn_blocking_job = |_| {
+            let (lock, sender) = (lock.clone(), sender.clone());
+            pool.spawn_job(owner, JobClass::Short, async move {
+                sender.send(run_blocking(|| *lock.lock()))
+            })
+        };
+        let _jobs = Vec::from_iter((0..=MAX_BLOCKED_STEPS_PER_QUEUE).map(spawn_blocking_job));
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| pool.run_worker());
+            let result = receiver.recv_timeout(Duration::from_secs(20));
+            drop(guard);
+            pool.close();
+            result
+        });
+        assert!(
+            result != Ok(None),
+            "a job was refused because the others are slow"
+        );
+    }
+
     #[test]
     fn endless_jobs_delay_neither_other_owners_nor_other_classes() {
         let pool = Arc::new(WorkerPool::default());
