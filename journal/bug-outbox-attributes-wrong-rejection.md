@@ -12,10 +12,15 @@ so a call no longer shares the old rejection of a resumed row, and a second row 
 
 Another host's rejection counts only if its block was proposed after the call. In an outage no height is known, so that is judged by the local clock, corrected by
 its offset from block time, which takes a second or four blocks to measure. Protocol versions 1 and 2 have no random IDs. There, a resumed payment has only
-this rule, which a step of the clock between storing and resuming can mislead, and each batch costs one more read, of the latest height.
+this rule, and each batch costs one more read, of the latest height.
 
 The first version applied that rule only to resumed payments. A running outbox then paid a pending payment although its repetition on another host had been rejected.
 An independent review, by a model, then found that a repeated call did not store its time, and so got an earlier rejection after a restart. It now replaces the row.
 It also found that the rows of two outboxes alternated in their tags, and so were resumed in one batch each, at 2.5 payments/s in version 2. A batch now collects all rows of its tag, or in version 2 of any.
+
+A step of the wall clock between the call and the judgement still gave either wrong answer; a test with an offset of one hour confirmed the old rejection. Chain heights cannot replace the
+clock: a call in an outage learns no height, and the chain is the same whether the call came before or after the rejection. A row now also stores the uptime and the boot's ID. The two clocks
+bound the call's age, and a rejection within those bounds ends the payment with `UnorderedRejection`, unsent. **Cost:** after a reboot, that includes every equal rejection between the call's
+known height and the boot, unless the batch has the outbox's tag. A rejection in spite of which a batch was signed is no longer judged again, because that batch can still pay.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

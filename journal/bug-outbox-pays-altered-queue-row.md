@@ -10,6 +10,10 @@ SQLite silently drops a WAL from its first damaged frame on. A write now takes s
 
 Of 9,144 single bit flips in the used parts of a file with three rows, 3,674 had no effect and 5,470 were reported. None altered or
 silently dropped a payment. Seven, in the file's write version, make every `open` fail until the file is moved.
-Rows that release 0.3.0 wrote cannot be checked, and a file that is truncated to nothing counts as lost.
+A file that is truncated to nothing counts as lost.
+
+**Open.** Rows that release 0.3.0 wrote cannot be checked. It stored each payment once, without a checksum, so a file with an altered amount has the
+bytes of the intact queue of another payment. The chain knows neither, because neither was sent. A reader must therefore pay both or neither, and paying
+neither would drop every payment that 0.3.0 confirmed as stored. Expected failure: `does_not_pay_an_altered_row_of_a_queue_without_checksums`.
 
 **Tests.** `reports_an_altered_row_once_and_resumes_the_others`, `reports_a_missing_row_and_the_queue_of_another_signer`.

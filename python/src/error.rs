@@ -86,7 +86,7 @@ impl IntoException for OutboxError {
                 ("UnresolvedError", "unresolved", None)
             }
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
-            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } => {
+            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } | Self::UnorderedRejection { key } => {
                 ("UnresolvedError", "unresolved", Some(key))
             }
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),

@@ -46,7 +46,11 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     }
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),
-        Some(OutboxError::UnsignedRetry { .. } | OutboxError::OldBatch { .. }) => {
+        Some(
+            OutboxError::UnsignedRetry { .. }
+            | OutboxError::OldBatch { .. }
+            | OutboxError::UnorderedRejection { .. },
+        ) => {
             return UNRESOLVED.into();
         }
         _ => error.downcast_ref(),

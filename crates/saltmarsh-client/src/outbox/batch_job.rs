@@ -35,6 +35,8 @@ pub(super) struct BatchJob {
     unresolved_keys: Vec<BatchKey>,
     /// The error of the last of those batches that had one.
     unresolved_error: Option<SubmitError>,
+    /// The history up to this height had no result when the latest batch was signed.
+    checked_height: Height,
     repair_count: usize,
     batch_tag: BatchTag,
     /// Measured on demand.
@@ -51,6 +53,7 @@ impl BatchJob {
             instructions,
             unresolved_keys: Vec::new(),
             unresolved_error: None,
+            checked_height: Height(0),
             repair_count: 0,
             batch_tag,
             clock_lead_ms: None,
@@ -123,7 +126,13 @@ impl BatchJob {
             .or(own)
         {
             None if !payments.is_empty() => {
-                self.find_later_rejection(instruction, payments).await?
+                match self.find_later_rejection(instruction, payments).await {
+                    Err(OutboxError::UnorderedRejection { .. }) if settled.is_some() => None,
+                    Err(error @ OutboxError::UnorderedRejection { .. }) => {
+                        return Ok(Some(Err(error)));
+                    }
+                    result => result?,
+                }
             }
             result => result,
         };
@@ -154,16 +163,15 @@ impl BatchJob {
                 .sender
                 .pending
                 .get_origin(instruction.payment.reference)?;
-            rejections.retain(|found| found.height() > origin.height);
+            // A batch that was signed in spite of a rejection can still pay.
+            rejections.retain(|found| found.height() > origin.height.max(self.checked_height));
             let may_be_abandoned =
                 instruction.is_resumed || instruction.is_reported_pending || !origin.is_recent();
             if rejections.is_empty() || !may_be_abandoned {
                 return Ok(None);
             }
             if let Some(lead_ms) = self.clock_lead_ms {
-                return Ok(rejections
-                    .into_iter()
-                    .find(|found| origin.may_precede(found, lead_ms)));
+                return origin.find_later_rejection(&rejections, lead_ms);
             }
             self.clock_lead_ms = Some(measure_clock_lead_ms(&self.sender.client).await?);
         }
@@ -354,6 +362,7 @@ impl BatchJob {
         if let Some(record_batch) = batch_recorder {
             run_blocking(move || record_batch(key.id)).await?;
         }
+        self.checked_height = checked_height;
         let result = tokio::select! {
             result = sender.client.submit_batch(&batch) => result,
             _ = key_changes.changed() => {

@@ -3,6 +3,7 @@
 //! Invariant: a lookup's guard counts exactly the payments that the same lookup searched. So if
 //! the record is replaced, deleted or shared, the guard changes with it, and the chain judges it.
 
+use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
@@ -160,6 +161,32 @@ impl History {
             gap_start: progress.gap_start,
             gap_end: progress.gap_end,
         })
+    }
+
+    /// Returns the payments for which `is_match` holds, in the order of the chain, and the height
+    /// up to which they are complete.
+    pub fn list_payments(
+        &self,
+        is_match: impl Fn(&PaymentReceipt) -> bool,
+    ) -> Result<(Vec<PaymentReceipt>, Height), OutboxError> {
+        // The lock keeps payments from moving from the view to the record.
+        let (mut writer, matches) = (self.writer.lock(), RefCell::new(Vec::new()));
+        let start_height = self.view.lock().read_record(&[])?.progress.position.height;
+        writer.list_blocks(|payments| {
+            matches
+                .borrow_mut()
+                .extend(payments.into_iter().filter(&is_match));
+            Ok(())
+        })?;
+        let (mut view, mut matches) = (self.view.lock(), matches.into_inner());
+        // Another process can have stored later payments after the scan began.
+        let complete_height = view.complete_height.max(start_height);
+        view.read_record(&[])?;
+        let recent_payments = view.blocks.values().flat_map(BTreeMap::values).copied();
+        matches.extend(recent_payments.filter(&is_match));
+        matches.sort_by_key(|found| (found.receipt.cursor, found.payment.reference));
+        matches.dedup();
+        Ok((matches, complete_height.min(view.complete_height)))
     }
 
     /// `payments` are verified, and `accepted_guard` is that of the batch in which they executed.

@@ -15,6 +15,7 @@ mod fork;
 mod history;
 mod imports;
 mod index;
+mod local_time;
 mod migration;
 mod old_batches;
 mod origin;
@@ -284,6 +285,28 @@ impl Outbox {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the settled payments for which `is_match` holds, in the order of the chain, and a
+    /// height up to which they are complete. It reads the whole record, and pays nothing.
+    pub async fn list_settled_payments(
+        &self,
+        is_match: impl Fn(&PaymentReceipt) -> bool + Send + Sync + 'static,
+    ) -> Result<(Vec<PaymentReceipt>, Height), OutboxError> {
+        let (follower, is_match) = (&self.0.sender.follower, Arc::new(is_match));
+        loop {
+            self.find_payments(&[]).await?;
+            let height = follower.find_payments(Vec::new()).await?.guard.height;
+            let is_match = is_match.clone();
+            let listing = follower.access_history(move |history, _| {
+                history.list_payments(|found| found.receipt.outcome.is_settled() && is_match(found))
+            });
+            // A record that the scan finds corrupt is replaced by an empty one.
+            let (payments, listed_height) = listing.await?;
+            if listed_height >= height {
+                return Ok((payments, height));
+            }
+        }
     }
 
     /// Returns the last height at which the record can lack pruned payments, or 0. It is current

@@ -8,9 +8,9 @@ use std::time::Duration;
 use saltmarsh_types::{BatchId, Height, impl_struct_codec};
 use tokio::time::{Instant, sleep};
 
-use super::PaymentReceipt;
 use super::anchor::read_latest_height;
-use crate::chain_time::get_unix_time_ms;
+use super::local_time::LocalTime;
+use super::{OutboxError, PaymentReceipt};
 use crate::{Client, ClientError};
 
 /// A call that is this recent still has its caller, and overlaps every call since it began.
@@ -50,30 +50,51 @@ impl BatchTag {
 pub(super) struct Origin {
     /// A height that was final by then. In an outage, it can be far below the latest one.
     pub height: Height,
-    /// By the local clock. It is 0 in a row of release 0.3.0.
-    pub time_ms: u64,
+    pub time: LocalTime,
     pub batch_tag: BatchTag,
 }
 
 impl_struct_codec!(Origin {
     height,
-    time_ms,
+    time,
     batch_tag
 });
 
 impl Origin {
     pub fn is_recent(&self) -> bool {
-        get_unix_time_ms().abs_diff(self.time_ms) <= MAX_RECENT_AGE_MS
+        *self.time.compute_age_ms(&LocalTime::now()).end() <= MAX_RECENT_AGE_MS
     }
 
-    /// Whether the block of `result` may have been proposed after the payment was accepted.
-    pub fn may_precede(&self, result: &PaymentReceipt, clock_lead_ms: i64) -> bool {
-        let timestamp_ms = result.receipt.timestamp_ms;
-        timestamp_ms.saturating_add_signed(clock_lead_ms) >= self.time_ms
+    /// Returns the first of `rejections` whose block was proposed after the payment was accepted.
+    /// If there is none, it fails unless all of them are known to be earlier.
+    pub fn find_later_rejection(
+        &self,
+        rejections: &[PaymentReceipt],
+        clock_lead_ms: i64,
+    ) -> Result<Option<PaymentReceipt>, OutboxError> {
+        // Release 0.3.0 tagged no batch, so any rejection can be that of its row.
+        if self.time.unix_ms == 0 {
+            return Ok(rejections.first().copied());
+        }
+        let now = LocalTime::now();
+        let age_ms = self.time.compute_age_ms(&now);
+        let find_rejection = |max_age_ms| {
+            rejections.iter().copied().find(|found| {
+                let timestamp_ms = found.receipt.timestamp_ms;
+                let uptime_ms = i128::from(timestamp_ms) + i128::from(clock_lead_ms);
+                i128::from(now.uptime_ms) - uptime_ms <= i128::from(max_age_ms)
+            })
+        };
+        match [*age_ms.start(), *age_ms.end()].map(find_rejection) {
+            [None, Some(found)] => Err(OutboxError::UnorderedRejection {
+                key: found.receipt.batch_key,
+            }),
+            [result, _] => Ok(result),
+        }
     }
 }
 
-/// Returns a close upper bound of the time by which the local clock is ahead of block time.
+/// Returns a close upper bound of the time by which the uptime is ahead of block time.
 pub(super) async fn measure_clock_lead_ms(client: &Client) -> Result<i64, ClientError> {
     let (started_at, timeout) = (Instant::now(), client.shared.options.submit_timeout);
     let (mut lead_ms, mut sample_count, mut last_height) = (i64::MAX, 0, Height(0));
@@ -85,7 +106,8 @@ pub(super) async fn measure_clock_lead_ms(client: &Client) -> Result<i64, Client
         // A single validator could inflate the result by lagging.
         read_latest_height(&client.unpin_validator(), true).await?;
         let (height, timestamp_ms) = client.shared.finality.get_latest_block();
-        lead_ms = lead_ms.min(get_unix_time_ms().wrapping_sub(timestamp_ms).cast_signed());
+        let uptime_ms = LocalTime::now().uptime_ms;
+        lead_ms = lead_ms.min(uptime_ms.wrapping_sub(timestamp_ms).cast_signed());
         sample_count += usize::from(height > last_height);
         last_height = height;
         sleep(CLOCK_POLL_INTERVAL).await;

@@ -130,6 +130,12 @@ pub enum OutboxError {
     /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
     #[error("batch {} of an earlier release has this reference, and its outcome is unknown: {reason}", key.id)]
     OldBatch { key: BatchKey, reason: String },
+    /// Terminal: the stored payment is not sent. Its rejection may have been reported elsewhere.
+    #[error(
+        "batch {} has a rejection of this payment, and a restart or a clock step hides whether that was before or after the payment was stored; repeat the payment if it is still due",
+        key.id
+    )]
+    UnorderedRejection { key: BatchKey },
     /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
     #[error(
         "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"

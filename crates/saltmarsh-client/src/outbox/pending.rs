@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use saltmarsh_types::{Height, Reference};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
+use super::local_time::LocalTime;
 use super::origin::{BatchTag, Origin};
 use super::queue::{Completion, Queue, QueueRow};
 use super::{OutboxError, PAYMENTS_PER_BATCH, Payment, PaymentReceipt, PaymentResult};
-use crate::chain_time::get_unix_time_ms;
 
 /// Further payments wait before they are stored. It bounds the memory to about 100 MB.
 const MAX_PENDING_PAYMENTS: usize = 1 << 18;
@@ -157,7 +157,7 @@ impl PendingSet {
     fn build_origin(&self, height: Height) -> Origin {
         Origin {
             height: height.max(self.initial_height),
-            time_ms: get_unix_time_ms(),
+            time: LocalTime::now(),
             batch_tag: self.batch_tag,
         }
     }
@@ -191,7 +191,7 @@ impl PendingSet {
                 Err(error) => _ = waiter.send(Err(error)),
                 Ok(Some(entry)) => {
                     entry.waiters.push(waiter);
-                    entry.origin.time_ms = origin.time_ms;
+                    entry.origin.time = origin.time;
                     if open_group
                         .as_ref()
                         .is_none_or(|group| group.row_id != entry.row_id)

@@ -231,7 +231,7 @@ impl QueueFile {
 
     /// Makes `rows` the first ones of this session.
     fn renumber_rows(&mut self, mut rows: Vec<QueueRow>) -> Vec<QueueRow> {
-        rows.sort_by_key(|row| (row.origin.time_ms, row.id));
+        rows.sort_by_key(|row| (row.origin.time.unix_ms, row.id));
         for (id, row) in (self.session_id..).zip(&mut rows) {
             row.id = id;
             self.insert_row(row);

@@ -5,6 +5,7 @@ use saltmarsh_types::{AccountId, Encode, NetworkId, ParticipantId};
 use tempfile::TempDir;
 
 use super::*;
+use crate::outbox::local_time::LocalTime;
 use crate::parse_reference;
 
 fn build_payment(amount: u64) -> Payment {
@@ -35,7 +36,10 @@ async fn store_payments(queue: &Queue, amounts: &[u64]) -> Result<(), OutboxErro
         queue.insert_row(QueueRow {
             id: queue.allocate_row_id(),
             origin: Origin {
-                time_ms: amount,
+                time: LocalTime {
+                    unix_ms: amount,
+                    ..LocalTime::now()
+                },
                 ..Origin::default()
             },
             payments: vec![build_payment(amount)],

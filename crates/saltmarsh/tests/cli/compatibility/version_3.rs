@@ -221,3 +221,24 @@ fn removes_a_reversed_payment_from_a_record_without_anchors() {
     }
     fixture.assert_balance(700, INITIAL_BALANCE + 21);
 }
+
+/// The damaged file equals the intact queue of another payment, which must be resumed.
+#[tokio::test]
+#[should_panic(expected = "an altered payment was paid")]
+async fn does_not_pay_an_altered_row_of_a_queue_without_checksums() {
+    use saltmarsh_types::Encode;
+    let fixture = Fixture::start("0.3.0-outbox");
+    let mut directories = fixture.directory.join("state").read_dir().unwrap();
+    let directory = directories.next().unwrap().unwrap().path();
+    let path = directory.join("participant-0.queue.sqlite");
+    let (mut contents, amount) = (fs::read(&path).unwrap(), 50_000_u64.to_bytes());
+    let mut windows = contents.windows(amount.len());
+    let offset = windows.position(|window| window == amount).unwrap();
+    contents[offset..][..amount.len()].copy_from_slice(&50_001_u64.to_bytes());
+    fs::write(path, contents).unwrap();
+    let outbox = open_outbox(&fixture).await;
+    for (_, result) in outbox.take_resumed_payments() {
+        let is_altered = result.await.is_ok_and(|paid| paid.payment.amount == 50_001);
+        assert!(!is_altered, "an altered payment was paid");
+    }
+}

@@ -204,3 +204,54 @@ async fn an_open_outbox_attempts_a_payment_again_that_another_host_had_rejected(
         );
     }
 }
+
+const QUEUE_VARIABLE: &str = "SALTMARSH_TEST_QUEUE_DIRECTORY";
+
+#[tokio::test]
+#[ignore = "a test of this module runs it as a child process"]
+async fn store_excessive_payment() {
+    let Some(state_directory) = std::env::var_os(QUEUE_VARIABLE) else {
+        return;
+    };
+    let participant = Participant::from_config_file("client.toml").unwrap();
+    let options = build_options(state_directory.into());
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let payments = [build_excessive_payment()];
+    outbox.enqueue_payments(&payments).await.unwrap();
+    outbox.close().await.unwrap();
+}
+
+/// Stores the excessive payment in an outage, in a process whose wall clock has `offset`.
+fn store_with_clock_offset(network: &mut Network, offset: &str) {
+    network.cluster.stop_all();
+    let status = std::process::Command::new("faketime")
+        .args(["-m", "--exclude-monotonic", "-f", offset])
+        .arg(std::env::current_exe().unwrap())
+        .args(["outbox::rejections::store_excessive_payment", "--ignored"])
+        .env(QUEUE_VARIABLE, network.get_path(STATE_DIRECTORY))
+        .current_dir(&network.directory)
+        .status();
+    assert!(status.unwrap().success());
+    network.start_validators();
+}
+
+#[tokio::test]
+async fn a_clock_step_neither_pays_a_rejected_payment_nor_reports_an_old_rejection() {
+    for is_rejected_first in [true, false] {
+        let mut network = start_network(1, ProtocolVersion::V3);
+        if is_rejected_first {
+            reject_payment(&network, "other", build_excessive_payment()).await;
+            store_with_clock_offset(&mut network, "-1h");
+        } else {
+            store_with_clock_offset(&mut network, "+1h");
+            reject_payment(&network, "other", build_excessive_payment()).await;
+        }
+        fund_payer(&network);
+        let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+        let (payment, result) = outbox.take_resumed_payments().remove(0);
+        let message = result.await.unwrap_err().to_string();
+        assert!(message.contains("before or after"), "{message}");
+        assert_paid_once(&network, 0).await;
+        assert_eq!(send_for_outcome(&outbox, payment).await, Outcome::Settled);
+    }
+}
