@@ -18,3 +18,7 @@ p99 was 88, 99 and 82 ms, against 81, 91 and 83 ms in alternating runs.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/reversals.rs`, `removes_a_reversed_payment_from_a_record_without_anchors`,
 `a_receipt_from_the_record_raises_the_height_of_later_reads`.
+
+**Constant block time** hid a reversal, as an independent test of the clients, by a model, found. A receipt names its block only by height and time, and after the validators' clocks
+were corrected backwards, both chains had such a block. A block without a digest now counts as reversed if a reversed one has its time; the feed then supplies the payments that remain.
+Test: `pays_a_payment_again_that_was_reversed_while_block_time_stood_still`.

@@ -106,6 +106,10 @@ impl Comparison {
                 })
             }));
         }
+        // While block time stands still, both chains have blocks with equal heights and times.
+        let times_ms = BTreeSet::from_iter(self.reversed.iter().map(|anchor| anchor.timestamp_ms));
+        anchors.retain(|anchor| anchor.digest.is_none() && times_ms.contains(&anchor.timestamp_ms));
+        self.reversed.extend(anchors);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::anchor::read_latest_height;
 use super::follower::SyncTarget;
 use super::old_batches::OldBatch;
-use super::origin::{BatchTag, measure_clock_lead_ms};
+use super::origin::{BatchTag, KnownBlocks, measure_clock_lead_ms};
 use super::pending::Instruction;
 use super::sender::Sender;
 use super::sequence::{Sequence, find_guard_start};
@@ -87,7 +87,7 @@ impl BatchJob {
             let pending = &self.sender.pending;
             let is_final = |instruction: &mut Instruction| {
                 let is_refused = error == OutboxError::HistoryPruned
-                    && instruction.start_height.is_none()
+                    && instruction.known_blocks.is_none()
                     && !instruction.is_reported_pending;
                 is_refused || !pending.is_durable()
             };
@@ -117,8 +117,8 @@ impl BatchJob {
         let own = payments.iter().copied().find(|found| {
             let key = found.receipt.batch_key;
             instruction
-                .start_height
-                .is_some_and(|height| found.height() > height)
+                .known_blocks
+                .is_some_and(|blocks| blocks.excludes_result(found))
                 && (self.batch_tag.matches_id(key.id) || self.unresolved_keys.contains(&key))
         });
         let result = match settled
@@ -164,7 +164,9 @@ impl BatchJob {
                 .pending
                 .get_origin(instruction.payment.reference)?;
             // A batch that was signed in spite of a rejection can still pay.
-            rejections.retain(|found| found.height() > origin.height.max(self.checked_height));
+            rejections.retain(|found| {
+                found.height() > self.checked_height && origin.known_blocks.excludes_result(found)
+            });
             let may_be_abandoned =
                 instruction.is_resumed || instruction.is_reported_pending || !origin.is_recent();
             if rejections.is_empty() || !may_be_abandoned {
@@ -226,7 +228,8 @@ impl BatchJob {
         // `accept_pruned_history` does not cover blocks that can have a payment's own batch.
         let is_unresolved = !self.unresolved_keys.is_empty();
         let is_before_gap = |item: &mut Instruction| {
-            (item.is_resumed || is_unresolved) && item.start_height < Some(lookup.gap_end)
+            (item.is_resumed || is_unresolved)
+                && item.known_blocks.map(|blocks| blocks.height) < Some(lookup.gap_end)
         };
         for instruction in self.instructions.extract_if(.., is_before_gap) {
             let error = self.unresolved_error.clone();
@@ -348,7 +351,9 @@ impl BatchJob {
         let sender = self.sender.clone();
         let start_height = checked_height.max(sender.client.min_height());
         let transfers = Vec::from_iter(self.instructions.iter_mut().map(|instruction| {
-            instruction.start_height.get_or_insert(start_height);
+            instruction
+                .known_blocks
+                .get_or_insert(KnownBlocks::from_height(start_height));
             instruction.payment.into()
         }));
         let content = match guard {

@@ -42,6 +42,7 @@ use follower::{Follower, SyncTarget};
 use history::History;
 use imports::ImportDirectory;
 use old_batches::OldBatches;
+use origin::KnownBlocks;
 pub use payment::{OutboxError, Payment, PaymentReceipt, PaymentResult};
 pub use pending::PendingPayment;
 use pending::PendingSet;
@@ -192,7 +193,7 @@ impl Outbox {
             pending, client, ..
         } = &*self.0.sender;
         let mut futures = pending
-            .add_payments(&[payment], client.min_height())
+            .add_payments(&[payment], KnownBlocks::from_client(client))
             .await?;
         // The chain has stored a final payment, so its result does not wait for the local disk.
         match futures.remove(0).await {
@@ -244,7 +245,11 @@ impl Outbox {
         } = &*self.0.sender;
         let mut futures = Vec::with_capacity(payments.len());
         for chunk in payments.chunks(PAYMENTS_PER_BATCH) {
-            futures.extend(pending.add_payments(chunk, client.min_height()).await?);
+            futures.extend(
+                pending
+                    .add_payments(chunk, KnownBlocks::from_client(client))
+                    .await?,
+            );
         }
         pending.wait_for_storage().await?;
         Ok(futures)
@@ -285,6 +290,19 @@ impl Outbox {
             }
         }
         Ok(results)
+    }
+
+    /// Whether the record has a settled payment with `reference`. Unlike [`Self::find_payments`], it
+    /// reads no feed, so `false` does not mean that the reference is unpaid.
+    pub async fn has_recorded_payment(&self, reference: Reference) -> Result<bool, OutboxError> {
+        let lookup = self
+            .0
+            .sender
+            .follower
+            .find_payments(vec![reference])
+            .await?;
+        let mut payments = lookup.results.iter().flatten();
+        Ok(payments.any(|found| found.receipt.outcome.is_settled()))
     }
 
     /// Returns the settled payments for which `is_match` holds, in the order of the chain, and a

@@ -45,17 +45,61 @@ impl BatchTag {
     }
 }
 
+/// What a client knew to be final at a call. In an outage, it can be far below the latest block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct KnownBlocks {
+    pub height: Height,
+    /// Every block that the client had verified has at most this time. Unlike heights, block times
+    /// do not recur after a restart with data loss.
+    pub max_timestamp_ms: u64,
+}
+
+impl_struct_codec!(KnownBlocks {
+    height,
+    max_timestamp_ms
+});
+
+impl Default for KnownBlocks {
+    fn default() -> Self {
+        Self::from_height(Height(0))
+    }
+}
+
+impl KnownBlocks {
+    pub fn from_height(height: Height) -> Self {
+        Self {
+            height,
+            max_timestamp_ms: u64::MAX,
+        }
+    }
+
+    pub fn from_client(client: &Client) -> Self {
+        let height = client.min_height();
+        match client.shared.finality.get_latest_block() {
+            (latest_height, max_timestamp_ms) if latest_height >= height => Self {
+                height,
+                max_timestamp_ms,
+            },
+            _ => Self::from_height(height),
+        }
+    }
+
+    /// Whether the client cannot have verified the block of `result`.
+    pub fn excludes_result(&self, result: &PaymentReceipt) -> bool {
+        result.height() > self.height || result.receipt.timestamp_ms > self.max_timestamp_ms
+    }
+}
+
 /// When and by which outbox a payment was accepted.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Origin {
-    /// A height that was final by then. In an outage, it can be far below the latest one.
-    pub height: Height,
+    pub known_blocks: KnownBlocks,
     pub time: LocalTime,
     pub batch_tag: BatchTag,
 }
 
 impl_struct_codec!(Origin {
-    height,
+    known_blocks,
     time,
     batch_tag
 });
@@ -78,18 +122,22 @@ impl Origin {
         }
         let now = LocalTime::now();
         let age_ms = self.time.compute_age_ms(&now);
-        let find_rejection = |max_age_ms| {
-            rejections.iter().copied().find(|found| {
-                let timestamp_ms = found.receipt.timestamp_ms;
-                let uptime_ms = i128::from(timestamp_ms) + i128::from(clock_lead_ms);
-                i128::from(now.uptime_ms) - uptime_ms <= i128::from(max_age_ms)
-            })
+        let is_within_age = |found: &PaymentReceipt, max_age_ms: u64| {
+            let uptime_ms = i128::from(found.receipt.timestamp_ms) + i128::from(clock_lead_ms);
+            i128::from(now.uptime_ms) - uptime_ms <= i128::from(max_age_ms)
         };
-        match [*age_ms.start(), *age_ms.end()].map(find_rejection) {
-            [None, Some(found)] => Err(OutboxError::UnorderedRejection {
+        let find_rejection = |min_height, max_age_ms| {
+            let mut rejections = rejections.iter().copied();
+            rejections.find(|found| found.height() > min_height && is_within_age(found, max_age_ms))
+        };
+        if let Some(found) = find_rejection(Height(0), *age_ms.start()) {
+            return Ok(Some(found));
+        }
+        match find_rejection(self.known_blocks.height, *age_ms.end()) {
+            Some(found) => Err(OutboxError::UnorderedRejection {
                 key: found.receipt.batch_key,
             }),
-            [result, _] => Ok(result),
+            None => Ok(None),
         }
     }
 }

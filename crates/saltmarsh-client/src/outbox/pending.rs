@@ -11,7 +11,7 @@ use saltmarsh_types::{Height, Reference};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
 use super::local_time::LocalTime;
-use super::origin::{BatchTag, Origin};
+use super::origin::{BatchTag, KnownBlocks, Origin};
 use super::queue::{Completion, Queue, QueueRow};
 use super::{OutboxError, PAYMENTS_PER_BATCH, Payment, PaymentReceipt, PaymentResult};
 
@@ -37,8 +37,8 @@ impl Future for PendingPayment {
 #[derive(Clone, Copy)]
 pub(super) struct Instruction {
     pub payment: Payment,
-    /// Its own batches are above this height. `None` until a new payment's first attempt.
-    pub start_height: Option<Height>,
+    /// Its own batches are in later blocks. `None` until a new payment's first attempt.
+    pub known_blocks: Option<KnownBlocks>,
     /// Equal within a group.
     pub batch_tag: BatchTag,
     /// Whether an ended process may have sent it.
@@ -52,7 +52,7 @@ struct PendingEntry {
     waiters: Vec<oneshot::Sender<PaymentResult>>,
     /// The last entry that releases a row's ID deletes the row.
     row_id: Option<Arc<i64>>,
-    /// The height is that of its first call, so that its batches are above it, and the time that of
+    /// The blocks are those of its first call, so that its batches are later, and the time that of
     /// its latest one.
     origin: Origin,
     is_resumed: bool,
@@ -62,7 +62,7 @@ impl PendingEntry {
     fn build_instruction(&self) -> Instruction {
         Instruction {
             payment: self.payment,
-            start_height: self.is_resumed.then_some(self.origin.height),
+            known_blocks: self.is_resumed.then_some(self.origin.known_blocks),
             batch_tag: self.origin.batch_tag,
             is_resumed: self.is_resumed,
             is_reported_pending: false,
@@ -76,8 +76,8 @@ struct OpenGroup {
     payments: Vec<Payment>,
     /// Those of `payments` that wait for no resumed payment.
     instructions: Vec<Instruction>,
-    /// The highest one among the calls that added `payments`.
-    enqueued_height: Height,
+    /// The latest among the calls that added `payments`.
+    known_blocks: Option<KnownBlocks>,
     row_id: Option<Arc<i64>>,
     completions: Vec<Completion>,
 }
@@ -154,9 +154,13 @@ impl PendingSet {
         }
     }
 
-    fn build_origin(&self, height: Height) -> Origin {
+    fn build_origin(&self, mut known_blocks: KnownBlocks) -> Origin {
+        // The record's height is not proven yet, and can be that of reversed blocks.
+        if known_blocks.height == Height(0) {
+            known_blocks.height = self.initial_height;
+        }
         Origin {
-            height: height.max(self.initial_height),
+            known_blocks,
             time: LocalTime::now(),
             batch_tag: self.batch_tag,
         }
@@ -167,7 +171,7 @@ impl PendingSet {
     pub async fn add_payments(
         &self,
         payments: &[Payment],
-        height: Height,
+        known_blocks: KnownBlocks,
     ) -> Result<Vec<PendingPayment>, OutboxError> {
         // The tasks also end with their runtime.
         if self.groups.is_closed() {
@@ -183,7 +187,7 @@ impl PendingSet {
         self.close_group(
             open_group.take_if(|group| group.payments.len() + payments.len() > PAYMENTS_PER_BATCH),
         );
-        let origin = self.build_origin(height);
+        let origin = self.build_origin(known_blocks);
         for &payment in payments {
             let (waiter, receiver) = oneshot::channel();
             futures.push(PendingPayment(receiver));
@@ -203,7 +207,7 @@ impl PendingSet {
                     unused_permits -= 1;
                     let group = open_group.get_or_insert_with(|| self.open_group());
                     group.payments.push(payment);
-                    group.enqueued_height = group.enqueued_height.max(height);
+                    group.known_blocks = group.known_blocks.max(Some(known_blocks));
                     group.instructions.extend(state.add_entry(PendingEntry {
                         payment,
                         waiters: vec![waiter],
@@ -275,7 +279,7 @@ impl PendingSet {
         if let Some((queue, &id)) = self.queue.as_ref().zip(group.row_id.as_deref()) {
             queue.insert_row(QueueRow {
                 id,
-                origin: self.build_origin(group.enqueued_height),
+                origin: self.build_origin(group.known_blocks.unwrap_or_default()),
                 payments: group.payments,
             });
             for completion in group.completions {

@@ -27,7 +27,7 @@ use crate::outbox::database::{
     DatabaseError, DatabaseLock, create_private_file, find_inode, ignore_absence, try_lock_file,
 };
 use crate::outbox::fork::CloseOnForkFile;
-use crate::outbox::origin::Origin;
+use crate::outbox::origin::{KnownBlocks, Origin};
 use crate::outbox::record::Owner;
 
 /// Only release 0.3.0 adds rows to `queue`.
@@ -292,7 +292,7 @@ impl QueueFile {
         let mut reader = Reader::new(data.into());
         let origin = match is_old_format {
             true => Origin {
-                height: reader.read()?,
+                known_blocks: KnownBlocks::from_height(reader.read()?),
                 ..Origin::default()
             },
             false => reader.read()?,

@@ -255,3 +255,22 @@ async fn a_clock_step_neither_pays_a_rejected_payment_nor_reports_an_old_rejecti
         assert_eq!(send_for_outcome(&outbox, payment).await, Outcome::Settled);
     }
 }
+
+#[tokio::test]
+async fn a_restored_payment_keeps_a_rejection_below_the_height_of_a_reversed_record() {
+    use super::reversals::{DATA_DIRECTORY, copy_directory};
+    for version in VERSIONS {
+        let mut network = start_network(1, version);
+        copy_directory(&mut network, DATA_DIRECTORY, "backup");
+        wait_until(|| network.run_command("balance 0 --min-height 60").exit_code == 0);
+        network.get_json(&format_transfer(1));
+        copy_directory(&mut network, "backup", DATA_DIRECTORY);
+        let backup = back_up_rejected_payment(&mut network).await;
+        fund_payer(&network);
+        Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+        assert_eq!(
+            resume_payments(&network).await,
+            [Outcome::InsufficientFunds]
+        );
+    }
+}

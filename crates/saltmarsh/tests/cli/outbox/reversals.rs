@@ -1,5 +1,6 @@
 //! A network that loses final blocks, emulated by restoring the disk of its only validator.
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use saltmarsh_client::outbox::OutboxError;
@@ -77,4 +78,31 @@ async fn an_outbox_that_outlives_a_reversal_stops_and_leaves_a_correctable_recor
     outbox.close().await.unwrap();
     assert_already_paid(&network, &[false]);
     assert_paid_once(&network, 1).await;
+}
+
+#[test]
+fn pays_a_payment_again_that_was_reversed_while_block_time_stood_still() {
+    let mut network = Network::generate(1, |_| {});
+    let (script_path, program) = (
+        network.get_path("ahead.sh"),
+        env!("CARGO_BIN_EXE_saltmarsh"),
+    );
+    let script = format!(
+        "#!/bin/sh\nexport LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME=+1h \
+         DONT_FAKE_MONOTONIC=1\nexec '{program}' \"$@\"\n"
+    );
+    fs::write(&script_path, script).unwrap();
+    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o700)).unwrap();
+    network.cluster.set_command(0, script_path, &[""; 0]);
+    network.start_validators();
+    assert_already_paid(&network, &[false]);
+    network.cluster.set_command(0, program, &[""; 0]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    assert_already_paid(&network, &[true, false]);
+    let height = network.get_json("transfer --from 0 --to 0 --amount 0")["height"].clone();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let command = format!("balance 0 --min-height {height}");
+    wait_until(|| network.run_command(&command).exit_code == 0);
+    assert_already_paid(&network, &[true, false]);
+    assert_paid_amount(&network, 3);
 }
