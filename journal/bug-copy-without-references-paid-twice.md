@@ -1,16 +1,31 @@
 # An edited or moved copy without references was paid again
 
-**Found by** an independent test of payments, by a model; further cases by a review of the fix, and by the seeded test.
+**Found by** an independent test of payments, by a model; further cases by a review of the fix, by the seeded test, and by an independent test of the clients, by a model.
 
 **Symptom.** Only a copy with exactly the same payments, in the same directory, was refused.
 
 **Cause.** Journals had only digests of whole files.
 
 **Fix.** Rows are compared with those in the state directory's [journal](payment-file-history.md) copies. The first version
-missed descending dates, repeated column names, `NOTPROVIDED`, a changed status, and files of 0.3.0 without results. A host
-that sees no journal of the file still pays it again.
+missed descending dates, repeated column names, `NOTPROVIDED`, a changed status, and files of 0.3.0 without results. It also paid a copy again:
+
+| If | Now |
+|---|---|
+| The host had no journal of the file | Generated references share a prefix, so the payment record shows each unknown file's accounts, amounts and times. A file is compared with those when it starts and when it resumes. |
+| A title differed, such as the export's time | Titles make no row new. |
+| All notes differed | The same payments are refused in any directory, unless their dates are later. |
+| A cumulative export gained a section with a later date | Each row had the file's latest title date, and now has its section's. |
+| An earlier release's results were moved | Unknown details count as equal. |
+| Two files had one row rejected, and both were retried | A generated reference that was copied from results counts as absent. |
+
+**Costs.** A file with unreferenced rows reads the whole payment record; that was not measured. An undated payroll that differs from the last one only in its title, or only in its notes,
+needs `--allow-duplicate` or a date in any directory. So does one whose predecessor was paid on another host.
+
+**Open.** Two hosts that send a copy at once cannot see each other's payments. References derived from the content would let the chain reject one, but were rejected by analysis: a payee could
+test guesses of the other rows against its reference, and hosts share no secret to prevent that. A copy with both other notes and other rows has the bytes of the next payroll.
 
 **Tests.** `refuses_an_edited_copy_without_references_in_any_directory`,
 `refuses_an_identical_copy_with_descending_dates_or_repeated_column_names`,
-`refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`.
-Expected failure: `refuses_a_copy_without_references_on_a_host_without_its_journal`
+`refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`,
+`gives_each_section_the_date_of_its_own_title` and `tests/cli/equal_files.rs`.
+Expected failure: `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`

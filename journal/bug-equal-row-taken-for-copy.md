@@ -1,14 +1,24 @@
 # A new payment that equals an earlier one was taken for a copy
 
-**Found by** a review of payment files, and confirmed by an independent test of payments, by a model.
+**Found by** a review of payment files, and confirmed by an independent test of payments, by a model. An independent test of the clients, by a model, added
+the cases with retries, totals, exchanged columns and encodings.
 
-**Symptom.** `RENT` in February's file was `settled` by January's transfer.
+**Symptom.** `RENT` in February's file was `settled` by January's transfer, with exit code 0. So was a whole payroll with equal rows, under a new name or written over the old one.
 
-**Cause.** Equal details confirmed a row, whatever the rest of its file was.
+**Cause.** Equal details confirmed a row, whatever the rest of its file was. The first fix required all paid rows of the earlier file, which a payroll has. Details also
+compared as equal although they differed: a total lost all its numbers, including `11.2026`; values were compared without their columns; and invalid bytes all became U+FFFD.
 
-**Fix.** An undated text reference is confirmed only if the file has all paid rows of the earlier one, in the same or an
-imported directory. **Open:** a new file there that repeats all those rows has the bytes of a copy or an extended copy,
-which is documented to succeed. No rule can give both the right answer.
+**Fix.** A row without a date or UUID is `unconfirmed` in any other file that keeps the earlier one's order, and the message names that file. Any row is `unconfirmed` if each
+file has payments that the other lacks. The journal stores the modification time and digest of each input that it ran, so a finished file that was written again
+is refused. Runs of earlier releases are judged by the journal's modification time. A total keeps every number but its amount and row count.
 
-**Tests.** `does_not_settle_an_equal_undated_row_of_an_otherwise_different_file`; expected to fail:
-`does_not_settle_a_new_payroll_that_equals_the_previous_one_in_every_field`
+**Costs.** A plain copy of a file with undated text references, and a finished file that a job generates again, need `--accept-already-paid`. So do overlapping exports.
+
+**Failed attempt.** Making every other file `unconfirmed` broke a documented case: a sorted copy must exit with 0.
+
+**Open.** Three new payrolls have the path and bytes of a documented copy that must be `settled`: one in another order, one that gains a row under the old name, and one whose
+UUIDs or dates recur too. The modification time does not help, because sorting and extending change it as well. The last case is the meaning of a reference, as for `transfer --reference`.
+
+**Tests.** `tests/cli/equal_files.rs`, `settles_no_equal_new_payroll_and_pays_no_copy_on_another_host`, `does_not_settle_an_equal_row_of_an_otherwise_different_file`,
+`keeps_the_period_of_a_total_but_not_its_amount_or_row_count`. Expected to fail: `does_not_settle_an_undated_payroll_that_extends_the_previous_one_under_its_name`,
+`does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order`

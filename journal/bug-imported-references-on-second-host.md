@@ -10,9 +10,12 @@
 **Fix.** A file's rows are compared with the participant's transfers without a reference before protocol version 3, unless a
 known journal accounts for them. That costs one read of those blocks per host, and one `--allow-duplicate` for a new payment
 that equals such a transfer. Publishing the references as transfers of zero was rejected, because they would appear in
-statements. **Open:** on a host without the import, single transfers and the SDKs are not checked, and neither are pruned
-blocks.
+statements. `transfer --reference` makes the same comparison, and now has `--allow-duplicate`; so do rows without references.
+
+**Open:** the SDKs' outbox is not checked on a host without the import, and neither are pruned blocks. The chain is the same whichever reference an old run ignored, so
+an outbox could only refuse every new payment that equals an old transfer. That would stop unattended programs that follow the documentation and never used a file.
 
 **Tests.** `refuses_rows_that_can_be_old_transfers_on_a_host_without_their_journal`,
-`refuses_a_single_transfer_whose_reference_an_old_run_ignored`; expected to fail:
-`refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal`
+`refuses_a_single_transfer_whose_reference_an_old_run_ignored`,
+`refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal`; expected to fail:
+`an_outbox_does_not_pay_an_ignored_reference_on_a_host_without_its_journal`

@@ -14,3 +14,6 @@ features: such a word anywhere, the count as its payee, and a sum of several row
 checked or refused, unless that pattern's real totals lack a payee. The cost is that a payee named only `Total` needs a longer name.
 
 **Tests.** `refuses_a_total_with_both_accounts_at_any_position`.
+
+**Subtotals per payee** were still paid, as an independent test of the clients, by a model, found. With a first group of one row, `Total ACME` had too few features, and then no later sum matched.
+A row with a total word is now refused if it equals the sum of its payee's adjacent rows, above or below it. Test: `refuses_a_subtotal_of_the_payments_to_one_payee`.

@@ -24,8 +24,8 @@ file's own if its height was above that of the file's start.
 ## What stays a heuristic
 
 Whether two rows are one payment is not in their bytes. `spelling.rs` separates `2026-12` and `Dez 26` from
-`2026-12` and `2027-01`; a match only refuses. Undated rows without references count as new if a note or title
-differs, so a second export with a new timestamp in another directory is paid again.
+`2026-12` and `2027-01`; a match only refuses. Undated rows without references count as new if a note
+differs and the files have other payments.
 
 ## Failed attempts
 

@@ -9,7 +9,8 @@ use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, BatchKey, FileKind, Outcome, Reference, Transfer,
+    AccountId, BatchContent, BatchId, BatchKey, FileKind, Outcome, ParticipantId, Reference,
+    Transfer,
 };
 use serde_json::json;
 
@@ -21,8 +22,8 @@ use crate::output::{
 use crate::output_file::{check_binary_output, write_proof_output};
 use crate::parsers::parse_amount;
 use crate::payment_file::{
-    FileArguments, PART_SEPARATOR, check_imported_aliases, check_reference, is_absent_reference,
-    normalize_reference,
+    FileArguments, PART_SEPARATOR, check_imported_aliases, check_old_transfer, check_reference,
+    is_absent_reference, normalize_reference,
 };
 
 #[derive(clap::Args)]
@@ -50,6 +51,9 @@ pub struct Arguments {
     /// Send nothing unless the participant with this name or number owns the payee account
     #[arg(long, value_name = "NAME_OR_NUMBER", conflicts_with = "file")]
     payee_institution: Option<String>,
+    /// Pay although an earlier transfer without a reference, or with another one, can be the same payment
+    #[arg(long)]
+    allow_duplicate: bool,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
@@ -61,9 +65,11 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         from,
         to,
         payee_institution,
+        allow_duplicate,
         payment,
-        payment_file,
+        mut payment_file,
     } = arguments;
+    payment_file.allow_duplicate = allow_duplicate;
     if let Some(path) = &payment_file.file {
         let participant = payment.connection.build_participant()?;
         return payment_file
@@ -77,7 +83,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
     payment
-        .send_transfer(payer, payee, payee_institution.as_deref())
+        .send_transfer(payer, payee, payee_institution.as_deref(), allow_duplicate)
         .await
 }
 
@@ -179,6 +185,7 @@ impl PaymentArguments {
         payer: AccountId,
         payee: AccountId,
         payee_institution: Option<&str>,
+        allow_duplicate: bool,
     ) -> Result<ExitCode> {
         if let Some(path) = &self.proof {
             check_binary_output(path, FileKind::Proof)?;
@@ -206,6 +213,10 @@ impl PaymentArguments {
         check_imported_aliases(&outbox, &participant, payment).await?;
         if let Some(batch_id) = self.batch_id {
             check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
+        }
+        // The authority has no payment files.
+        if participant.id() != ParticipantId::AUTHORITY {
+            check_old_transfer(&outbox, &participant, payment, allow_duplicate).await?;
         }
         print_diagnostic!("Submitting; to retry safely, repeat this command");
         let result = match outbox.send_payment(payment).await {

@@ -5,10 +5,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::OutboxOptions;
+use saltmarsh_types::Height;
 
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
-use super::history::History;
+use super::history::{EarlierFile, History};
 use super::instruction::Instruction;
 use super::journal::{Contents, Identity, Journal, JournalReader, get_journal_path};
 use super::lookup::Rows;
@@ -52,7 +53,7 @@ pub async fn check_file(
     input_path: &Path,
     file: &PaymentFile,
     participant: &Participant,
-    options: OutboxOptions,
+    mut options: OutboxOptions,
 ) -> Result<usize> {
     let (path, mut contents) = (get_journal_path(input_path), None);
     if has_contents(&path)? {
@@ -63,6 +64,7 @@ pub async fn check_file(
     let is_resumed = contents
         .as_ref()
         .is_some_and(|contents| contents.matches_file(file));
+    options.accept_pruned_history |= contents.is_none() && file.count_references() == 0;
     let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
     rows.find_payments(None, None).await?;
     let sent_count = rows.count_sent_rows();
@@ -74,7 +76,16 @@ pub async fn check_file(
             .await?;
         rows.attribute_receipts(&history, None, &OldBatches::default())?;
         rows.retain_rejections(&history, None)?;
-        rows.admit_file(&history, contents.as_ref())?;
+        rows.admit_file(&history, contents.as_ref()).await?;
+    }
+    if let Some(contents) = &contents
+        && rows.can_be_new_export(contents)?
+    {
+        if let Some(instruction) = contents.get_instruction().filter(|_| is_resumed) {
+            let (id, height) = (instruction.first_reference, instruction.previous_height);
+            rows.find_payments(Some(id), Some(height)).await?;
+        }
+        rows.check_new_export()?;
     }
     let result = rows.check_references();
     rows.close().await;
@@ -118,7 +129,7 @@ fn check_changes(
 impl Rows<'_> {
     /// Checks a file that has no instruction, and returns one. `contents` are those of its journal,
     /// which can have other payments, or the batches of an earlier release.
-    pub fn admit_file(
+    pub async fn admit_file(
         &mut self,
         history: &History,
         contents: Option<&Contents>,
@@ -133,9 +144,36 @@ impl Rows<'_> {
                 let previous = contents.and_then(|contents| contents.list_ids().last());
                 self.check_for_duplicates(history, &instruction, previous)?;
                 self.check_old_transfers(history)?;
+                let height = self.check_foreign_files(history, Height(0)).await?;
+                instruction.compared_height = Some(height);
             }
         }
         Ok(instruction)
+    }
+
+    /// Fails if columns have exchanged their values since `own` was stored, which its digest omits.
+    pub fn check_columns(&self, own: &EarlierFile) -> Result<()> {
+        let (file, manifest) = (self.file, own.entry.manifest.as_ref());
+        let mut versions = manifest
+            .into_iter()
+            .flat_map(|manifest| &manifest.input_versions);
+        if self.arguments.accept_changed_details
+            || versions.clone().next().is_none()
+            || versions.any(|version| *version == file.input_version)
+        {
+            return Ok(());
+        }
+        let columns = file.match_columns(own.get_detail_names());
+        let (mut row_index, mut has_changed) = (0, false);
+        own.visit_rows(|row| {
+            has_changed |= file.has_changed_column(row_index, row, &columns);
+            row_index += 1;
+        })?;
+        ensure!(
+            !has_changed,
+            "dates, notes or titles changed their columns. {CHANGED_DETAILS_HELP}"
+        );
+        Ok(())
     }
 
     /// Returns the journal for a new instruction. An existing one keeps its earlier versions.

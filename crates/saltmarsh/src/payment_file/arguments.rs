@@ -12,6 +12,7 @@ use super::columns::RoleResolver;
 use super::draft::Draft;
 use super::file::PaymentFile;
 use super::input::{LedgerFacts, parse_payments};
+use super::input_version::{InputVersion, read_modification_time};
 use super::mapping::{Mapping, Role, normalize_name};
 use crate::files::read_file;
 use crate::output::format_amount;
@@ -43,13 +44,13 @@ pub struct FileArguments {
     /// Execute the rows in order, by sending one batch of 1,000 at a time
     #[arg(long)]
     pub(super) sequential: bool,
-    /// Pay rows that have no reference, or a changed one, even if the same payments were made before
-    #[arg(long)]
-    pub(super) allow_duplicate: bool,
+    /// The option of that name, which single transfers have too.
+    #[arg(skip)]
+    pub allow_duplicate: bool,
     /// State that rows are the earlier payments although their dates, notes or titles changed
     #[arg(long)]
     pub(super) accept_changed_details: bool,
-    /// State that rows whose text references were paid from elsewhere are those earlier payments
+    /// State that rows that equal earlier payments are those payments, and not new ones
     #[arg(long)]
     pub(super) accept_already_paid: bool,
     /// State that this column does not affect the payments. Repeat it for several columns
@@ -110,6 +111,7 @@ impl FileArguments {
             "the authority owns no accounts; use a participant's configuration"
         );
         let mapping = self.build_mapping()?;
+        let modification_time = read_modification_time(path)?;
         let contents = read_file(path, MAX_INPUT_BYTES)?;
         ensure!(
             self.check || path.is_file(),
@@ -138,8 +140,13 @@ impl FileArguments {
             account_count: supply.account_count,
             time: jiff::Timestamp::from_millisecond(current_id.timestamp_ms().try_into()?)?,
         };
-        let file = parse_payments(&text, format, &mapping, &ledger, build_error_reporter())
+        let mut file = parse_payments(&text, format, &mapping, &ledger, build_error_reporter())
             .map_err(|error| append_draft(error, &contents, &mapping, format))?;
+        file.input_version = InputVersion {
+            modification_time,
+            size_bytes: contents.len() as u64,
+            digest: saltmarsh_crypto::hash_bytes(&contents),
+        };
         self.check_expectations(&file, format, participant)?;
         Ok(file)
     }

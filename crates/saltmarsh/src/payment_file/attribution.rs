@@ -44,20 +44,39 @@ impl Link {
     }
 }
 
+/// How the file of a stored row relates to the current one.
+#[derive(Clone, Copy, Default)]
+pub struct FileMatch {
+    /// See [`compare_titles`].
+    pub has_equal_titles: Option<bool>,
+    /// Whether the stored row was copied from the results of the current file.
+    pub is_own_retry: bool,
+}
+
 /// The stored rows that are tied to the transfer with one row's reference.
 #[derive(Clone, Copy, Default)]
 struct Evidence<'a> {
     /// The firmest link of the row itself, or of an equal one.
     equal_link: Link,
+    /// The firmest link of an equal row of which the file is a sorted copy.
+    sorted_link: Link,
+    /// Whether a file has an equal row, and the order of the current one.
+    is_in_same_order: bool,
     /// A file whose row has other details.
     different_file: Option<&'a EarlierFile>,
     has_different_sender: bool,
-    has_unknown_titles: bool,
+    /// A file whose row has equal or unknown details, and can be another payment.
+    similar_file: Option<&'a EarlierFile>,
 }
 
 impl Evidence<'_> {
     fn confirms_row(&self) -> bool {
-        match self.equal_link {
+        // The next export of a payroll can equal the previous one in every byte, but keeps its order.
+        let link = match self.is_in_same_order {
+            true => self.equal_link,
+            false => self.equal_link.max(self.sorted_link),
+        };
+        match link {
             Link::Absent => false,
             Link::Possible => self.different_file.is_none(),
             Link::Sent => !self.has_different_sender,
@@ -104,6 +123,7 @@ impl Rows<'_> {
         let (evidence, is_complete) = self.collect_evidence(history, own);
         let (file, arguments) = (self.file, self.arguments);
         self.changes.clear();
+        let mut similar_files = HashMap::new();
         for (index, evidence) in evidence.iter().enumerate() {
             let Some(mut receipt) = self.get_shared_receipt(index).copied() else {
                 continue;
@@ -123,10 +143,12 @@ impl Rows<'_> {
                 false
             } else {
                 arguments.accept_already_paid
-                    || (is_complete
-                        && !evidence.has_unknown_titles
-                        && !file.has_text_reference[index])
+                    || (is_complete && evidence.similar_file.is_none() && file.has_uuid(index))
             };
+            let similar_file = evidence.different_file.or(evidence.similar_file);
+            if let Some(other) = similar_file.filter(|_| !is_settled) {
+                similar_files.insert(other.entry.instruction.first_reference, other);
+            }
             receipt.is_repeated =
                 own.is_none_or(|own| Link::new(own, Claim::Open, &receipt) == Link::Absent);
             self.states[index] = match is_settled {
@@ -134,6 +156,10 @@ impl Rows<'_> {
                 false => RowState::Unconfirmed(receipt),
             };
         }
+        self.similar_names = similar_files
+            .into_values()
+            .map(EarlierFile::get_name)
+            .collect();
         for (index, state) in old_batches.list_states() {
             *self
                 .states
@@ -157,6 +183,8 @@ impl Rows<'_> {
             }
         }
         let mut evidence = vec![Evidence::default(); self.states.len()];
+        let mut unknown_files = Vec::from_iter(history.files.values());
+        unknown_files.retain(|file| file.entry.manifest.is_none() && !is_own(file));
         let mut by_position = HashMap::new();
         for (index, evidence) in evidence.iter_mut().enumerate() {
             let Some(receipt) = self.get_shared_receipt(index) else {
@@ -167,6 +195,9 @@ impl Rows<'_> {
                 continue;
             }
             by_position.insert((receipt.batch_id, receipt.index), index);
+            let mut files = unknown_files.iter().copied();
+            evidence.similar_file =
+                files.find(|file| file.entry.instruction.can_omit_batch(receipt.height));
             if let Some(own) = own.filter(|own| own.entry.manifest.is_none()) {
                 evidence.equal_link = Link::new(own, Claim::Open, receipt);
             }
@@ -179,17 +210,21 @@ impl Rows<'_> {
             };
             let source_results = LazyCell::new(|| self.compare_source_titles(history, &row_index));
             for earlier in history.files.values() {
-                let is_retry = earlier.omits_titles() || self.file.omits_titles();
                 let file_result = LazyCell::new(|| compare_titles(earlier, self.file));
-                let compare_row_titles = |index: usize| match is_retry {
+                let compare_files = |index: usize| match earlier.omits_titles() {
+                    // The file from which a retry was copied can be unknown, and so can its titles.
+                    _ if self.file.omits_titles() => FileMatch::default(),
                     true => source_results[index],
-                    false => *file_result,
+                    false => FileMatch {
+                        has_equal_titles: *file_result,
+                        is_own_retry: false,
+                    },
                 };
                 let result = self.add_evidence(
                     earlier,
                     is_own(earlier),
                     &row_index,
-                    compare_row_titles,
+                    compare_files,
                     &mut evidence,
                 );
                 if let Err(error) = result {
@@ -206,17 +241,22 @@ impl Rows<'_> {
         earlier: &'a EarlierFile,
         is_own: bool,
         row_index: &RowIndex,
-        compare_row_titles: impl Fn(usize) -> Option<bool>,
+        compare_files: impl Fn(usize) -> FileMatch,
         evidence: &mut [Evidence<'a>],
     ) -> Result<()> {
         let file = self.file;
+        let columns = file.match_columns(earlier.get_detail_names());
         let (mut equal_rows, mut shared_count, mut has_other_payments) = (Vec::new(), 0, false);
+        let (mut last_index, mut is_sorted) = (None, false);
         earlier.visit_rows(|row| {
             let Some(index) = row_index.find_row(row) else {
-                has_other_payments |= row.claim.may_be_paid();
+                // Another file's unconfirmed row tells the files apart too.
+                has_other_payments |=
+                    row.claim.may_be_paid() || (row.claim == Claim::Unpaid && !earlier.is_version);
                 return;
             };
             shared_count += 1;
+            is_sorted |= last_index.replace(index) > Some(index);
             let Some(receipt) = self.get_shared_receipt(index) else {
                 return;
             };
@@ -226,32 +266,41 @@ impl Rows<'_> {
                 return;
             }
             let due_time_ms = receipt.timestamp_ms.max(row.execution_time.latest_ms);
-            let has_equal_titles = compare_row_titles(index);
+            let FileMatch {
+                has_equal_titles,
+                is_own_retry,
+            } = compare_files(index);
             if has_equal_titles == Some(false)
                 || file.execution_times[index].latest_ms > due_time_ms
                 || !file.has_equal_details(index, row.list_details())
+                || file.has_changed_column(index, row, &columns)
             {
                 let known_file = evidence[index].different_file;
                 evidence[index].different_file = known_file
                     .filter(|file| file.is_in_searched_directory)
                     .or(Some(earlier));
                 evidence[index].has_different_sender |= link == Link::Sent;
-            } else if has_equal_titles.is_some() {
-                equal_rows.push((index, link));
             } else {
-                evidence[index].has_unknown_titles = true;
+                evidence[index].similar_file = Some(earlier);
+                let is_equal = has_equal_titles.is_some() && !file.has_invalid_bytes(index);
+                if is_equal && is_own_retry {
+                    evidence[index].equal_link = evidence[index].equal_link.max(link);
+                } else if is_equal {
+                    equal_rows.push((index, link));
+                }
             }
         })?;
-        // An undated row such as `RENT` can be equal in the files of two months.
-        let is_copy = (earlier.is_in_searched_directory && !has_other_payments)
-            || (earlier.is_version && shared_count == file.transfers.len());
+        // If each file has payments that the other lacks, an equal row can be a recurring payment.
+        let is_part = shared_count == file.count_references();
         for (index, link) in equal_rows {
-            if is_copy
-                || !file.has_text_reference[index]
-                || file.execution_times[index].latest_ms > 0
+            let evidence = &mut evidence[index];
+            if (is_part || !has_other_payments) && (earlier.is_version || file.has_identity(index))
             {
-                evidence[index].equal_link = evidence[index].equal_link.max(link);
+                evidence.equal_link = evidence.equal_link.max(link);
+            } else if is_sorted && !has_other_payments && earlier.is_in_searched_directory {
+                evidence.sorted_link = evidence.sorted_link.max(link);
             }
+            evidence.is_in_same_order |= !is_sorted;
         }
         Ok(())
     }
@@ -377,7 +426,7 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
     let manifest = earlier.entry.manifest.as_ref()?;
     match &manifest.titles {
         Some(titles) if file.detail_titles.is_empty() => titles.is_empty().then_some(true),
-        None if file.detail_titles.is_empty() => Some(true),
+        None if file.detail_titles.is_empty() && earlier.omits_titles() => Some(true),
         Some(titles) => Some(*titles == file.detail_titles),
         None => {
             let mut details = DetailsText::new(&file.titles);

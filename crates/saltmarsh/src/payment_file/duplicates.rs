@@ -11,13 +11,12 @@ use super::attribution::compare_titles;
 use super::build_error_reporter;
 use super::file::{PaymentFile, TimeRange, remove_reference};
 use super::history::{EarlierFile, History};
-use super::instruction::Instruction;
+use super::instruction::{Instruction, has_low_index, split_generated_reference};
 use super::lookup::Rows;
 use super::manifest::ManifestRow;
-use super::mapping::normalize_name;
 use super::old_results::describe_missing_results;
 use super::row::is_absent_reference;
-use super::spelling::{Spelling, can_equal_title};
+use super::spelling::Spelling;
 use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
@@ -58,7 +57,7 @@ impl Rows<'_> {
         }
         for (&id, earlier) in &history.files {
             if id != instruction.first_reference {
-                unpaid.check_file(earlier, instruction, Some(id) == previous)?;
+                unpaid.check_file(history, earlier, instruction, Some(id) == previous)?;
             }
         }
         Ok(())
@@ -93,6 +92,7 @@ impl UnpaidRows<'_> {
     /// Fails if `earlier` may have paid one of the rows.
     fn check_file(
         &self,
+        history: &History,
         earlier: &EarlierFile,
         instruction: &Instruction,
         is_previous: bool,
@@ -118,26 +118,13 @@ impl UnpaidRows<'_> {
             );
             return Ok(());
         };
-        let names = manifest.detail_names.iter().flatten();
-        let mut names: Vec<_> = names.map(|name| Some(normalize_name(name))).collect();
-        // Columns with one name correspond in their order.
-        let find_column = |name: &String| {
-            let name = normalize_name(name);
-            names
-                .iter_mut()
-                .position(|other| other.take_if(|other| *other == name).is_some())
-        };
         let comparison = Comparison {
             unpaid: self,
             earlier,
-            columns: file.get_detail_names().iter().map(find_column).collect(),
+            columns: file.match_columns(earlier.get_detail_names()),
             has_details: manifest.detail_names.is_some(),
             has_equal_titles: OnceCell::new(),
-            has_other_titles: manifest.titles.as_ref().is_some_and(|titles| {
-                let mut pairs = titles.iter().zip(&file.detail_titles);
-                titles.len() == file.detail_titles.len()
-                    && !pairs.all(|(left, right)| can_equal_title(left, right))
-            }),
+            history,
         };
         let row_indexes = comparison
             .find_duplicates(is_previous, has_equal_contents)
@@ -167,8 +154,7 @@ struct Comparison<'a> {
     columns: Vec<Option<usize>>,
     has_details: bool,
     has_equal_titles: OnceCell<bool>,
-    /// Whether the titles differ in more than their spelling.
-    has_other_titles: bool,
+    history: &'a History,
 }
 
 impl Comparison<'_> {
@@ -203,14 +189,12 @@ impl Comparison<'_> {
                     .filter(is_due),
             );
             replaced_rows.extend(find_rows(Text, Text).first().copied().filter(is_due));
-            let is_unreferenced = self.earlier.entry.instruction.is_generated(row.reference);
+            let is_generated = self.earlier.entry.instruction.is_generated(row.reference);
+            let is_unreferenced = is_generated || self.is_copied_reference(row.reference);
             let max_kind = if is_unreferenced { Uuid } else { Absent };
             let candidates = find_rows(Absent, max_kind);
             // Release 0.1.0 or 0.2.0 can have ignored any reference.
-            if is_unreferenced
-                && !self.has_details
-                && self.earlier.entry.instruction.records_batches
-            {
+            if is_generated && !self.has_details && self.earlier.entry.instruction.records_batches {
                 duplicates.extend(find_rows(Text, Uuid).first().copied().filter(is_due));
             }
             if !candidates.is_empty() {
@@ -228,13 +212,14 @@ impl Comparison<'_> {
                         .find(is_due)
                 {
                     let is_similar = self.has_similar_details(row);
-                    if is_similar || self.has_equal_date(index, row) {
+                    if is_similar || has_equal_contents || self.has_equal_date(index, row) {
                         copied_rows.push(index);
                         *count += 1;
                     }
                     has_similar_row |= is_similar;
-                    duplicates
-                        .extend((is_similar && self.is_identified(index, row)).then_some(index));
+                    if is_similar && self.is_identified(index, row) {
+                        duplicates.insert(index);
+                    }
                 }
             }
         })?;
@@ -245,11 +230,30 @@ impl Comparison<'_> {
         // Unrelated files can share some rows such as `Rent`, but an edited copy shares most.
         // One payment that recurs on its date with another note is no evidence of a copy.
         if 2 * copied_rows.len() > file.transfers.len().min(row_count)
-            && (has_similar_row || copied_rows.len() > 1)
+            && (has_similar_row || has_equal_contents || copied_rows.len() > 1)
         {
             duplicates.extend(copied_rows);
         }
         Ok(duplicates)
+    }
+
+    /// Whether the earlier file has copied a generated `reference` from results. Other rows of the
+    /// same results are other payments.
+    fn is_copied_reference(&self, reference: Reference) -> bool {
+        let get_id = |reference| Some(split_generated_reference(reference)?.0);
+        let Some(id) = get_id(reference) else {
+            return false;
+        };
+        let source_ids = self.unpaid.source_ids.get_or_init(|| {
+            let transfers = self.unpaid.file.transfers.iter();
+            transfers
+                .filter_map(|transfer| get_id(transfer.reference?))
+                .collect()
+        });
+        let manifest = self.earlier.entry.manifest.as_ref();
+        let is_retry = manifest.is_some_and(|manifest| manifest.is_retry);
+        (self.history.files.contains_key(&id) || (is_retry && has_low_index(reference)))
+            && !source_ids.contains(&id)
     }
 
     /// Whether the row with `index` has a later execution date than `row`, and not only under
@@ -278,7 +282,9 @@ impl Comparison<'_> {
 
     /// Whether the row with `index` shares a date, or a value with a digit such as `Invoice 17`, with `row`.
     fn is_identified(&self, index: usize, row: &ManifestRow<'_>) -> bool {
-        self.has_equal_date(index, row)
+        // Unknown details can be equal.
+        (!self.has_details && self.unpaid.file.has_number(index))
+            || self.has_equal_date(index, row)
             || self.list_shared_values(row).any(|(column, value)| {
                 value.contains(|character: char| character.is_ascii_digit())
                     && self.unpaid.has_value(&row.transfer, column, value)
@@ -298,13 +304,12 @@ impl Comparison<'_> {
             })
     }
 
-    /// Whether no title or column distinguishes `row` from the unpaid rows with its content.
+    /// Whether no column distinguishes `row` from the unpaid rows with its content. A title cannot,
+    /// because two exports of the same payments can differ in it.
     fn has_similar_details(&self, row: &ManifestRow<'_>) -> bool {
         let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
-        !self.has_other_titles
-            && self
-                .list_shared_values(row)
-                .all(|(column, value)| has_value(column, value) || has_value(column, ""))
+        self.list_shared_values(row)
+            .all(|(column, value)| has_value(column, value) || has_value(column, ""))
     }
 
     /// Returns unpaid rows with the content of `row` whose references consist of its values, as

@@ -1,13 +1,16 @@
 //! A valid payment file, and the digests by which later runs recognize it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use csv::StringRecord;
 use saltmarsh_client::parse_reference;
 use saltmarsh_crypto::hash_parts;
-use saltmarsh_types::{Digest, Encode, Reference, Transfer};
+use saltmarsh_types::{Digest, Encode, Height, Reference, Transfer};
 
 use super::columns::count_results_columns;
+use super::input_version::InputVersion;
+use super::manifest::ManifestRow;
+use super::mapping::normalize_name;
 use super::results::unescape_formula;
 use super::structure::Truncation;
 
@@ -36,6 +39,7 @@ impl TimeRange {
 
 #[derive(Debug, Default)]
 pub struct PaymentFile {
+    pub input_version: InputVersion,
     pub delimiter: u8,
     pub transfers: Vec<Transfer>,
     pub line_numbers: Vec<usize>,
@@ -63,8 +67,9 @@ pub struct PaymentFile {
     pub skipped_fields: StringRecord,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
-    /// The distinct `titles` in sorted order, without the numbers of totals.
+    /// The distinct `titles` in sorted order, without the amounts and row counts of totals.
     pub detail_titles: Vec<String>,
+    pub has_invalid_title: bool,
     pub truncation: Option<Truncation>,
 }
 
@@ -101,6 +106,81 @@ impl PaymentFile {
     /// Whether it is a retry: its rows were copied from results, without their titles.
     pub fn omits_titles(&self) -> bool {
         self.results_column_count > 0 && self.detail_titles.is_empty()
+    }
+
+    /// Returns the heights of the rejections that a retry repeats, as far as it has kept them.
+    pub fn list_rejection_heights(&self) -> BTreeSet<Height> {
+        let mut names = self.extra_names[..self.results_column_count].iter();
+        let Some(column) = names.position(|name| name.eq_ignore_ascii_case("height")) else {
+            return BTreeSet::new();
+        };
+        let fields = self
+            .extra_fields
+            .iter()
+            .skip(column)
+            .step_by(self.extra_names.len());
+        fields.filter_map(|field| field.parse().ok()).collect()
+    }
+
+    /// Whether the row's reference is a UUID that the user chose. Results, and so a retry, have text
+    /// references and generated ones as UUIDs of version 8.
+    pub fn has_uuid(&self, row_index: usize) -> bool {
+        let reference = self.transfers[row_index].reference;
+        reference.is_some_and(|reference| {
+            let is_derived = reference.0.get_version() == Some(uuid::Version::Custom);
+            !(self.has_text_reference[row_index] || (is_derived && self.results_column_count > 0))
+        })
+    }
+
+    /// Whether the row has a UUID or a date. An equal row of a later export can otherwise be the next
+    /// one of recurring payments.
+    pub fn has_identity(&self, row_index: usize) -> bool {
+        self.execution_times[row_index].latest_ms > 0 || self.has_uuid(row_index)
+    }
+
+    /// Whether the row has a date, or a digit in a detail such as `Invoice 17`.
+    pub fn has_number(&self, row_index: usize) -> bool {
+        let mut details = self.list_details(row_index);
+        self.execution_times[row_index].latest_ms > 0
+            || details.any(|value| value.bytes().any(|byte| byte.is_ascii_digit()))
+    }
+
+    /// Whether decoding has replaced bytes of the row's details or of a title, so that they can equal
+    /// those of another text.
+    pub fn has_invalid_bytes(&self, row_index: usize) -> bool {
+        let is_invalid = |value: &str| value.contains(char::REPLACEMENT_CHARACTER);
+        self.has_invalid_title || self.list_details(row_index).any(is_invalid)
+    }
+
+    /// Returns, by detail column, the index of its name in `names`. Equal names correspond in their order.
+    pub fn match_columns(&self, names: Option<&[String]>) -> Vec<Option<usize>> {
+        let names = names.into_iter().flatten();
+        let mut names: Vec<_> = names.map(|name| Some(normalize_name(name))).collect();
+        let find_column = |name: &String| {
+            let name = normalize_name(name);
+            names
+                .iter_mut()
+                .position(|other| other.take_if(|other| *other == name).is_some())
+        };
+        self.get_detail_names().iter().map(find_column).collect()
+    }
+
+    /// Whether a value differs from that of `row` in the same column, as after two columns have
+    /// exchanged their values. `columns` is a result of [`Self::match_columns`].
+    pub fn has_changed_column(
+        &self,
+        row_index: usize,
+        row: &ManifestRow<'_>,
+        columns: &[Option<usize>],
+    ) -> bool {
+        let reference = self.transfers[row_index].reference;
+        self.list_details(row_index)
+            .zip(columns)
+            .any(|(value, column)| {
+                column.is_some_and(|column| {
+                    unescape_formula(value) != unescape_formula(row.get_detail(column))
+                }) && Some(parse_reference(value)) != reference
+            })
     }
 
     pub fn get_detail_names(&self) -> &[String] {

@@ -39,6 +39,10 @@ impl EarlierFile {
         }
     }
 
+    pub fn get_detail_names(&self) -> Option<&[String]> {
+        self.entry.manifest.as_ref()?.detail_names.as_deref()
+    }
+
     pub fn read_encoding(&self) -> Result<Vec<u8>> {
         let path = &self.journal_path;
         self.entry

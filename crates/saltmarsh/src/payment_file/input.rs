@@ -18,7 +18,7 @@ use super::titles::{TitleChecker, TitleMatch, TitleMatcher, describe_unknown_tit
 use super::total_candidates::TotalCandidateChecker;
 use super::values::ValueChecker;
 
-const MAX_ROWS: usize = 5_000_000;
+pub const MAX_ROWS: usize = 5_000_000;
 
 /// The ledger facts against which rows are checked.
 pub struct LedgerFacts {
@@ -107,12 +107,10 @@ pub fn parse_payments(
     columns.describe_extra_columns(&mut file);
     file.detail_titles.sort_unstable();
     file.detail_titles.dedup();
-    for time in file
-        .execution_times
-        .iter_mut()
-        .filter(|time| time.latest_ms == 0)
-    {
-        *time = parser.title_checker.execution_time.unwrap_or_default();
+    for (row_index, time) in file.execution_times.iter_mut().enumerate() {
+        if time.latest_ms == 0 {
+            *time = parser.title_checker.find_execution_time(row_index);
+        }
     }
     for (line_number, error) in parser.structure.field_counts.list_errors(header.delimiter) {
         let mut valid_lines = [&file.line_numbers, &file.skipped_line_numbers].into_iter();
@@ -207,13 +205,10 @@ impl<'a> FileParser<'a> {
                 self.total_candidates.add_distinct_title(&title);
             }
             if title.pattern.is_some() {
-                let text = join_words(record);
-                let is_label =
-                    |word: &&str| *title.role != Role::Total || !self.format.is_number(word);
-                self.file
-                    .detail_titles
-                    .push(join_words(text.split(' ').filter(is_label)));
-                self.file.titles.push(text);
+                let label = self.title_checker.format_label(&title, record);
+                self.file.has_invalid_title |= label.contains(char::REPLACEMENT_CHARACTER);
+                self.file.detail_titles.push(label);
+                self.file.titles.push(join_words(record));
             }
             return self
                 .title_checker

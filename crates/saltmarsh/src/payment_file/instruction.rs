@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::file::{PaymentFile, compute_unordered_digest};
+use super::input::MAX_ROWS;
 
 /// The leading bytes that the generated references of an instruction share.
 const PREFIX_BYTES: usize = 13;
@@ -25,6 +26,9 @@ pub struct Instruction {
     /// Whether the journal has the ID of every batch, unlike that of release 0.3.0.
     #[serde(default)]
     pub records_batches: bool,
+    /// Up to this height, its rows were compared with the files whose journals are unknown.
+    #[serde(default)]
+    pub compared_height: Option<Height>,
 }
 
 impl Instruction {
@@ -39,6 +43,7 @@ impl Instruction {
             max_execution_time_ms: times_ms.max().unwrap_or(0),
             previous_height,
             records_batches: true,
+            compared_height: None,
         }
     }
 
@@ -66,6 +71,23 @@ pub fn generate_reference(first_reference: Reference, row_index: usize) -> Refer
     Reference(Uuid::from_u128(
         first_reference.0.as_u128() | row_index as u128,
     ))
+}
+
+/// Inverts [`generate_reference`], unless `reference` cannot be a generated one.
+pub fn split_generated_reference(reference: Reference) -> Option<(Reference, usize)> {
+    let value = reference.0.as_u128();
+    let row_index = value % (1 << (8 * (16 - PREFIX_BYTES)));
+    (reference.0.get_version() == Some(uuid::Version::Custom) && row_index < MAX_ROWS as u128)
+        .then_some((
+            Reference(Uuid::from_u128(value - row_index)),
+            row_index as usize,
+        ))
+}
+
+/// Whether `reference` is probably that of one of an instruction's first rows. Of the references that
+/// are derived from text, one in 4,096 passes.
+pub fn has_low_index(reference: Reference) -> bool {
+    split_generated_reference(reference).is_some_and(|(_, row_index)| row_index < 1 << 12)
 }
 
 pub fn derive_first_reference(seed: &[u8]) -> Reference {

@@ -59,6 +59,8 @@ impl Identity {
             detail_names: Some(file.get_detail_names().into()),
             titles: Some(file.detail_titles.clone()),
             is_retry: file.results_column_count > 0,
+            rejection_heights: file.list_rejection_heights(),
+            input_versions: Vec::new(),
             size_bytes: encoding.len() as u64,
             checksum: crc32fast::hash(encoding),
         }

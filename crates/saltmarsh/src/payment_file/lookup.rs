@@ -1,6 +1,6 @@
 //! Finds the payments that the references of a file's rows already have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
@@ -32,6 +32,8 @@ pub struct Rows<'a> {
     conflicts: Vec<(usize, PaymentReceipt)>,
     /// By row index: how a row differs from the payment that its reference identifies.
     pub changes: BTreeMap<usize, String>,
+    /// The earlier files that paid the references of unconfirmed rows.
+    pub similar_names: BTreeSet<String>,
     /// By row index: the state that the last rejection of its reference would give the row.
     pub rejections: BTreeMap<usize, (Height, RowState)>,
     /// The highest height of any receipt that was found.
@@ -58,6 +60,7 @@ impl<'a> Rows<'a> {
             states: vec![RowState::Unsent; file.transfers.len()],
             conflicts: Vec::new(),
             changes: BTreeMap::new(),
+            similar_names: BTreeSet::new(),
             rejections: BTreeMap::new(),
             max_height: Height(0),
             old_transfers: OldTransfers::default(),

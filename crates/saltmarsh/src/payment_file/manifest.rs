@@ -1,12 +1,15 @@
 //! The rows of an instruction, as a journal stores them. Later runs compare their rows with these,
 //! because users move and edit results files.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use csv::StringRecord;
-use saltmarsh_types::{BatchId, NetworkId, ParticipantId, Reference, Transfer};
+use saltmarsh_types::{BatchId, Height, NetworkId, ParticipantId, Reference, Transfer};
 use serde::{Deserialize, Serialize};
 
 use super::file::{PaymentFile, TimeRange};
+use super::input_version::InputVersion;
 use super::state::RowReceipt;
 
 /// The fields of a row that precede its details.
@@ -28,6 +31,12 @@ pub struct Manifest {
     /// Whether the rows were copied from a results file, which has no titles.
     #[serde(default)]
     pub is_retry: bool,
+    /// [`PaymentFile::list_rejection_heights`]
+    #[serde(default)]
+    pub rejection_heights: BTreeSet<Height>,
+    /// Those that its runs have read. Earlier releases stored none.
+    #[serde(default)]
+    pub input_versions: Vec<InputVersion>,
     pub size_bytes: u64,
     pub checksum: u32,
 }

@@ -14,9 +14,11 @@ mod draft;
 mod duplicates;
 mod field_counts;
 mod file;
+mod foreign_files;
 mod history;
 mod import;
 mod input;
+mod input_version;
 mod instruction;
 mod journal;
 mod lookup;
@@ -56,6 +58,7 @@ use admission::check_file;
 pub use arguments::FileArguments;
 use file::PaymentFile;
 pub use import::{check_imported_aliases, import_directory};
+pub use old_transfers::check_old_transfer;
 pub use row::{PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference};
 use run::Run;
 
@@ -113,6 +116,7 @@ impl FileArguments {
             .write_results(results::Phase::AfterSending)
             .and_then(|()| reporter.print_run(&counts, previous_count, &run.results_path))
             .and(finish_result);
+        let similar_names = run.take_similar_names();
         run.close().await;
         for error in [&result, &output_result]
             .into_iter()
@@ -123,6 +127,11 @@ impl FileArguments {
             );
         }
         if counts.unconfirmed_count > 0 {
+            for name in similar_names {
+                print_diagnostic!(
+                    "{name} may have paid rows with the references of unconfirmed ones."
+                );
+            }
             print_diagnostic!(
                 "error: nothing was sent for {} unconfirmed rows: earlier transfers have their references, accounts and amounts, but can be other payments; the results show when they settled. \
                  If they are the same payments, pass --accept-already-paid, or --accept-changed-details if dates or notes differ. New payments need new references",

@@ -1,6 +1,6 @@
 //! The transfers without a reference that a participant made before protocol version 3.
 //!
-//! Releases 0.1.0 and 0.2.0 sent such transfers for rows whose references they ignored. Only their
+//! Releases 0.1.0 and 0.2.0 sent such transfers for rows whose references were absent or ignored. Only their
 //! journals tell which rows those were, so a host that lacks a journal cannot rule any of them out.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use saltmarsh_api::files::replace_private_file;
 use saltmarsh_api::{Cursor, ErrorCode};
+use saltmarsh_client::outbox::{Outbox, Payment};
 use saltmarsh_client::{ClientError, FeedOptions, Participant};
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
@@ -17,7 +18,7 @@ use saltmarsh_types::{
 
 use super::build_error_reporter;
 use super::file::remove_reference;
-use super::history::{History, find_state_path};
+use super::history::{EarlierFile, History, find_state_path};
 use super::lookup::Rows;
 use super::manifest::Claim;
 use crate::output::{format_timestamp, start_progress_bar};
@@ -66,10 +67,15 @@ impl OldTransfers {
         )?)
     }
 
+    fn can_exist(participant: &Participant) -> bool {
+        let validators = participant.client().genesis().validator_set();
+        validators.protocol_version() < ProtocolVersion::V3
+    }
+
     /// Completes the cache from the feed. Pruned blocks are skipped, since the outbox reports them.
     async fn load(participant: &Participant) -> Result<Self> {
         let (client, mut cache) = (participant.client(), Self::default());
-        if client.genesis().validator_set().protocol_version() >= ProtocolVersion::V3 {
+        if !Self::can_exist(participant) {
             return Ok(cache);
         }
         cache.path = find_state_path(participant, "unreferenced")?;
@@ -135,13 +141,13 @@ impl OldTransfers {
 impl Rows<'_> {
     /// Must precede the admission of a file, which holds the lock of the history.
     pub async fn load_old_transfers(&mut self) -> Result<()> {
-        if self.file.count_references() > 0 && self.count_sent_rows() < self.states.len() {
+        if self.count_sent_rows() < self.states.len() {
             self.old_transfers = OldTransfers::load(self.participant).await?;
         }
         Ok(())
     }
 
-    /// Fails if an unpaid row with a reference can be an old transfer whose journal is unknown.
+    /// Fails if an unpaid row can be an old transfer whose journal is unknown.
     /// With `--allow-duplicate`, those transfers no longer count, also for later files.
     pub fn check_old_transfers(&mut self, history: &History) -> Result<()> {
         let (file, cache) = (self.file, &mut self.old_transfers);
@@ -151,7 +157,7 @@ impl Rows<'_> {
         // By content: the date and index of the earliest row.
         let mut rows = HashMap::new();
         for (index, transfer) in file.transfers.iter().enumerate() {
-            if transfer.reference.is_some() && self.states[index].can_be_sent() {
+            if self.states[index].can_be_sent() {
                 let row = (file.execution_times[index].earliest_ms, index);
                 let earliest_row = rows.entry(remove_reference(transfer)).or_insert(row);
                 *earliest_row = row.min(*earliest_row);
@@ -163,18 +169,9 @@ impl Rows<'_> {
         };
         let matches = cache.transfers.iter().filter(|old| find_row(old).is_some());
         let mut batch_ids: HashSet<_> = matches.map(|old| old.batch_id).collect();
-        for earlier in history.files.values() {
-            if batch_ids.is_empty() {
-                return Ok(());
-            }
-            // A damaged journal accounts for no batch.
-            let _ = earlier.visit_rows(|row| {
-                if let Claim::Position(batch_id, _) = row.claim
-                    && earlier.entry.instruction.is_generated(row.reference)
-                {
-                    batch_ids.remove(&batch_id);
-                }
-            });
+        remove_known_batches(&mut batch_ids, history.files.values());
+        if batch_ids.is_empty() {
+            return Ok(());
         }
         let find_duplicate =
             |old: &OldTransfer| find_row(old).filter(|_| batch_ids.contains(&old.batch_id));
@@ -203,9 +200,75 @@ impl Rows<'_> {
         }
         ensure!(
             duplicates.is_empty(),
-            "release 0.1.0 or 0.2.0 may have paid {} rows without their references. Run `saltmarsh import-journals` on this host for the directories of its payment files. If the rows are new payments, pass --allow-duplicate once",
+            "release 0.1.0 or 0.2.0 may have paid {} rows without references. Run `saltmarsh import-journals` on this host for the directories of its payment files. If the rows are new payments, pass --allow-duplicate once",
             duplicates.len()
         );
         Ok(())
     }
+}
+
+/// Removes the batches that the journals of `files` account for.
+fn remove_known_batches<'a>(
+    batch_ids: &mut HashSet<BatchId>,
+    files: impl Iterator<Item = &'a EarlierFile>,
+) {
+    for earlier in files {
+        if batch_ids.is_empty() {
+            return;
+        }
+        // A damaged journal accounts for no batch.
+        let _ = earlier.visit_rows(|row| {
+            if let Claim::Position(batch_id, _) = row.claim
+                && earlier.entry.instruction.is_generated(row.reference)
+            {
+                batch_ids.remove(&batch_id);
+            }
+        });
+    }
+}
+
+/// Like [`Rows::check_old_transfers`], for a single `payment`. Only an imported journal accounts for
+/// a batch, because the record lacks the references of the others.
+pub async fn check_old_transfer(
+    outbox: &Outbox,
+    participant: &Participant,
+    payment: Payment,
+    allow_duplicate: bool,
+) -> Result<()> {
+    if !OldTransfers::can_exist(participant)
+        || outbox.has_recorded_payment(payment.reference).await?
+    {
+        return Ok(());
+    }
+    let found = outbox.find_payments(&[payment.reference]).await?[0];
+    if found.is_some_and(|found| found.receipt.outcome.is_settled()) {
+        return Ok(());
+    }
+    let (mut cache, content) = (
+        OldTransfers::load(participant).await?,
+        remove_reference(&payment.into()),
+    );
+    let matches = cache.transfers.iter().filter(|old| old.transfer == content);
+    let mut batch_ids: HashSet<_> = matches.map(|old| old.batch_id).collect();
+    if batch_ids.is_empty() {
+        return Ok(());
+    }
+    let history =
+        History::load_directory(&find_state_path(participant, "files")?, None, participant)?;
+    let is_imported =
+        |file: &&EarlierFile| file.is_in_searched_directory && file.get_detail_names().is_some();
+    remove_known_batches(&mut batch_ids, history.files.values().filter(is_imported));
+    let is_duplicate =
+        |old: &OldTransfer| old.transfer == content && batch_ids.contains(&old.batch_id);
+    let Some(old) = cache.transfers.iter().rfind(|old| is_duplicate(old)) else {
+        return Ok(());
+    };
+    ensure!(
+        allow_duplicate,
+        "batch {} had this payer, payee and amount without a reference, at {}, so release 0.1.0 or 0.2.0 may have paid this reference from a file. Run `saltmarsh import-journals` on this host for the directories of its payment files. If this is a new payment, pass --allow-duplicate once",
+        old.batch_id,
+        format_timestamp(old.timestamp_ms)
+    );
+    cache.transfers.retain(|old| !is_duplicate(old));
+    cache.write_file()
 }

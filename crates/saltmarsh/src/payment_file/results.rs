@@ -111,7 +111,13 @@ fn write_rows<'a>(
         .delimiter(file.delimiter)
         .buffer_capacity(1 << 20)
         .from_writer(output);
-    let extra_names = file.extra_names.iter().map(|name| escape_formula(name));
+    // A reader that finds columns by name must not take the input's status for the row's.
+    let format_name = |name: &String| match COLUMNS.contains(&name.as_str()) {
+        true => format!("input_{name}"),
+        false => name.clone(),
+    };
+    let names: Vec<_> = file.get_detail_names().iter().map(format_name).collect();
+    let extra_names = names.iter().map(|name| escape_formula(name));
     writer.write_record(COLUMNS.map(escape_formula).into_iter().chain(extra_names))?;
     let mut skipped_line_numbers = file.skipped_line_numbers.iter().peekable();
     let mut skipped_fields = file.skipped_fields.iter().map(escape_formula);
@@ -123,7 +129,8 @@ fn write_rows<'a>(
             for index in 0..COLUMNS.len() {
                 writer.write_field(fields.get(index).map_or("", String::as_str))?;
             }
-            writer.write_record(skipped_fields.by_ref().take(file.extra_names.len()))?;
+            let fields = skipped_fields.by_ref().take(file.extra_names.len());
+            writer.write_record(fields.skip(file.results_column_count))?;
         }
         csv::Result::Ok(())
     };
@@ -159,7 +166,7 @@ fn write_rows<'a>(
         ] {
             writer.write_field(field)?;
         }
-        writer.write_record(file.list_extra_fields(row_index).map(escape_formula))?;
+        writer.write_record(file.list_details(row_index).map(escape_formula))?;
     }
     write_skipped_rows(&mut writer, usize::MAX)?;
     Ok(writer.flush()?)

@@ -1,7 +1,7 @@
 //! One run of a payment file: passes the rows that are not final to the outbox.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -49,6 +49,9 @@ impl<'a> Run<'a> {
         // No pruned block has a reference that is yet to be generated.
         options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
         let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
+        let contents = journal.as_ref().map(Journal::contents);
+        let can_be_new_export =
+            contents.map_or(Ok(false), |contents| rows.can_be_new_export(contents))?;
         if let Some(journal) = &mut journal {
             for result in journal
                 .contents()
@@ -95,11 +98,25 @@ impl<'a> Run<'a> {
             check_journal_absence(input_path)?;
         }
         let own = own_id.and_then(|id| history.files.get(&id));
+        own.map_or(Ok(()), |own| rows.check_columns(own))?;
         rows.attribute_receipts(&history, own, &old_batches)?;
         rows.retain_rejections(&history, own)?;
         let has_unpaid_rows = rows.states.iter().any(RowState::can_be_sent);
         rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
-        let instruction = instruction.map_or_else(|| rows.admit_file(&history, contents), Ok)?;
+        let instruction = match instruction {
+            Some(instruction) => {
+                // Another host can have paid a copy while this file was unfinished.
+                if let Some(height) = instruction.compared_height {
+                    rows.check_foreign_files(&history, height).await?;
+                }
+                instruction
+            }
+            None => rows.admit_file(&history, contents).await?,
+        };
+        if can_be_new_export {
+            rows.check_new_export()?;
+        }
+        rows.check_input_version()?;
         let journal = rows.prepare_journal(&history, journal)?;
         let run = Self {
             rows,
@@ -180,6 +197,12 @@ impl<'a> Run<'a> {
         let encoding = encode_rows(file, references.into_iter().zip(claims))?;
         let identity = contents.identity;
         let mut manifest = identity.build_manifest(input_path, file, &encoding);
+        if let Some(stored) = &entry.manifest {
+            manifest.input_versions.clone_from(&stored.input_versions);
+        }
+        if !manifest.input_versions.contains(&file.input_version) {
+            manifest.input_versions.push(file.input_version);
+        }
         manifest.revision = entry.get_revision().unwrap_or(0);
         manifest.revision += u64::from(entry.manifest.as_ref() != Some(&manifest));
         entry.manifest = Some(manifest);
@@ -211,6 +234,10 @@ impl<'a> Run<'a> {
         self.rows
             .attribute_receipts(&history, Some(own), &self.old_batches)?;
         self.store_rows(&mut history)
+    }
+
+    pub fn take_similar_names(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.rows.similar_names)
     }
 
     pub fn count_rows(&self) -> Counts {

@@ -76,29 +76,6 @@ impl Spelling {
     }
 }
 
-/// Whether two titles can be one, in which a spreadsheet has rewritten single words, or all after a label.
-pub fn can_equal_title(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right].map(|title| Vec::from_iter(title.split(' ')));
-    let (mut left, mut right) = (&left[..], &right[..]);
-    let is_label = |word: &str| {
-        !word.contains(|character: char| character.is_ascii_digit())
-            && parse_month_name(&word.to_uppercase()).is_none()
-    };
-    while let ([first, rest @ ..], [other, other_rest @ ..]) = (left, right)
-        && first == other
-        && is_label(first)
-    {
-        (left, right) = (rest, other_rest);
-    }
-    let can_equal = |left: &str, right: &str| Spelling::new(left).can_equal(&Spelling::new(right));
-    can_equal(&left.join(" "), &right.join(" "))
-        || (left.len() == right.len()
-            && left
-                .iter()
-                .zip(right)
-                .all(|(left, right)| can_equal(left, right)))
-}
-
 /// Returns `digits` after truncation, after rounding, and as the nearest `f64` in both its forms.
 fn round_integer(digits: &str) -> Option<[String; 4]> {
     let (leading, rest) = digits.split_at(SIGNIFICANT_DIGITS);
@@ -156,18 +133,6 @@ fn classify_text(text: &str) -> (Format, String) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn matches_rewritten_titles_but_not_successive_ones() {
-        for (left, right, expected) in [
-            ("Period 2026-12", "Period Dez 26", true),
-            ("Due 03/12/2026 Run 7", "Due 03.12.2026 Run 7", true),
-            ("Due 03/12/2026 Run 7", "Due 03/12/2026 Run 8", false),
-            ("Payroll January 2027", "Payroll February 2027", false),
-        ] {
-            assert_eq!(can_equal_title(left, right), expected, "{left} and {right}");
-        }
-    }
 
     #[test]
     fn matches_rewritten_values_but_not_successive_ones() {

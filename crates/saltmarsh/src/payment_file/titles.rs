@@ -134,8 +134,8 @@ pub struct TitleChecker<'a> {
     has_trailing_total: bool,
     /// The totals above the first payment, with their line numbers.
     leading_totals: Vec<(usize, u64)>,
-    /// The latest execution date in a title.
-    pub execution_time: Option<TimeRange>,
+    /// The latest execution date of the titles at one position, by the number of rows above them.
+    execution_times: BTreeMap<u32, TimeRange>,
 }
 
 impl<'a> TitleChecker<'a> {
@@ -149,7 +149,7 @@ impl<'a> TitleChecker<'a> {
             has_payments: false,
             has_trailing_total: false,
             leading_totals: Vec::new(),
-            execution_time: None,
+            execution_times: BTreeMap::new(),
         }
     }
 
@@ -201,13 +201,65 @@ impl<'a> TitleChecker<'a> {
             Role::Undecided => Err(describe_unknown_title(record)),
             Role::Total => self.check_total(record, value, line_number),
             _ => match self.checker.check_value(role, value) {
-                Ok(time) => {
-                    self.execution_time = self.execution_time.max(time);
+                Ok(None) => Ok(()),
+                Ok(Some(time)) => {
+                    let latest_time = self
+                        .execution_times
+                        .entry(self.file_sums.paid_count)
+                        .or_default();
+                    *latest_time = time.max(*latest_time);
                     Ok(())
                 }
                 Err(reason) => bail!("{value:?} {reason}"),
             },
         }
+    }
+
+    /// Returns the date of the payment with `row_index`: that of the title above its section, or
+    /// below it if no such title precedes the first payment. It needs all rows.
+    pub fn find_execution_time(&self, row_index: usize) -> TimeRange {
+        let (times, row_index) = (&self.execution_times, row_index as u32);
+        let above = times.range(..=row_index).next_back();
+        let below = times.range(row_index + 1..).next();
+        let is_footer = |&(&row_count, _): &(&u32, _)| {
+            !times.contains_key(&0) || row_count == self.file_sums.paid_count
+        };
+        let titles = above.into_iter().chain(below.filter(is_footer));
+        titles.map(|(_, &time)| time).max().unwrap_or_default()
+    }
+
+    /// Returns the text of `title` without the amount and the row count of a total, which change when
+    /// a file is extended. Any other number can be a period. It must precede [`Self::check_row`].
+    pub fn format_label(&self, title: &TitleMatch<'_>, record: &StringRecord) -> String {
+        let text = join_words(record);
+        if *title.role != Role::Total {
+            return text;
+        }
+        let amount = join_words(self.find_total_text(record, &title.value));
+        let (prefix, suffix) = text.rsplit_once(&amount).unwrap_or((&text, ""));
+        let is_count = |word: &str| {
+            let matches_sums = |sums: Sums| {
+                let counts = [sums.paid_count, sums.paid_count + sums.skipped_count];
+                word.parse().is_ok_and(|count| counts.contains(&count))
+            };
+            self.list_sums().any(matches_sums)
+        };
+        let words = prefix.split(' ').chain(suffix.split(' '));
+        join_words(words.filter(|word| !is_count(word)))
+    }
+
+    fn find_total_text<'r>(
+        &self,
+        record: &'r StringRecord,
+        matched_value: &'r str,
+    ) -> Option<&'r str> {
+        [
+            record.get(self.amount_index).unwrap_or_default().trim(),
+            matched_value,
+        ]
+        .into_iter()
+        .chain(list_values(record).rev())
+        .find(|text| self.checker.format.is_number(text))
     }
 
     fn check_total(
@@ -216,16 +268,12 @@ impl<'a> TitleChecker<'a> {
         matched_value: &str,
         line_number: usize,
     ) -> Result<()> {
-        let format = self.checker.format;
-        let text = [
-            record.get(self.amount_index).unwrap_or_default().trim(),
-            matched_value,
-        ]
-        .into_iter()
-        .chain(list_values(record).rev())
-        .find(|text| format.is_number(text))
-        .context("the total has no amount")?;
-        let total = format
+        let text = self
+            .find_total_text(record, matched_value)
+            .context("the total has no amount")?;
+        let total = self
+            .checker
+            .format
             .parse_amount(text)
             .map_err(|reason| anyhow!("the total {text:?} {reason}"))?;
         if !self.has_payments {

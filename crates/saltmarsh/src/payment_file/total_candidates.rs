@@ -40,11 +40,46 @@ impl Candidate {
     }
 }
 
+/// Consecutive payments to one payee, which an export that is grouped by payee sums in a subtotal.
+#[derive(Default)]
+struct PayeeGroup {
+    payee: Option<u32>,
+    /// Of the rows without a total word, since the last row with one.
+    sum: Option<u128>,
+    /// That last row.
+    leading_row: Option<Candidate>,
+}
+
+impl PayeeGroup {
+    /// Fails if `row` completes a subtotal above or below the rows that it sums.
+    fn add_row(&mut self, row: Candidate) -> Result<()> {
+        if self.payee != row.payee {
+            *self = Self {
+                payee: row.payee,
+                ..Self::default()
+            };
+        }
+        if row.has_total_word {
+            self.leading_row = Some(row);
+            ensure!(self.sum.take() != Some(row.amount.into()), ERROR);
+            return Ok(());
+        }
+        let sum = *self
+            .sum
+            .insert(self.sum.unwrap_or(0) + u128::from(row.amount));
+        match self.leading_row.filter(|total| sum == total.amount.into()) {
+            Some(total) => bail!("line {}: {ERROR}", total.line_number),
+            None => Ok(()),
+        }
+    }
+}
+
 pub struct TotalCandidateChecker<'a> {
     columns: &'a Columns,
     format: AmountFormat<'a>,
     first_row: Option<Candidate>,
     last_row: Option<Candidate>,
+    payee_group: PayeeGroup,
     has_distinct_total: bool,
     /// The first line that matches each pattern of a total, but was taken for a payment.
     matching_lines: BTreeMap<&'a str, usize>,
@@ -59,6 +94,7 @@ impl<'a> TotalCandidateChecker<'a> {
             format,
             first_row: None,
             last_row: None,
+            payee_group: PayeeGroup::default(),
             has_distinct_total: false,
             matching_lines: BTreeMap::new(),
             distinct_patterns: BTreeSet::new(),
@@ -105,6 +141,7 @@ impl<'a> TotalCandidateChecker<'a> {
             !is_labeled_total && !sums.any(|sums| candidate.can_be_total(sums)),
             ERROR
         );
+        self.payee_group.add_row(candidate)?;
         self.first_row.get_or_insert(candidate);
         self.last_row = Some(candidate);
         let total = title.filter(|title| *title.role == Role::Total);

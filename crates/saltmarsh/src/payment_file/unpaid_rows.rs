@@ -28,6 +28,8 @@ pub struct UnpaidRows<'a> {
     pub row_indexes: Vec<usize>,
     /// Has the paid rows too.
     pub indexes_by_reference: OnceCell<HashMap<Reference, usize>>,
+    /// The instructions that can have generated the references of the file.
+    pub source_ids: OnceCell<HashSet<Reference>>,
     /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
     columns: Vec<OnceCell<Vec<(u64, usize)>>>,
     hasher: RandomState,
@@ -71,6 +73,7 @@ impl<'a> UnpaidRows<'a> {
             states: &rows.states,
             row_indexes,
             indexes_by_reference: OnceCell::new(),
+            source_ids: OnceCell::new(),
             columns: vec![OnceCell::new(); file.get_detail_names().len()],
             hasher: RandomState::new(),
         }

@@ -3,26 +3,25 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::payment_files::assert_paid_amount;
+use crate::payment_files::{assert_paid_amount, update_file};
 use crate::support::{Network, Output, STATE_DIRECTORY, build_command, collect_output};
 
-const HEADER: &str = "payer,payee,amount_minor_units,EndToEndId,note,value date";
+pub const HEADER: &str = "payer,payee,amount_minor_units,EndToEndId,note,value date";
 
 /// `lines` are separated by `|`.
-fn write_lines(network: &Network, path: &str, lines: &str) {
-    fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
-    fs::write(network.get_path(path), lines.replace('|', "\n") + "\n").unwrap();
+pub fn write_lines(network: &Network, path: &str, lines: &str) {
+    update_file(&network.get_path(path), &(lines.replace('|', "\n") + "\n"));
 }
 
 /// Writes `rows` below [`HEADER`] to the first word of `arguments`, and pays that file.
-fn pay_rows(network: &Network, arguments: &str, rows: &str) -> Output {
+pub fn pay_rows(network: &Network, arguments: &str, rows: &str) -> Output {
     let path = arguments.split(' ').next().unwrap();
     write_lines(network, path, &format!("{HEADER}|{rows}"));
     network.run_command(&format!("transfer --file {arguments}"))
 }
 
 /// Writes `results` to `path` without the column `batch_id`.
-fn write_retry(network: &Network, path: &str, results: &str) {
+pub fn write_retry(network: &Network, path: &str, results: &str) {
     let remove_batch_id = |line: &str| {
         let mut fields: Vec<_> = line.split(',').collect();
         fields.remove(7);
@@ -107,7 +106,7 @@ fn refuses_an_edited_copy_without_references_in_any_directory() {
     pay_rows(
         &network,
         "b/payroll.csv",
-        &rows.replace("January", "February"),
+        &format!("{}|0,701,1,,February,", rows.replace("January", "February")),
     )
     .assert_result(3, "");
     let rows = "1,700,999999,,,|1,700,999998,,,|1,700,16,,,";
@@ -267,7 +266,7 @@ fn remembers_every_version_of_a_file_without_results_or_state_directory() {
 }
 
 #[test]
-fn does_not_settle_an_equal_undated_row_of_an_otherwise_different_file() {
+fn does_not_settle_an_equal_row_of_an_otherwise_different_file() {
     let network = Network::start(1);
     let common_rows = "0,700,1,RENT,,|0,700,2,INV-1,,2020-01-01";
     pay_rows(
@@ -283,11 +282,15 @@ fn does_not_settle_an_equal_undated_row_of_an_otherwise_different_file() {
         &format!("{common_rows}|0,700,4,INV-2,,"),
     )
     .assert_result(8, "2 unconfirmed");
-    for path in ["february.csv", "february.csv", "copy.csv"] {
+    for (path, expected_counts) in [
+        ("february.csv", [1, 2]),
+        ("february.csv", [1, 2]),
+        ("copy.csv", [0, 3]),
+    ] {
         let counts = &pay_rows(&network, &format!("{path} --json"), &rows).parse_json(8)["rows"];
         assert_eq!(
             [&counts["settled_count"], &counts["unconfirmed_count"]],
-            [2, 1]
+            expected_counts
         );
     }
     assert_paid_amount(&network, 15);
@@ -336,7 +339,8 @@ fn attributes_a_retry_only_to_the_titles_of_its_source() {
         network.get_json(&format!("transfer --from 9 --to {payer} --amount 1"));
         retry_payroll(&network, payer, "january").assert_result(0, "");
         pay_title("february", "Run February").assert_result(1, "with other details");
-        pay_title("copy", "Run January").assert_result(0, "");
+        // Only the UUID tells a copy from an equal new payroll.
+        pay_title("copy", "Run January").assert_result([8, 0][payer], "");
         for _ in 0..2 {
             pay_title("other/february", "Run February").assert_result(8, "1 unconfirmed");
             pay_title("untitled", "").assert_result(8, "1 unconfirmed");
@@ -499,37 +503,4 @@ fn refuses_a_second_export_with_another_status_or_with_other_notes_on_the_same_d
         pay_rows(&network, path, "0,700,999999,,,").assert_result(3, "");
     }
     assert_paid_amount(&network, 7);
-}
-
-/// The second file has the same bytes as a copy of the first, which must succeed.
-#[test]
-#[should_panic(expected = "an unpaid row is settled")]
-fn does_not_settle_a_new_payroll_that_equals_the_previous_one_in_every_field() {
-    let network = Network::start(1);
-    pay_rows(&network, "january.csv", "0,700,1,EMP-1,Salary,").assert_result(0, "");
-    let output = pay_rows(&network, "february.csv --json", "0,700,1,EMP-1,Salary,");
-    assert!(
-        !output.stdout.contains(r#""already_paid_count": 1"#),
-        "an unpaid row is settled"
-    );
-}
-
-/// The chain has only the random references that the first host's journal generated.
-#[test]
-#[should_panic(expected = "the copy is paid again")]
-fn refuses_a_copy_without_references_on_a_host_without_its_journal() {
-    let network = Network::start(1);
-    let row = "0,700,1,,Invoice 17,2020-01-01";
-    pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
-    write_lines(&network, "b/payments.csv", &format!("{HEADER}|{row}"));
-    let mut command = build_command(network.directory.path(), "transfer --file b/payments.csv");
-    let output =
-        collect_output(command.env("SALTMARSH_STATE_DIRECTORY", network.get_path("other-host")));
-    let results = fs::read_to_string(network.get_path("b/payments.results.csv"));
-    assert!(
-        !results.is_ok_and(|results| results.contains(",settled,,")),
-        "the copy is paid again"
-    );
-    output.assert_result(1, "--allow-duplicate");
-    assert_paid_amount(&network, 1);
 }

@@ -56,6 +56,10 @@ struct File {
     reference_kind: ReferenceKind,
     has_dates: bool,
     is_resaved: bool,
+    /// Whether the notes name the month.
+    has_months: bool,
+    /// The state directory of the host that pays it.
+    host_name: &'static str,
 }
 
 impl File {
@@ -77,6 +81,7 @@ impl File {
             true if self.is_resaved => format!("03.{month_of_year:02}.{year}"),
             true => format!("03/{month_of_year:02}/{year}"),
         };
+        let month = month * u64::from(self.has_months);
         format!("{reference},Salary number {month},{date}")
     }
 
@@ -157,6 +162,8 @@ impl Scenario {
                 .unwrap(),
             has_dates: self.random.random(),
             is_resaved: false,
+            has_months: true,
+            host_name: STATE_DIRECTORY,
         }
     }
 
@@ -164,6 +171,10 @@ impl Scenario {
         let mut command = build_command(self.network.directory.path(), "transfer --file");
         command
             .arg(&file.path)
+            .env(
+                "SALTMARSH_STATE_DIRECTORY",
+                self.network.get_path(file.host_name),
+            )
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()
@@ -257,27 +268,10 @@ impl Scenario {
 
     /// Pays `file`, and removes what release 0.3.0 did not store.
     fn emulate_release_0_3_0(&mut self, file: &File) {
-        self.run_file(file);
-        let journal_path = get_journal_path(&file.path);
-        let journal = fs::read(&journal_path).unwrap();
-        let mut records = serde_json::Deserializer::from_slice(&journal[88..]).into_iter();
-        let mut record: serde_json::Value = records.next().unwrap().unwrap();
-        let instruction = record["instruction"].as_object_mut().unwrap();
-        instruction.remove("records_batches").unwrap();
-        let participant = load_participant(&self.network, 0);
-        let (network_id, id) = (
-            participant.client().genesis().network_id(),
-            instruction["first_reference"].as_str().unwrap(),
-        );
-        fs::remove_file(self.network.get_path(&format!(
-            "{STATE_DIRECTORY}/{network_id}/participant-0.files/{id}.journal"
-        )))
-        .unwrap();
-        fs::write(
-            journal_path,
-            encode_journal(&participant, &file.list_transfers(), &format!("{record}\n")),
-        )
-        .unwrap();
+        if self.run_file(file) == 1 {
+            return assert!(self.has_unknown_rows, "a new file was refused");
+        }
+        downgrade_journal(&self.network, &file.path);
     }
 
     /// Pays a new file, which nothing may refuse or leave unconfirmed.
@@ -376,6 +370,49 @@ impl Scenario {
         }
     }
 
+    /// Pays a payroll, and then the next one, which has the same rows in the same order.
+    fn repeat_payroll(&mut self) {
+        let kinds = [ReferenceKind::Absent, ReferenceKind::Recurring];
+        let mut file = File {
+            reference_kind: *kinds.choose(&mut self.random).unwrap(),
+            has_dates: false,
+            has_months: false,
+            ..self.generate_file()
+        };
+        file.write_input();
+        assert!(matches!(self.run_file(&file), 0 | 3));
+        let modified_at = file.path.metadata().unwrap().modified().unwrap();
+        if self.random.random() {
+            file.path = self.allocate_path();
+        }
+        file.payments.truncate(self.random.random_range(1..5));
+        for payment in &mut file.payments {
+            payment.month += 1;
+        }
+        file.write_input();
+        let input = fs::File::open(&file.path).unwrap();
+        input
+            .set_modified(modified_at + Duration::from_secs(1))
+            .unwrap();
+        self.run_file(&file);
+    }
+
+    /// Pays a file without references, and then an edited copy on a host without its journal.
+    fn copy_to_other_host(&mut self) {
+        let mut file = File {
+            reference_kind: ReferenceKind::Absent,
+            ..self.generate_file()
+        };
+        file.write_input();
+        assert!(matches!(self.run_file(&file), 0 | 3));
+        file.host_name = "other-host";
+        let directory = self.network.get_path(file.host_name);
+        fs::create_dir_all(&directory).unwrap();
+        file.path = directory.join(file.path.file_name().unwrap());
+        let file = self.edit_file(file, false);
+        self.run_file(&file);
+    }
+
     fn check_reports(&self) {
         self.network.get_json("transfer --from 0 --to 0 --amount 0");
         let mut entries = self
@@ -429,12 +466,37 @@ impl Scenario {
     }
 }
 
+/// Removes from the journals of `input_path` what release 0.3.0 did not store.
+pub fn downgrade_journal(network: &Network, input_path: &Path) {
+    const HEADER_BYTES: usize = 88;
+    /// The header ends with the length and the checksum of the records.
+    const IDENTITY_END: usize = HEADER_BYTES - 12;
+    let journal_path = get_journal_path(input_path);
+    let journal = fs::read(&journal_path).unwrap();
+    let mut records = serde_json::Deserializer::from_slice(&journal[HEADER_BYTES..]).into_iter();
+    let mut record: serde_json::Value = records.next().unwrap().unwrap();
+    let instruction = record["instruction"].as_object_mut().unwrap();
+    instruction.remove("records_batches").unwrap();
+    instruction.remove("compared_height");
+    let participant = load_participant(network, 0);
+    let (network_id, id) = (
+        participant.client().genesis().network_id(),
+        instruction["first_reference"].as_str().unwrap(),
+    );
+    fs::remove_file(network.get_path(&format!(
+        "{STATE_DIRECTORY}/{network_id}/participant-0.files/{id}.journal"
+    )))
+    .unwrap();
+    let mut old_journal = encode_journal(&participant, &[], &format!("{record}\n"));
+    old_journal[..IDENTITY_END].copy_from_slice(&journal[..IDENTITY_END]);
+    fs::write(journal_path, old_journal).unwrap();
+}
+
 fn get_journal_path(input_path: &Path) -> PathBuf {
     input_path.with_added_extension("journal")
 }
 
-#[test]
-fn reports_what_the_chain_has_and_pays_nothing_twice() {
+fn run_scenarios(run_steps: impl Fn(&mut Scenario)) {
     let seeds = std::env::var("FILE_SEQUENCE_SEEDS").unwrap_or("0..2".into());
     let (start_seed, end_seed) = seeds.split_once("..").unwrap();
     for seed in start_seed.parse().unwrap()..end_seed.parse::<u64>().unwrap() {
@@ -454,9 +516,22 @@ fn reports_what_the_chain_has_and_pays_nothing_twice() {
         for directory in DIRECTORIES {
             fs::create_dir(scenario.network.get_path(directory)).unwrap();
         }
-        for _ in 0..STEP_COUNT {
-            scenario.run_step();
-        }
+        run_steps(&mut scenario);
         scenario.check_reports();
     }
+}
+
+#[test]
+fn reports_what_the_chain_has_and_pays_nothing_twice() {
+    run_scenarios(|scenario| (0..STEP_COUNT).for_each(|_| scenario.run_step()));
+}
+
+#[test]
+fn settles_no_equal_new_payroll_and_pays_no_copy_on_another_host() {
+    run_scenarios(|scenario| {
+        for _ in 0..STEP_COUNT / 10 {
+            scenario.repeat_payroll();
+            scenario.copy_to_other_host();
+        }
+    });
 }

@@ -7,6 +7,7 @@ mod compatibility;
 mod data_directory;
 mod disk_loss;
 mod earlier_files;
+mod equal_files;
 mod file_sequences;
 mod find;
 mod host_faults;

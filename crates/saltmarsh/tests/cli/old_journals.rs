@@ -463,20 +463,64 @@ async fn reports_no_row_as_settled_after_its_block_is_reversed() {
     assert_paid_amount(&network, 4);
 }
 
-/// Unlike a payment file, a single transfer is not compared with the old transfers on the chain.
-#[tokio::test]
-#[should_panic(expected = "the ignored reference was paid again")]
-async fn refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal() {
+/// Starts a network on which an old run has ignored the references `A` and `B`.
+async fn start_network_with_old_run() -> Network {
     let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
     network.start_validators();
-    execute_batch(
-        &network,
-        &write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]),
+    let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
+    execute_batch(&network, &batch).await;
+    network
+}
+
+#[tokio::test]
+async fn refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal() {
+    let network = start_network_with_old_run().await;
+    let pay_row = |number: u32, reference: &str| {
+        let amount = number + 1;
+        network.run_command(&format!(
+            "transfer --from {number} --to 700 --amount {amount} --reference {reference}"
+        ))
+    };
+    pay_row(0, "A").assert_result(1, "Run `saltmarsh import-journals` on this host");
+    fs::write(
+        network.get_path("copy.csv"),
+        format_file("note", &[(0, "A")]),
     )
-    .await;
-    let output = network.run_command("transfer --from 0 --to 700 --amount 1 --reference A --json");
+    .unwrap();
+    network
+        .run_command("transfer --file copy.csv")
+        .assert_result(1, "import-journals");
+    for (reference, expected) in [("C", 1), ("C --allow-duplicate", 0), ("C", 0), ("D", 0)] {
+        pay_row(1, reference).assert_result(expected, "");
+    }
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "");
+    pay_row(0, "A --json").assert_result(0, r#""already_paid": true"#);
+    pay_row(0, "E").assert_result(0, "");
+    assert_paid_amount(&network, 8);
+}
+
+/// The chain is the same whichever reference the old run ignored, and a new one must be paid.
+#[tokio::test]
+#[should_panic(expected = "the ignored reference was paid again")]
+async fn an_outbox_does_not_pay_an_ignored_reference_on_a_host_without_its_journal() {
+    use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
+    let network = start_network_with_old_run().await;
+    let options = OutboxOptions {
+        state_directory: Some(network.get_path(STATE_DIRECTORY)),
+        ..OutboxOptions::default()
+    };
+    let outbox = Outbox::open(load_participant(&network, 0), options)
+        .await
+        .unwrap();
+    let payment = Payment::from_transfer(Transfer {
+        reference: Some(saltmarsh_client::parse_reference("A")),
+        ..build_transfer(0, 700, 1)
+    });
+    let result = outbox.send_payment(payment.unwrap()).await;
     assert!(
-        !output.stdout.contains(r#""already_paid": false"#),
+        !result.is_ok_and(|paid| !paid.is_repeated),
         "the ignored reference was paid again"
     );
 }

@@ -26,6 +26,14 @@ fn write_payments(network: &Network, row_count: usize) {
     .unwrap();
 }
 
+/// Keeps a file that has `text` already, because writing it again makes it a new export.
+pub fn update_file(path: &std::path::Path, text: &str) {
+    if fs::read_to_string(path).ok().as_deref() != Some(text) {
+        fs::create_dir_all(path.with_file_name("")).unwrap();
+        fs::write(path, text).unwrap();
+    }
+}
+
 fn spawn_run(network: &Network) -> Child {
     build_command(network.directory.path(), COMMAND)
         .stdout(Stdio::null())

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::payment_files::assert_paid_amount;
+use crate::payment_files::{assert_paid_amount, update_file};
 use crate::support::{Network, Output, STATE_DIRECTORY, build_command, wait_until};
 
 const HEADER: &str = "payer,payee,amount,UETR\n";
@@ -202,9 +202,8 @@ fn pays_a_text_reference_once_from_a_sorted_copy_without_the_record() {
 fn pay_row(network: &Network, path: &str, columns: &[(&str, &str)], arguments: &str) -> Output {
     let (names, values): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
     let (names, values) = (names.join(";"), values.join(";"));
-    fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
     let text = format!("payer;payee;amount;{names}\n0;700;0.01;{values}\n");
-    fs::write(network.get_path(path), text).unwrap();
+    update_file(&network.get_path(path), &text);
     network.run_command(&format!("transfer --file {path} {arguments}"))
 }
 
@@ -220,7 +219,7 @@ fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled(
         )
     };
     pay_month("1/payroll.csv", "January", "").assert_result(0, "");
-    pay_month("1/copy.csv", "January", "").assert_result(0, "sent nothing");
+    pay_month("1/copy.csv", "January", "").assert_result(8, "sent nothing");
     // Neither its own results nor those of a copy confirm the row.
     for path in ["2/payroll.csv", "2/payroll.csv", "2/copy.csv"] {
         let counts = &pay_month(path, "February", "--json").parse_json(8)["rows"];

@@ -252,3 +252,62 @@ fn detects_cuts_and_shifted_amounts_with_any_number_of_decimals() {
         }
     }
 }
+
+#[test]
+fn refuses_a_subtotal_of_the_payments_to_one_payee() {
+    let header = "payer,payee,amount_EUR,note\n0,100,1.00,Invoice 1\n";
+    for (payments, total) in [
+        ("0,101,9.00,Invoice 2\n", "0,101,9.00,Total ACME\n"),
+        (
+            "0,101,4.00,Invoice 2\n0,101,5.00,Invoice 3\n",
+            "0,101,9.00,Summe Beta GmbH\n",
+        ),
+    ] {
+        for rows in [[payments, total].concat(), [total, payments].concat()] {
+            assert_refused(
+                &format!("{header}{rows}0,102,50.00,\n"),
+                "a payment or the total",
+            );
+        }
+    }
+    let rows =
+        "0,101,9.00,Total Energies 1\n0,101,9.00,Total Energies 2\n0,102,9.00,Total Energies 3\n";
+    assert_eq!(
+        parse_text(&format!("{header}{rows}"))
+            .unwrap()
+            .transfers
+            .len(),
+        4
+    );
+}
+
+#[test]
+fn gives_each_section_the_date_of_its_own_title() {
+    let [first, second] = ["Due 2020-01-01\n", "Due 2020-01-02\n"];
+    for (lines, expected_days) in [
+        ([first, "0,1,1.00\n", second, "0,2,2.00\n"], [1, 2]),
+        (["0,1,1.00\n", first, "0,2,2.00\n", second], [1, 2]),
+        ([first, "0,1,1.00\n", "0,2,2.00\n", second], [2, 2]),
+    ] {
+        let text = format!("payer,payee,amount_EUR\n{}", lines.concat());
+        let file = parse_with_mapping(text, "titles.'Due *' = 'execution_date'").unwrap();
+        let days = file
+            .execution_times
+            .iter()
+            .map(|time| time.earliest_ms / 86_400_000 - 18_261);
+        assert_eq!(Vec::from_iter(days), expected_days, "{lines:?}");
+    }
+}
+
+#[test]
+fn keeps_the_period_of_a_total_but_not_its_amount_or_row_count() {
+    for (total, expected) in [
+        ("Summe Lohn 11.2026;;1 234,50", "Summe Lohn 11.2026"),
+        ("Summe week 49;2;1 234,50", "Summe week 49"),
+        ("Summe 1234,50", "Summe"),
+    ] {
+        let text = format!("payer;payee;amount_EUR\n0;101;1234,00\n0;102;0,50\n{total}\n");
+        let file = parse_with_mapping(text, "titles.'Summe *' = 'total'").unwrap();
+        assert_eq!(file.detail_titles, [expected]);
+    }
+}

@@ -3,12 +3,13 @@
 use std::fs;
 
 use super::{Fixture, INITIAL_BALANCE};
+use crate::payment_files::update_file;
 use crate::support::{Output, STATE_DIRECTORY, run_command};
 
 const ARCHIVE: &str = "0.3.0-payment-files";
 
 fn pay_text(fixture: &Fixture, name: &str, text: &str) -> Output {
-    fs::write(fixture.directory.join(name), text).unwrap();
+    update_file(&fixture.directory.join(name), text);
     run_command(&fixture.directory, &format!("transfer --file {name}"))
 }
 
@@ -47,8 +48,8 @@ fn attributes_the_payments_of_finished_files_by_their_results() {
         }
     }
     let text = fixture.read_file("extended.csv") + "0,701,1,INV-1,\n0,701,8,INV-4,\n";
-    for name in ["extended.csv", "PAYMENTS.002"] {
-        pay_text(&fixture, name, &text).assert_result(0, "");
+    for (name, expected) in [("extended.csv", 0), ("PAYMENTS.002", 8)] {
+        pay_text(&fixture, name, &text).assert_result(expected, "");
         fs::remove_dir_all(fixture.directory.join(STATE_DIRECTORY)).unwrap();
     }
     fixture.assert_balance(701, INITIAL_BALANCE + 15);
@@ -96,4 +97,12 @@ fn refuses_an_edited_copy_of_a_file_without_references_or_results() {
     ] {
         output.assert_result(1, "its results file is missing");
     }
+}
+
+#[test]
+fn refuses_a_new_export_under_the_name_of_a_finished_file() {
+    let fixture = Fixture::start(ARCHIVE);
+    let text = fixture.read_file("extended.csv");
+    fs::write(fixture.directory.join("extended.csv"), &text).unwrap();
+    pay_text(&fixture, "extended.csv", &text).assert_result(1, "was written again");
 }

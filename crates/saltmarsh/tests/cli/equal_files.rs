@@ -1,0 +1,401 @@
+//! A file whose rows equal earlier payments is neither paid again nor reported as paid on a guess.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use crate::earlier_files::{HEADER, pay_rows, write_lines, write_retry};
+use crate::file_sequences::downgrade_journal;
+use crate::payment_files::assert_paid_amount;
+use crate::support::{Network, Output, STATE_DIRECTORY, build_command, collect_output, wait_until};
+
+const UUID: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
+
+/// `host_name` is the host's state directory.
+fn build_host_command(network: &Network, host_name: &str, arguments: &str) -> Command {
+    let mut command = build_command(
+        network.directory.path(),
+        &format!("transfer --file {arguments}"),
+    );
+    command.env("SALTMARSH_STATE_DIRECTORY", network.get_path(host_name));
+    command
+}
+
+/// Like [`pay_rows`], on another host.
+fn pay_on_host(network: &Network, host_name: &str, arguments: &str, rows: &str) -> Output {
+    let path = arguments.split(' ').next().unwrap();
+    write_lines(network, path, &format!("{HEADER}|{rows}"));
+    collect_output(&mut build_host_command(network, host_name, arguments))
+}
+
+/// Pays the rows of `NAME.results.csv` from `retry_path`.
+fn retry_rows(network: &Network, name: &str, retry_path: &str) -> Output {
+    let results = fs::read_to_string(network.get_path(&format!("{name}.results.csv")));
+    write_retry(network, retry_path, &results.unwrap());
+    network.run_command(&format!("transfer --file {retry_path}"))
+}
+
+fn fund_payer(network: &Network) {
+    network.get_json("issue --account 0 --amount 1000000 --config authority.toml");
+}
+
+#[test]
+fn does_not_settle_a_new_payroll_that_equals_the_previous_one_in_every_field() {
+    let (network, row) = (Network::start(1), "0,700,1,EMP-1,Salary,");
+    pay_rows(&network, "january.csv", row).assert_result(0, "");
+    for (path, rows) in [
+        ("february.csv", row),
+        ("march.csv", &format!("{row}|0,700,2,EMP-2,Salary,")),
+    ] {
+        let output = pay_rows(&network, path, rows);
+        output.assert_result(8, "1 unconfirmed rows");
+        output.assert_result(8, "january.csv may have paid rows");
+    }
+    for arguments in ["copy.csv --accept-already-paid", "copy.csv", "january.csv"] {
+        pay_rows(&network, arguments, row).assert_result(0, "sent nothing");
+    }
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn settles_a_row_with_a_uuid_or_a_date_only_in_a_copy_of_its_file() {
+    let network = Network::start(1);
+    let rows = format!("0,700,1,{UUID},Rent,|0,700,2,LEASE,,2020-01-01");
+    for (path, other_rows, expected_code) in [
+        ("january.csv", "0,700,4,INV-1,,2020-01-01", 0),
+        (
+            "a/extended.csv",
+            "0,700,4,INV-1,,2020-01-01|0,700,8,INV-2,,",
+            0,
+        ),
+        ("b/shortened.csv", "", 0),
+    ] {
+        pay_rows(&network, path, &format!("{rows}|{other_rows}")).assert_result(expected_code, "");
+    }
+    let rows = rows
+        .replace("f001", "f002")
+        .replace("LEASE", "FEE")
+        .replace("700", "701");
+    pay_rows(
+        &network,
+        "february.csv",
+        &format!("{rows}|0,700,16,INV-3,,"),
+    )
+    .assert_result(0, "");
+    pay_rows(&network, "march.csv", &format!("{rows}|0,700,32,INV-4,,"))
+        .assert_result(8, "2 unconfirmed rows");
+    assert_paid_amount(&network, 63);
+}
+
+#[test]
+fn refuses_a_new_export_with_equal_rows_under_the_name_of_a_finished_file() {
+    let network = Network::start(1);
+    for (path, rows, expected_code) in [
+        ("text.csv", "0,700,1,EMP-1,Salary,|0,700,2,EMP-2,Salary,", 1),
+        ("absent.csv", "0,700,4,,Salary,", 1),
+        ("dated.csv", "0,700,8,,Salary,2020-01-01", 0),
+        ("uuid.csv", &format!("0,700,16,{UUID},Salary,"), 0),
+    ] {
+        pay_rows(&network, path, rows).assert_result(0, "");
+        let file = fs::File::open(network.get_path(path)).unwrap();
+        let modified_at = file.metadata().unwrap().modified().unwrap();
+        file.set_modified(modified_at + std::time::Duration::from_secs(1))
+            .unwrap();
+        for (option, expected) in [
+            ("--check", expected_code),
+            ("", expected_code),
+            ("--accept-already-paid", 0),
+            ("", 0),
+        ] {
+            pay_rows(&network, &format!("{path} {option}"), rows).assert_result(expected, "");
+        }
+    }
+    pay_rows(&network, "text.csv", "0,700,2,EMP-2,Salary,").assert_result(1, "was written again");
+    assert_paid_amount(&network, 31);
+}
+
+/// An extended file has the same path and bytes, and must report the rows that it paid as settled.
+#[test]
+#[should_panic(expected = "an unpaid row is settled")]
+fn does_not_settle_an_undated_payroll_that_extends_the_previous_one_under_its_name() {
+    let (network, row) = (Network::start(1), "0,700,1,EMP-1,Salary,");
+    pay_rows(&network, "payroll.csv", row).assert_result(0, "");
+    let output = pay_rows(
+        &network,
+        "payroll.csv",
+        &format!("{row}|0,700,2,EMP-2,Salary,"),
+    );
+    assert_ne!(output.exit_code, 0, "an unpaid row is settled");
+}
+
+/// A sorted copy has the same bytes, and must exit with 0.
+#[test]
+#[should_panic(expected = "an unpaid row is settled")]
+fn does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order() {
+    let network = Network::start(1);
+    pay_rows(&network, "january.csv", "0,700,1,EMP-1,,|0,700,2,EMP-2,,").assert_result(0, "");
+    let output = pay_rows(&network, "february.csv", "0,700,2,EMP-2,,|0,700,1,EMP-1,,");
+    assert_ne!(output.exit_code, 0, "an unpaid row is settled");
+}
+
+#[test]
+fn does_not_settle_a_row_whose_note_differs_only_in_invalid_bytes() {
+    let network = Network::start(1);
+    for (path, note, expected_code) in [
+        ("june.csv", 0xed, 0),
+        ("july.csv", 0xeb, 8),
+        ("june.csv", 0xeb, 1),
+    ] {
+        let text = format!("payer,payee,amount,UETR,note\n0,700,0.01,{UUID},");
+        fs::write(
+            network.get_path(path),
+            [text.as_bytes(), &[note, b'\n']].concat(),
+        )
+        .unwrap();
+        network
+            .run_command(&format!("transfer --file {path}"))
+            .assert_result(expected_code, "");
+    }
+}
+
+#[test]
+fn refuses_a_payroll_whose_columns_have_exchanged_their_values() {
+    let network = Network::start(1);
+    let pay_period = |path, period| {
+        write_lines(
+            &network,
+            path,
+            &format!("payer,payee,amount,UETR,note,memo|0,700,0.01,{UUID},{period}"),
+        );
+        network.run_command(&format!("transfer --file {path}"))
+    };
+    pay_period("payroll.csv", "1,2").assert_result(0, "");
+    for path in ["payroll.csv", "next.csv"] {
+        pay_period(path, "2,1").assert_result(1, "--accept-changed-details");
+    }
+}
+
+#[test]
+fn refuses_a_copy_without_references_on_a_host_without_its_journal() {
+    let network = Network::start(1);
+    let rows = [
+        "0,700,1,,,2020-01-01",
+        "0,700,2,,Invoice 17,",
+        "0,700,4,,Rent,",
+        "0,700,8,,Fee,",
+    ];
+    pay_rows(&network, "a/payments.csv", &rows.join("|")).assert_result(0, "");
+    let new_rows = "0,701,1,,,|0,701,2,,,|0,701,3,,,";
+    for (arguments, rows, expected_text) in [
+        ("b/payments.csv", rows.join("|"), "4 rows may be paid"),
+        (
+            "b/payments.csv --check",
+            rows[2..].join("|"),
+            "2 rows may be paid",
+        ),
+        (
+            "b/payments.csv",
+            format!("{}|{new_rows}", rows[0]),
+            "1 rows may be paid",
+        ),
+        (
+            "b/payments.csv",
+            format!("{}|{new_rows}", rows[1]),
+            "1 rows may be paid",
+        ),
+    ] {
+        pay_on_host(&network, "host", arguments, &rows).assert_result(1, expected_text);
+    }
+    assert_paid_amount(&network, 15);
+    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let time = jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap());
+    let later_rows = format!("0,700,1,,,{}|{}|{new_rows}", time.unwrap(), rows[2]);
+    pay_on_host(&network, "host", "b/later.csv", &later_rows).assert_result(0, "");
+    for arguments in ["c/again.csv --allow-duplicate", "c/again.csv"] {
+        pay_on_host(&network, "host", arguments, rows[3]).assert_result(0, "");
+    }
+    assert_paid_amount(&network, 28);
+}
+
+#[test]
+fn does_not_resume_a_file_without_references_whose_copy_another_host_has_paid() {
+    let (network, row) = (Network::start(1), "0,700,1,,,");
+    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    fs::write(
+        network.get_path("wrong-key.toml"),
+        config.replace("0.key", "1.key"),
+    )
+    .unwrap();
+    pay_rows(&network, "a/payments.csv --config wrong-key.toml", row).assert_result(4, "");
+    pay_on_host(&network, "host", "b/payments.csv", row).assert_result(0, "");
+    pay_rows(&network, "a/payments.csv", row).assert_result(1, "whose journal this host lacks");
+    assert_paid_amount(&network, 1);
+}
+
+/// Neither host can see the other's payment before it has sent its own.
+#[test]
+#[should_panic(expected = "both copies were paid")]
+fn pays_one_of_two_copies_without_references_that_two_hosts_send_at_once() {
+    let mut network = Network::start(4);
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    // The two remaining validators answer reads, and finalize nothing.
+    (2..4).for_each(|index| network.cluster.pause_validator(index));
+    let mut runs = ["a", "b"].map(|name| {
+        let path = format!("{name}/payments.csv");
+        write_lines(&network, &path, &format!("{HEADER}|0,700,1,,,"));
+        let mut command = build_host_command(&network, &format!("host-{name}"), &path);
+        (name, command.stdout(Stdio::null()).spawn().unwrap())
+    });
+    for (name, run) in &mut runs {
+        let results_path = network.get_path(&format!("{name}/payments.results.csv"));
+        wait_until(|| results_path.exists() || run.try_wait().unwrap().is_some());
+    }
+    (2..4).for_each(|index| network.cluster.resume_validator(index));
+    let statuses = runs.map(|(_, mut run)| run.wait().unwrap());
+    assert!(
+        !statuses.iter().all(|status| status.success()),
+        "both copies were paid"
+    );
+}
+
+#[test]
+fn refuses_a_copy_without_references_that_has_other_notes_or_titles() {
+    let network = Network::start(1);
+    write_lines(&network, "mapping.toml", "titles.'Exported *' = 'ignore'");
+    let pay_export = |path: &str, time: &str, rows: &str| {
+        write_lines(&network, path, &format!("Exported {time}|{HEADER}|{rows}"));
+        network.run_command(&format!("transfer --file {path} --mapping mapping.toml"))
+    };
+    let rows = "0,700,1,,Invoice 17,|0,700,2,,Rent,|0,700,4,,Fee,2020-01-01";
+    pay_export("a/export.csv", "09:00", rows).assert_result(0, "");
+    let new_rows = "0,701,1,,,|0,701,2,,,|0,701,3,,,";
+    for rows in [
+        "0,700,1,,Inv. 17,|0,700,2,,Lease,|0,700,4,,Charge,2020-01-01",
+        &format!("0,700,1,,Invoice 17,|{new_rows}"),
+        &format!("0,700,4,,Fee,2020-01-01|{new_rows}"),
+    ] {
+        pay_export("b/export.csv", "15:30", rows).assert_result(1, "rows may be paid already");
+    }
+    assert_paid_amount(&network, 7);
+}
+
+#[test]
+fn pays_one_of_two_retries_of_a_row_without_a_reference_that_two_files_had() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,2020-01-01");
+    for name in ["monday", "tuesday"] {
+        pay_rows(&network, &format!("{name}.csv"), row).assert_result(3, "");
+    }
+    retry_rows(&network, "monday", "first.csv").assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "first", "second.csv").assert_result(0, "");
+    let results = fs::read_to_string(network.get_path("second.results.csv")).unwrap();
+    assert_eq!(results.matches("status").count(), 1, "{results}");
+    retry_rows(&network, "tuesday", "third.csv").assert_result(1, "1 rows may be paid already");
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
+fn does_not_settle_a_retry_with_a_single_transfer_under_its_text_reference() {
+    let network = Network::start(1);
+    pay_rows(&network, "december.csv", "0,700,100001,RENT,,").assert_result(3, "");
+    fund_payer(&network);
+    network.get_json("transfer --from 0 --to 700 --amount 100001 --reference RENT");
+    retry_rows(&network, "december", "retry.csv").assert_result(8, "1 unconfirmed");
+}
+
+#[test]
+fn settles_a_retried_row_only_for_the_file_that_had_it_rejected() {
+    let (network, row) = (Network::start(1), "0,700,100001,RENT,,");
+    pay_rows(&network, "december.csv", row).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "december", "retry.csv").assert_result(0, "");
+    pay_rows(&network, "january.csv", &format!("{row}|0,700,2,INV-1,,"))
+        .assert_result(8, "1 unconfirmed");
+    pay_rows(&network, "december.csv", row).assert_result(0, "");
+}
+
+#[test]
+fn does_not_mistake_a_local_file_for_the_source_of_another_hosts_retry() {
+    for is_retry_first in [true, false] {
+        let network = Network::start(1);
+        write_lines(&network, "mapping.toml", "titles.'Run *' = 'ignore'");
+        let pay_month = |host_name, month: &str| {
+            let path = format!("{month}/payroll.csv");
+            write_lines(
+                &network,
+                &path,
+                &format!("Run {month}|{HEADER}|0,700,100001,{UUID},,"),
+            );
+            let arguments = format!("{path} --mapping mapping.toml");
+            collect_output(&mut build_host_command(&network, host_name, &arguments))
+        };
+        pay_month("host", "january").assert_result(3, "");
+        if is_retry_first {
+            pay_month(STATE_DIRECTORY, "february").assert_result(3, "");
+        }
+        fund_payer(&network);
+        let retry_january = || retry_rows(&network, "january/payroll", "retry.csv");
+        let pay_february = || pay_month(STATE_DIRECTORY, "february");
+        let outputs = match is_retry_first {
+            true => [retry_january(), pay_february()],
+            false => [pay_february(), retry_january()],
+        };
+        assert_eq!(outputs.map(|output| output.exit_code), [0, 8]);
+    }
+}
+
+#[test]
+fn refuses_a_file_that_grows_after_it_was_read() {
+    let network = Network::start(1);
+    write_lines(&network, "payments.csv", &format!("{HEADER}|0,700,1,,,"));
+    let lock = fs::File::create(network.get_path(".saltmarsh.lock")).unwrap();
+    lock.lock().unwrap();
+    std::thread::scope(|scope| {
+        let run = scope.spawn(|| network.run_command("transfer --file payments.csv"));
+        // The run opens its outbox after it has read the file.
+        wait_until(|| network.get_path(STATE_DIRECTORY).exists());
+        write_lines(
+            &network,
+            "payments.csv",
+            &format!("{HEADER}|0,700,1,,,|0,700,2,,,"),
+        );
+        lock.unlock().unwrap();
+        run.join().unwrap().assert_result(1, "completely written");
+    });
+    network.get_json("transfer --file payments.csv");
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn does_not_take_the_unknown_titles_or_rows_of_release_0_3_0_for_equal_or_new_ones() {
+    let network = Network::start(1);
+    write_lines(&network, "mapping.toml", "titles.'Run *' = 'ignore'");
+    let pay_old_file = |name: &str, title: &str, rows: &str| {
+        let path = format!("{name}/old.csv");
+        write_lines(&network, &path, &format!("{title}|{HEADER}|{rows}"));
+        network.get_json(&format!("transfer --file {path} --mapping mapping.toml"));
+        downgrade_journal(&network, &network.get_path(&path));
+    };
+    let remove_results =
+        |name| fs::remove_file(network.get_path(&format!("{name}/old.results.csv"))).unwrap();
+    for (name, title, expected_code) in [("1", "Run January", 8), ("2", "", 0)] {
+        let row = format!("0,700,1,{}{name},,", &UUID[..35]);
+        pay_old_file(name, title, &row);
+        pay_rows(&network, &format!("{name}/new.csv"), &row).assert_result(expected_code, "");
+    }
+
+    let row = "0,700,2,,Invoice 17,";
+    pay_old_file("3", "", &format!("{row}|0,701,1,,,|0,701,2,,,"));
+    remove_results("3");
+    pay_rows(
+        &network,
+        "3/new.csv",
+        &format!("{row}|0,701,3,,,|0,701,4,,,"),
+    )
+    .assert_result(1, "1 rows may be paid");
+
+    let row = format!("0,700,4,{}4", &UUID[..35]);
+    pay_old_file("4", "", &format!("{row},November,"));
+    remove_results("4");
+    pay_rows(&network, "4/new.csv", &format!("{row},December,")).assert_result(8, "1 unconfirmed");
+    assert_paid_amount(&network, 8);
+}
