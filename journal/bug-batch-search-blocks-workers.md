@@ -11,6 +11,7 @@ block in one step of the worker pool. Proofs used the same search.
 **Fix.** The search runs in steps of one block, and the API yields between them, so its time counts against its owner's fair share.
 A stronger fingerprint was rejected: it changes a stored format, and collisions of any unkeyed 32 bits can be computed.
 
-**Limit.** The colliding lookup itself stays slow. In an archived window, one step still reads all candidates.
+**Limit.** The colliding lookup itself stays slow.
 
 **Test.** `batch_search_returns_to_its_caller_after_each_block` covers the steps. `batch_search_yields_to_other_jobs_after_each_block` covers the API's yield.
+The first fix read all candidates of an archived window in one step; see `batch_search_reads_one_archived_block_per_step_although_fingerprints_collide`.

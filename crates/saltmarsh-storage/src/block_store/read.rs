@@ -251,11 +251,21 @@ impl BlockStore {
         heights: RangeInclusive<Height>,
     ) -> impl FnMut() -> Option<Result<Lookup<Option<FoundBatch>>>> {
         let (mut height, end_height) = (heights.start().0, heights.end().0.saturating_add(1));
-        let outlier = self.find_archived_outlier(key, height..end_height);
-        let (mut outlier, mut first_error) = (outlier.transpose(), None);
+        let mut outlier_heights = match self.list_outlier_heights(key, height..end_height) {
+            Ok(heights) => Vec::from_iter(heights.into_iter().map(Ok)).into_iter(),
+            Err(error) => vec![Err(error)].into_iter(),
+        };
+        let mut first_error = None;
         move || {
-            if let Some(found) = outlier.take() {
-                return Some(found.map(|found| Lookup::Available(Some(found))));
+            if let Some(height) = outlier_heights.next() {
+                // The search below reports a block that is unavailable.
+                return match height.and_then(|height| convert_to_lookup(self.read_block(height))) {
+                    Ok(Lookup::Available(block)) => {
+                        Some(Ok(Lookup::Available(Some(FoundBatch::find(block, key)?))))
+                    }
+                    Ok(_) => None,
+                    Err(error) => Some(Err(error)),
+                };
             }
             if height > heights.end().0 {
                 return Some(convert_to_lookup(first_error.take().map_or(Ok(None), Err)));

@@ -210,8 +210,8 @@ impl BlockStore {
         self.report_failure(height, block)
     }
 
-    /// Searches `heights`, up to the end of the catalog that covers its start. Returns the batch
-    /// with `key`, if any, and the end of the searched heights.
+    /// Searches `heights`, up to the second candidate or the end of the catalog that covers its
+    /// start. Returns the batch with `key`, if any, and the end of the searched heights.
     pub(in crate::block_store) fn find_archived_batch(
         &self,
         key: BatchKey,
@@ -229,48 +229,34 @@ impl BlockStore {
         } else {
             catalog.find_outliers(key, &heights)
         };
-        let found = self.find_batch_in_candidates(key, candidates)?;
-        Ok((found, heights.end.min(catalog.heights.end)))
+        let end_height = heights.end.min(catalog.heights.end);
+        let Some(&height) = candidates.first() else {
+            return Ok((None, end_height));
+        };
+        let next_candidate = candidates.into_iter().find(|&other| other > height);
+        let found = FoundBatch::find(self.read_block(height)?, key);
+        Ok((found, next_candidate.unwrap_or(end_height)))
     }
 
-    /// Returns the batch with `key` if it is an outlier in a pruned block of `heights`. A search
-    /// starts with this, because two windows' fingerprints would leave one request for the outlier.
-    pub(in crate::block_store) fn find_archived_outlier(
+    /// Returns the pruned blocks of `heights` that have an outlier with the fingerprint of `key`. A search
+    /// starts with these, because two windows' fingerprints would leave one request for the outlier.
+    pub(in crate::block_store) fn list_outlier_heights(
         &self,
         key: BatchKey,
         heights: Range<u64>,
-    ) -> Result<Option<FoundBatch>> {
-        if self.1.is_none() {
-            return Ok(None);
-        }
-        let mut height = heights.start;
-        while height < heights.end.min(self.get_durable_height().0) {
+    ) -> Result<Vec<u64>> {
+        let (mut height, mut candidates) = (heights.start, Vec::new());
+        while self.1.is_some() && height < heights.end.min(self.get_durable_height().0) {
             let mut end_height = get_window_heights(height).end;
             if self.is_only_archived(Height(height.max(1)))
                 && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(height))?
             {
-                let search =
-                    self.find_batch_in_candidates(key, catalog.find_outliers(key, &heights));
-                if let Lookup::Available(Some(found)) = convert_to_lookup(search)? {
-                    return Ok(Some(found));
-                }
+                candidates.extend(catalog.find_outliers(key, &heights));
                 end_height = catalog.heights.end;
             }
             height = end_height;
         }
-        Ok(None)
-    }
-
-    fn find_batch_in_candidates(
-        &self,
-        key: BatchKey,
-        heights: Vec<u64>,
-    ) -> ReadResult<Option<FoundBatch>> {
-        for height in heights {
-            if let Some(found) = FoundBatch::find(self.read_block(height)?, key) {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
+        candidates.dedup();
+        Ok(candidates)
     }
 }

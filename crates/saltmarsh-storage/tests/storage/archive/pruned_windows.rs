@@ -291,3 +291,56 @@ fn incremental_backup_keeps_the_windows_pruned_since_the_previous_one() {
     }
     assert!(backup.list_missing_ranges().is_empty());
 }
+
+#[test]
+fn batch_search_reads_one_archived_block_per_step_although_fingerprints_collide() {
+    const COLLIDING_HEIGHTS: Range<u64> = 10..20;
+    // A message that ends with its own CRC-32 has a constant one.
+    let build_key = |timestamp_ms, sequence: u8| {
+        let mut bytes = *build_batch_id(timestamp_ms, 0).as_bytes();
+        bytes[11] = sequence;
+        let checksum = crc32fast::hash(&[&[0; 4], &bytes[..12]].concat());
+        bytes[12..].copy_from_slice(&checksum.to_le_bytes());
+        BatchKey {
+            id: BatchId::from_bytes(Bytes::copy_from_slice(&bytes)).unwrap(),
+            participant: ParticipantId(0),
+        }
+    };
+    let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
+    // The second time makes each batch an outlier of its window.
+    for timestamp_ms in [1, TIP].map(|height| BLOCKS[height].header.timestamp_ms) {
+        let (mut blocks, mut frontier) = (vec![BLOCKS[0].clone()], Frontier::default());
+        for height in 1..=TIP as u64 {
+            let key = build_key(timestamp_ms, height as u8);
+            let batch = COLLIDING_HEIGHTS
+                .contains(&height)
+                .then(|| Batch::assemble(key, &content, |_| Bytes::new()).unwrap());
+            let parent = &blocks.last().unwrap().header;
+            blocks.push(build_child_block(
+                parent,
+                &mut frontier,
+                Vec::from_iter(batch),
+            ));
+        }
+        let fixture = Fixture::open(MemoryFileSystem::new(), Arc::default());
+        fixture.store.append_blocks(&blocks[1..], None).unwrap();
+        fixture.store.flush().unwrap();
+        assert!(fixture.archive_and_prune().unwrap() > Height(1024));
+
+        let (reader, request_count) = (fixture.open_reader(), &fixture.objects.request_count);
+        let last_height = COLLIDING_HEIGHTS.end - 1;
+        let key = build_key(timestamp_ms, last_height as u8);
+        request_count.store(0, Relaxed);
+        let mut run_step = reader.start_batch_search(key, Height(1)..=Height(1000));
+        let lookup = loop {
+            let lookup = run_step();
+            // One for the window's metadata, and one for a block.
+            assert!(request_count.swap(0, Relaxed) <= 2);
+            if let Some(lookup) = lookup {
+                break lookup.unwrap();
+            }
+        };
+        let found = lookup.into_option().flatten().unwrap();
+        assert_eq!(found.block.header.height, Height(last_height));
+    }
+}
