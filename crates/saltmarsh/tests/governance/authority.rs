@@ -99,10 +99,8 @@ fn quorum_administers_the_ledger_and_validators_replace_it_under_load() {
     // One validator could name the batch of another proposal with the same content.
     let sections = Vec::from_iter(config.split("[[endpoint]]").take(2));
     workspace.write_file("one-endpoint.toml", sections.join("[[endpoint]]"));
-    workspace.assert_failure(
-        &format!("{issue} --config one-endpoint.toml"),
-        "cannot confirm a validator's claim",
-    );
+    let output = workspace.run_expecting(&format!("{issue} --config one-endpoint.toml"), 4);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot confirm a validator's claim"));
 
     workspace
         .run_command("participant set-offline-key --public-key offline.key.pub --config bank.toml");
@@ -202,4 +200,26 @@ fn submission_fails_as_soon_as_a_replacement_of_the_authority_cancels_it() {
         message.contains("authority_revision 0; the current one is 1"),
         "{message}"
     );
+}
+
+#[test]
+fn second_proposal_does_not_repeat_a_transfer_with_a_reference() {
+    const REFERENCE: &str = "4f8e1c1e-6a52-4d0b-9a57-0c2f6f1b7a11";
+    const QUORUM: &[&str] = &["authority-0", "authority-2"];
+    let network = start_network(16);
+    let workspace = &network.workspace;
+    let approve_issuance = |name, amount: u64| {
+        let action = format!("issue --account 5 --amount {amount} --reference {REFERENCE}");
+        approve_action(&network, name, &action, QUORUM)
+    };
+    let first = approve_issuance("first", 1250);
+    let batch_id = workspace.run_json(&first)["batch_id"].clone();
+    workspace.assert_failure(
+        &approve_issuance("second", 1250),
+        batch_id.as_str().unwrap(),
+    );
+    assert_eq!(workspace.run_json(&first)["batch_id"], batch_id);
+    workspace.run_json(&approve_issuance("other-amount", 1251));
+    let feed = workspace.run_command("feed --account 5 --json");
+    assert_eq!(feed.lines().count(), 2, "{feed}");
 }

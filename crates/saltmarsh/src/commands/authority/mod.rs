@@ -2,6 +2,7 @@
 
 pub(super) mod proposal;
 mod propose;
+mod repetition;
 mod submit;
 
 use std::path::{Path, PathBuf};

@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::{AuthorityResponse, Execution};
-use saltmarsh_client::{Client, SubmitError};
+use saltmarsh_client::{Client, ClientError, SubmitError};
 use saltmarsh_types::{Authority, Batch, BatchId, BatchKey, Digest, ParticipantId};
 use serde_json::json;
 
-use super::proposal::Proposal;
+use super::proposal::{Proposal, ProposedAction};
+use super::repetition::find_equal_transfer;
 use crate::commands::governance::read_approvals;
 use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
@@ -23,6 +24,9 @@ pub struct Arguments {
     /// The files of `saltmarsh authority approve`
     #[arg(required = true)]
     approvals: Vec<PathBuf>,
+    /// Submit although pruned blocks may have a transfer with the same reference
+    #[arg(long)]
+    accept_pruned_history: bool,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -34,7 +38,7 @@ pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
     let proposal = Proposal::read_file(&arguments.proposal, client.genesis())?;
     let digest = proposal.compute_digest();
     let current = client.get_authority(None).await?;
-    let executed_id = match find_executed_id(&client, digest).await? {
+    let executed_id = match find_earlier_execution(&client, &proposal, &arguments).await? {
         Some(id) => id,
         None => {
             let batch = build_batch(&client, &proposal, &arguments.approvals, current).await?;
@@ -45,8 +49,12 @@ pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
                         return report_execution(&arguments, batch.key(), &execution, false);
                     }
                     Err(error) => {
-                        let executed_id = find_executed_id(&client, digest).await.ok().flatten();
-                        executed_id.ok_or(error).context(
+                        // A concurrent submission makes this batch invalid.
+                        let executed_id = match find_executed_id(&client, digest).await {
+                            Ok(executed_id) => executed_id.ok_or_else(|| error.into()),
+                            Err(cause) => Err(mark_unresolved(cause, batch.key().id)),
+                        };
+                        executed_id.context(
                             "the proposal is not confirmed; submitting the same files again is safe, and a new proposal is not",
                         )?
                     }
@@ -58,14 +66,55 @@ pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
     report_execution(&arguments, key, &execution, true)
 }
 
+/// Returns the batch that executed `proposal`, or fails if another one executed an equal transfer.
+async fn find_earlier_execution(
+    client: &Client,
+    proposal: &Proposal,
+    arguments: &Arguments,
+) -> Result<Option<BatchId>> {
+    let digest = proposal.compute_digest();
+    let executed_id = find_executed_id(client, digest).await?;
+    let (None, &ProposedAction::Transfer(transfer)) = (executed_id, &proposal.action) else {
+        return Ok(executed_id);
+    };
+    let search = find_equal_transfer(client, transfer.into(), arguments.accept_pruned_history);
+    let Some(entry) = search.await? else {
+        return Ok(None);
+    };
+    // It may be a concurrent submission of this proposal.
+    match find_executed_id(client, digest).await? {
+        Some(id) => Ok(Some(id)),
+        None => bail!(
+            "batch {} of the authority settled a transfer with this reference, account and amount at height {}; a further one needs a new --reference",
+            entry.batch_id,
+            entry.cursor.height
+        ),
+    }
+}
+
+/// Gives a failed read the exit code of an unknown outcome of batch `id`.
+fn mark_unresolved(error: anyhow::Error, id: BatchId) -> anyhow::Error {
+    let Some(cause) = error.downcast_ref::<ClientError>().cloned() else {
+        return error;
+    };
+    let key = BatchKey {
+        id,
+        participant: ParticipantId::AUTHORITY,
+    };
+    SubmitError::Unresolved { key, cause }.into()
+}
+
 /// Returns the batch that executed the proposal with `digest`. A proof does not distinguish
 /// proposals with equal content, so `confirmation_count` validators must name that batch.
 async fn find_executed_id(client: &Client, digest: Digest) -> Result<Option<BatchId>> {
     let response = client.get_authority(Some(digest)).await?;
-    if response.proposal_batch_id.is_none() {
+    let Some(claimed_id) = response.proposal_batch_id else {
         return Ok(None);
-    }
-    let confirmed = confirm_claim(client, digest, &response).await?;
+    };
+    let confirmed = confirm_claim(client, digest, &response)
+        .await
+        .map_err(|error| mark_unresolved(error, claimed_id))
+        .context("cannot confirm a validator's claim that the proposal has executed")?;
     Ok(confirmed.proposal_batch_id)
 }
 
@@ -76,8 +125,7 @@ async fn confirm_claim(
     claim: &AuthorityResponse,
 ) -> Result<AuthorityResponse> {
     client.raise_min_height(claim.finalized_height);
-    let confirmed = client.confirm_authority(Some(digest)).await;
-    confirmed.context("cannot confirm a validator's claim that the proposal has executed")
+    Ok(client.confirm_authority(Some(digest)).await?)
 }
 
 /// Waits until batch `own_id` is invalid. Returns the batch of a concurrent submission that executed
