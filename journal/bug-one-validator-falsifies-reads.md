@@ -56,12 +56,16 @@ so f + 1 − d answers include an honest one if d are stopped. An unreachable on
 others agree. An endpoint that has answered the read is never omitted, and an omitted one's votes of earlier rounds do not count.
 Otherwise a faulty validator could lie and then pretend to stop. Expiry, owners and absence of a payment still need f + 1.
 
-**Not possible.** With two endpoints, of which one is silent, the client cannot tell an honest remaining one from a liar during a
+**First version.** It took `not_ready` for a stopped validator. A faulty peer can cause that during catch-up, by withholding a
+finalization, and then lie alone; see `validator_that_is_not_ready_is_omitted_only_if_two_others_agree`. It also waited for a silent
+endpoint in every round, which left no time to confirm a changing balance; see `later_read_does_not_wait_for_the_same_silent_endpoint`.
+
+**Not possible.** With two endpoints, of which one is silent or not ready, the client cannot tell an honest remaining one from a liar during a
 partition: no proof covers a current balance or the completeness of a feed. That read still fails.
 
 **Costs.** With exactly f + 1 endpoints, a false result now needs only f liars and a partition from the honest endpoint, for f ≥ 2;
 before, that read failed. A firewall that rejects connections looks like a stopped validator. An explicit `confirmation_count` restores
-the strict rule. A silent endpoint adds timeouts of 2 s to the poll and to the read.
+the strict rule. A silent endpoint delays a read by about 4 s, once in 10 s.
 
 **Tests.** `reads_while_one_of_few_endpoints_is_stopped`, `reads_while_one_of_three_endpoints_is_silent` and
 `validator_that_lies_and_then_stops_confirms_nothing` failed before. `one_validator_cannot_falsify_a_balance_while_another_is_unavailable`

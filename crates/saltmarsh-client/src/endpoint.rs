@@ -29,6 +29,9 @@ use crate::{ClientError, Observer, Request, Response, TransportError};
 /// our side.
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long reads rely on another read's finding that a validator is silent.
+const TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
+
 /// The result of a health check of a validator that serves requests.
 #[derive(Clone, Copy)]
 pub(crate) struct Health {
@@ -56,6 +59,7 @@ pub(crate) struct Endpoint {
     connections: Mutex<[LaneConnection; 2]>,
     last_response_at: Mutex<Option<Instant>>,
     last_refusal_at: Mutex<Option<Instant>>,
+    last_timeout_at: Mutex<Option<Instant>>,
     /// The time and cause, if the latest health check failed.
     health_failure: Mutex<Option<(Instant, ClientError)>>,
 }
@@ -98,6 +102,7 @@ impl Endpoint {
             connections: Mutex::default(),
             last_response_at: Mutex::default(),
             last_refusal_at: Mutex::default(),
+            last_timeout_at: Mutex::default(),
             health_failure: Mutex::default(),
         }
     }
@@ -123,6 +128,20 @@ impl Endpoint {
     /// Whether the host has refused a connection since `time`.
     pub fn has_refused_since(&self, time: Instant) -> bool {
         *self.last_refusal_at.lock() >= Some(time)
+    }
+
+    pub fn record_timeout(&self) {
+        *self.last_timeout_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether a recent timeout was followed by neither a response nor a refused connection.
+    pub fn has_timed_out_recently(&self) -> bool {
+        let last_timeout_at = *self.last_timeout_at.lock();
+        last_timeout_at.is_some_and(|time| {
+            time.elapsed() < TIMEOUT_LIFETIME
+                && !self.has_responded_since(time)
+                && !self.has_refused_since(time)
+        })
     }
 
     pub fn get_health_failure(&self) -> Option<(Instant, ClientError)> {

@@ -103,16 +103,15 @@ impl Poll {
         }
     }
 
-    /// Checks the validators whose request has failed, or with `has_grace_elapsed` all without an answer.
+    /// Checks the validators that have failed or timed out, or with `has_grace_elapsed` all without an answer.
     fn check_outages(&mut self, client: &Client, has_grace_elapsed: bool) {
-        if self.failed.is_empty() && !has_grace_elapsed {
-            return;
-        }
         let voters = client.list_voters(Confirmation::Configured);
         for &validator in &voters {
-            if (has_grace_elapsed || self.failed.contains(&validator))
-                && !self.refused.contains(&validator)
+            if !self.refused.contains(&validator)
                 && let Some(endpoint) = client.shared.dispatch.pool.find_endpoint(validator)
+                && (has_grace_elapsed
+                    || self.failed.contains(&validator)
+                    || endpoint.has_timed_out_recently())
             {
                 self.outages.start_check(client, voters.len(), endpoint);
             }

@@ -24,24 +24,31 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Outage {
-    /// Its host refuses connections, its proxy cannot reach it, or it serves no reads yet.
+    /// Its host refuses connections, or its proxy answers 502.
     Stopped,
+    /// Includes `not_ready`, which a faulty peer can cause during catch-up.
     Unreachable,
 }
 
 /// The request has no `min_height`, because another validator can be ahead of an honest one at will.
 async fn find_outage(endpoint: &Endpoint) -> Option<Outage> {
+    if endpoint.has_timed_out_recently() {
+        return Some(Outage::Unreachable);
+    }
     let (request, started_at) = (Request::new(paths::NETWORK, &[], ()), Instant::now());
     let exchange = async { endpoint.start_request(&request).await?.read_body().await };
     match tokio::time::timeout(CHECK_TIMEOUT, exchange).await {
         Ok(Ok(response)) if response.status == StatusCode::BAD_GATEWAY => Some(Outage::Stopped),
         Ok(Ok(response)) => match response.check_status().err()?.code() {
-            Some(ErrorCode::NotReady) => Some(Outage::Stopped),
-            Some(ErrorCode::Unrecognized) => Some(Outage::Unreachable),
+            Some(ErrorCode::NotReady | ErrorCode::Unrecognized) => Some(Outage::Unreachable),
             _ => None,
         },
         Ok(Err(_)) if endpoint.has_refused_since(started_at) => Some(Outage::Stopped),
-        _ => Some(Outage::Unreachable),
+        Ok(Err(_)) => Some(Outage::Unreachable),
+        Err(_) => {
+            endpoint.record_timeout();
+            Some(Outage::Unreachable)
+        }
     }
 }
 

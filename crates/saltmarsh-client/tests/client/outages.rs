@@ -8,7 +8,7 @@ use saltmarsh_client::*;
 use tokio::net::TcpSocket;
 
 use crate::mock::Behavior;
-use crate::support::{Fixture, PAYEE};
+use crate::support::{Fixture, PAYEE, start_clock_ticks};
 
 /// Exceeds the grace period of a poll plus the timeout of an outage check.
 const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(6);
@@ -61,8 +61,7 @@ async fn reads_while_one_of_few_endpoints_is_stopped() {
         let _socket = close_first_endpoint(&mut options);
         let client = create_client(&fixture, options);
         assert_reads(&client).await;
-        let restart = Behavior::Refuse(ErrorCode::NotReady);
-        fixture.network.set_behavior([0], restart);
+        fixture.network.set_behavior([0], Behavior::BadGateway);
         assert_reads(&warm_client).await;
 
         let code = ErrorCode::AccountNotFound;
@@ -77,6 +76,20 @@ async fn reads_while_one_of_three_endpoints_is_silent() {
     let fixture = start_with_payment(7).await;
     fixture.network.set_behavior([0], Behavior::Silent);
     assert_reads(&create_client(&fixture, build_options(&fixture, 3))).await;
+}
+
+/// A value that changes in every block needs rounds that are shorter than the timeout of a check.
+#[tokio::test(start_paused = true)]
+async fn later_read_does_not_wait_for_the_same_silent_endpoint() {
+    start_clock_ticks();
+    let fixture = start_with_payment(7).await;
+    fixture.network.set_behavior([0], Behavior::Silent);
+    let client = create_client(&fixture, build_options(&fixture, 3));
+    client.get_account(PAYEE).await.unwrap();
+    // The next read needs a new poll.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let read = tokio::time::timeout(Duration::from_secs(2), client.get_account(PAYEE));
+    assert_eq!(read.await.unwrap().unwrap().balance, 5);
 }
 
 #[tokio::test]
@@ -105,6 +118,20 @@ async fn one_validator_cannot_falsify_a_balance_while_another_is_unavailable() {
     );
 }
 
+/// A faulty peer can make a validator that catches up refuse reads.
+#[tokio::test]
+async fn validator_that_is_not_ready_is_omitted_only_if_two_others_agree() {
+    let fixture = start_with_payment(7).await;
+    let refusal = Behavior::Refuse(ErrorCode::NotReady);
+    fixture.network.set_behavior([0], refusal);
+    assert_reads(&create_client(&fixture, build_options(&fixture, 3))).await;
+    fixture.network.set_behavior([1], Behavior::FalseState);
+    let mut options = build_options(&fixture, 2);
+    options.read_timeout = SHORT_READ_TIMEOUT;
+    let result = create_client(&fixture, options).get_account(PAYEE).await;
+    assert!(result.is_err(), "{result:?}");
+}
+
 #[tokio::test]
 async fn validator_that_lies_and_then_stops_confirms_nothing() {
     let fixture = start_with_payment(4).await;
@@ -117,8 +144,7 @@ async fn validator_that_lies_and_then_stops_confirms_nothing() {
     let mut read = std::pin::pin!(client.get_account(PAYEE));
     let route = saltmarsh_api::paths::ACCOUNT;
     fixture.assert_retrying(&mut read, route, 6).await;
-    let restart = Behavior::Refuse(ErrorCode::NotReady);
-    fixture.network.set_behavior([0], restart);
+    fixture.network.set_behavior([0], Behavior::BadGateway);
     assert_eq!(read.await.unwrap().balance, 5);
 }
 

@@ -31,6 +31,8 @@ pub enum Behavior {
     Reset,
     /// Keeps connections open and never answers.
     Silent,
+    /// Answers as the proxy of a stopped validator does.
+    BadGateway,
     /// Accepts batches and drops them.
     DropBatches,
     /// Drops batches, never acknowledges one, and never answers a request for a finalization.

@@ -230,6 +230,7 @@ async fn inject_faults(
             )
                 .into_response()
         }
+        (Behavior::BadGateway, _) => StatusCode::BAD_GATEWAY.into_response(),
         (Behavior::LoseResponse, _) if request.uri().path() == paths::BATCHES => {
             next.run(request).await;
             *validator.behavior.lock() = Behavior::Refuse(ErrorCode::Unauthenticated);
