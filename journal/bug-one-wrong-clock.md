@@ -40,12 +40,14 @@ rest of the term, 44 to 57 s, and then expired.
 **Cause.** The leader repeated its parent's timestamp. Clients derive batch IDs from block time, but validators judged expiry by their clocks. No mempool held a
 batch, so the service rule had no evidence, and no other rule looked at old timestamps.
 
-**Fix.** Validators suspect a leader whose final block is far behind a quorum's clocks: 25 s by default, with the cause `stale_timestamp`.
+**Fix.** Validators suspect a leader whose final block is far behind a quorum's clocks: by default 25 s for 2.2 s, with the cause `stale_timestamp`.
+Without that duration, a first attempt blamed the honest leader after every outage.
 A quorum that needs the slow clock cannot advance block time, so a mempool also admits every ID that has half of its lifetime left by block time.
 
 **Cost.** A new value of the label `cause`. During a stall, a batch can be `pending` although the next block will expire it.
 
-**Tests.** `idle_leader_cannot_hold_block_time_back_until_new_batches_expire` and `batches_of_block_time_become_final_while_a_needed_clock_holds_it_back`.
+**Tests.** `idle_leader_cannot_hold_block_time_back_until_new_batches_expire`, `blocks_from_before_an_outage_do_not_count_against_their_leader` and
+`batches_of_block_time_become_final_while_a_needed_clock_holds_it_back`.
 
 ## One leader made every validator unready
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::Message;
+use saltmarsh_consensus::{FailureCause, Message};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, NodeIndex, Payload};
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
 use saltmarsh_types::{Height, ParticipantId, VoteKind};
@@ -75,6 +75,25 @@ fn idle_leader_cannot_hold_block_time_back_until_new_batches_expire() {
         assert!(lag_ms < ttl_ms / 2, "block time is {lag_ms} ms behind");
     }
     settle_transfer_of_block_time(&mut cluster, (leader + 1) % 4);
+}
+
+#[test]
+fn blocks_from_before_an_outage_do_not_count_against_their_leader() {
+    let (mut cluster, leader) = start_cluster_with_slow_leader();
+    cluster.set_clock_offset(leader, 0);
+    (0..4).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(70));
+    cluster.start_all_nodes();
+    let height = Height(cluster.chain().get_height().0 + 10);
+    cluster.wait_until(TIMEOUT, |cluster| {
+        for consensus in (0..4).filter_map(|node| cluster.get_consensus(node)) {
+            assert_ne!(
+                consensus.get_suspicion(),
+                Some(FailureCause::StaleTimestamp)
+            );
+        }
+        cluster.chain().get_height() >= height
+    });
 }
 
 /// Block time must follow the slow clock, because another node is down.

@@ -52,9 +52,9 @@ impl Consensus {
     /// Clients derive batch IDs from block time, so the next correct timestamp would expire their batches.
     /// A term's first block is not judged before it is final, because it may repeat its parent's timestamp (L5).
     pub(super) fn is_block_time_stale(&self) -> bool {
-        let (header, timeouts) = (self.finalized(), self.get_timeouts());
+        let header = self.finalized();
         let parameters = self.config.validators.parameters();
-        let max_block_age = timeouts.get_idle_interval() + 3 * timeouts.view_timeout;
+        let max_block_age = self.get_timeouts().get_max_block_age();
         let stale_at_ms = header.timestamp_ms
             + parameters.max_clock_skew_ms
             + (parameters.batch_ttl_ms / 3).max(max_block_age.as_millis() as u64);
