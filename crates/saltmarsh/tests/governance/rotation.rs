@@ -26,6 +26,38 @@ fn rotates_every_key_under_load_without_a_restart() {
 }
 
 #[test]
+fn next_backup_with_the_new_keys_completes_their_retirement() {
+    let mut network = start_network(16);
+    let command = select_validator(0);
+    (network.workspace).run_command(&format!("{command} backup old"));
+    network.rotate_keys(0);
+    network.wait_for_validator_height(
+        0,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[0]);
+    let workspace = &network.workspace;
+    let [data, old, current] =
+        ["validators/0/data", "old", "current"].map(|name| workspace.get_path(name));
+    let list_remaining_files = || {
+        ["voting-0.key", "transport-0.key", "pending-retirement.json"]
+            .map(|name| workspace.get_path(&format!("validators/0/keys/{name}")))
+            .map(|path| path.exists())
+    };
+    for _ in 0..2 {
+        workspace.run_command(&format!("{command} retire-keys"));
+    }
+    std::fs::rename(&data, &current).unwrap();
+    std::fs::rename(&old, &data).unwrap();
+    workspace.run_command(&format!("{command} backup too-old"));
+    assert_eq!(list_remaining_files(), [true; 3]);
+    std::fs::rename(&data, &old).unwrap();
+    std::fs::rename(&current, &data).unwrap();
+    workspace.run_command(&format!("{command} backup new"));
+    assert_eq!(list_remaining_files(), [false; 3]);
+}
+
+#[test]
 fn restarts_after_the_retired_keys_are_deleted() {
     let mut network = start_network(16);
     let command = select_validator(0);
@@ -44,8 +76,6 @@ fn restarts_after_the_retired_keys_are_deleted() {
             .get_path(&format!("validators/0/keys/{name}-0.key"))
             .exists()
     };
-    workspace.assert_failure(&format!("{command} retire-keys"), "no key was deleted");
-    assert!(has_key("voting") && has_key("transport"));
     workspace.assert_failure(&format!("{command} retire-keys --backup old"), "in epoch 0");
     for arguments in [
         "retire-keys --backup validators/0/data",
@@ -53,8 +83,8 @@ fn restarts_after_the_retired_keys_are_deleted() {
     ] {
         workspace.assert_failure(&format!("{command} {arguments}"), "outside data_directory");
     }
-    assert!(has_key("voting"));
     workspace.run_command(&format!("{command} backup new"));
+    assert!(has_key("voting") && has_key("transport"));
     std::os::unix::fs::symlink("new", workspace.get_path("new.partial")).unwrap();
     workspace.assert_failure(
         &format!("{command} retire-keys --backup new.partial"),

@@ -5,6 +5,7 @@ mod backup;
 pub mod descriptor;
 mod recover;
 mod request;
+mod retire;
 mod sign;
 
 use std::net::SocketAddr;
@@ -50,7 +51,7 @@ enum Action {
         /// The current set, from `saltmarsh export validators`
         #[arg(long, default_value = "validators.json", value_name = "FILE")]
         validators: PathBuf,
-        /// A history backup with a block of the current keys. Without it, the command fails
+        /// A history backup with a block of the current keys. Without it, the next such `backup` deletes the keys
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
     },
@@ -93,39 +94,20 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Action::Backup {
             output_directory,
             previous,
-        } => backup::write_backup(
-            &NodeConfig::load(config_file)?,
-            &output_directory,
-            previous.as_deref(),
-        ),
+        } => {
+            let config = NodeConfig::load(config_file)?;
+            backup::write_backup(&config, &output_directory, previous.as_deref())?;
+            retire::finish_pending_retirement(&config, &output_directory);
+            Ok(())
+        }
         Action::Recover(step) => recover::run_step(step, &NodeConfig::load(config_file)?),
         Action::Sign(signing) => sign::sign_request(signing),
-        Action::RetireKeys { validators, backup } => retire_keys(
+        Action::RetireKeys { validators, backup } => retire::retire_keys(
             &NodeConfig::load(config_file)?,
             &read_json(&validators)?,
             backup.as_deref(),
         ),
     }
-}
-
-fn retire_keys(
-    config: &NodeConfig,
-    validators: &ValidatorSet,
-    backup: Option<&Path>,
-) -> Result<()> {
-    let keys = KeyDirectory::new(&config.key_directory);
-    let member = find_own_entry(&keys, validators)?;
-    let directory = backup.context(
-        "no key was deleted, because a restart from an older history backup needs them; pass a new one of `saltmarsh validator backup` as --backup",
-    )?;
-    backup::check_keys(config, directory, member)?;
-    for path in keys.remove_retired_keys(member)? {
-        print_line!("Deleted {}", path.display())?;
-    }
-    print_line!(
-        "No key that was retired before epoch {} remains",
-        validators.epoch()
-    )
 }
 
 /// Writes a configuration to `path` unless one exists.
