@@ -26,4 +26,4 @@ most 1,024 missing nullifications at a time.
 use the same views in the next one (`restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views` is expected to fail). The reporters' clocks must be right.
 
 **Tests.** `validator_that_returns_with_a_reversed_chain_stops_only_itself`, `restart_with_data_loss_is_above_every_view_of_the_reversed_chain`,
-`reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_window_a_restart_has_reversed`.
+`reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_windows_a_restart_has_reversed`.

@@ -244,10 +244,16 @@ impl BackupWriter<'_> {
                 && store.list_missing_ranges().is_empty(),
             heights,
         };
-        if store.list_missing_ranges().is_empty()
-            && !self.list_paths(snapshot_store::DIRECTORY)?.is_empty()
-        {
-            let snapshots = SnapshotStore::open(file_system, *genesis.network_id())?;
+        let had_snapshots = !self.list_paths(snapshot_store::DIRECTORY)?.is_empty();
+        let snapshots = SnapshotStore::open(file_system.clone(), *genesis.network_id())?;
+        // The validator may have deleted a snapshot during its copy.
+        for height in snapshots.list_heights() {
+            if !is_snapshot_intact(&snapshots, height) {
+                snapshots.remove_snapshot(height)?;
+            }
+        }
+        file_system.sync_directory(snapshot_store::DIRECTORY)?;
+        if store.list_missing_ranges().is_empty() && had_snapshots {
             check_argument!(
                 can_restore_ledger(&store, &snapshots),
                 OPERATION,
@@ -270,10 +276,13 @@ pub fn can_restore_ledger(store: &BlockStore, snapshots: &SnapshotStore) -> bool
     min_height == Height(0)
         || heights
             .filter(|&height| height >= min_height)
-            .filter_map(|height| snapshots.pin_snapshot(height))
-            .any(|snapshot| {
-                (0..snapshot.chunk_count()).all(|index| snapshot.read_chunk(index).is_ok())
-            })
+            .any(|height| is_snapshot_intact(snapshots, height))
+}
+
+fn is_snapshot_intact(snapshots: &SnapshotStore, height: Height) -> bool {
+    snapshots.pin_snapshot(height).is_some_and(|snapshot| {
+        (0..snapshot.chunk_count()).all(|index| snapshot.read_chunk(index).is_ok())
+    })
 }
 
 /// Returns the copied size. The files are overwritten in place, so they are read until two reads agree.

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
-use super::sectors::{read_sectors, write_sectors};
+use super::sectors::{copy_sectors, is_media_error, read_sectors, write_sectors};
 use super::{File, FileSystem};
 use crate::{Result, StorageError};
 
@@ -47,6 +47,7 @@ pub(crate) fn sync_path(path: &Path) -> Result<()> {
 }
 
 /// Copies `source` to the empty `destination` without filling its holes. Returns the copied size.
+/// An unreadable page is copied as damaged contents.
 pub(crate) fn copy_sparse_file(source: &fs::File, mut destination: &fs::File) -> io::Result<u64> {
     let size_bytes = source.metadata()?.len();
     destination.set_len(size_bytes)?;
@@ -59,7 +60,10 @@ pub(crate) fn copy_sparse_file(source: &fs::File, mut destination: &fs::File) ->
         end = seek(source, SeekFrom::Hole(start))?;
         seek(source, SeekFrom::Start(start))?;
         seek(destination, SeekFrom::Start(start))?;
-        copied_bytes += io::copy(&mut source.take(end - start), &mut destination)?;
+        copied_bytes += match io::copy(&mut source.take(end - start), &mut destination) {
+            Err(error) if is_media_error(&error) => copy_sectors(source, destination, start..end)?,
+            result => result?,
+        };
     }
     Ok(copied_bytes)
 }

@@ -4,6 +4,7 @@
 //! and it is recomputed or downloaded again.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crate::StorageError;
@@ -16,7 +17,7 @@ const DAMAGE_BYTE: u8 = 0xdb;
 const READ_ATTEMPT_COUNT: usize = 3;
 
 /// Whether the device, or a checksumming layer below, failed to return the stored data.
-fn is_media_error(error: &io::Error) -> bool {
+pub(super) fn is_media_error(error: &io::Error) -> bool {
     matches!(
         error.raw_os_error(),
         Some(libc::EIO | libc::EBADMSG | libc::EILSEQ | libc::ENODATA)
@@ -85,6 +86,21 @@ pub(super) fn read_sectors(
         position += page_length as u64;
     }
     Ok((bytes, is_damaged))
+}
+
+/// Copies the result of [`read_sectors`] at `offsets`, which are within `source`, and returns its size.
+pub(super) fn copy_sectors(
+    source: &impl FileExt,
+    destination: &impl FileExt,
+    offsets: Range<u64>,
+) -> io::Result<u64> {
+    const STEP_BYTES: usize = 1 << 20;
+    for offset in offsets.clone().step_by(STEP_BYTES) {
+        let length = STEP_BYTES.min((offsets.end - offset) as usize);
+        let (bytes, _) = read_sectors(source, || Ok(offsets.end), offset, length)?;
+        destination.write_all_at(&bytes, offset)?;
+    }
+    Ok(offsets.end - offsets.start)
 }
 
 /// Writes `bytes` at `offset`. The kernel must read a page to modify a part of it, so an unreadable
@@ -246,6 +262,15 @@ mod tests {
             expected.truncate(5000.max(offset + 200));
             assert_eq!(file.read_all().unwrap(), (expected, false));
         }
+    }
+
+    #[test]
+    fn copy_has_every_readable_page() {
+        let source = BadSectorFile::new(libc::EIO, usize::MAX);
+        let destination = BadSectorFile::new(0, 0);
+        destination.contents.borrow_mut().clear();
+        copy_sectors(&source, &destination, 0..FILE_BYTES as u64).unwrap();
+        assert_eq!(destination.contents.take(), build_damaged_contents());
     }
 
     #[test]

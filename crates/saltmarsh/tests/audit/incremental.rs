@@ -289,9 +289,10 @@ fn extracts_a_stored_batch_whose_validity_starts_in_a_pruned_window() {
 }
 
 #[test]
-fn passes_an_archive_whose_last_window_a_restart_has_reversed() {
+fn passes_an_archive_whose_last_windows_a_restart_has_reversed() {
     let [workspace, reversed_workspace] = [(); 2].map(|()| Workspace::new());
-    for (source, min_view, tip_height) in [(&reversed_workspace, 0, 2048), (&workspace, 9000, 1024)]
+    let mut directory = PathBuf::new();
+    for (source, min_view, tip_height) in [(&reversed_workspace, 0, 3072), (&workspace, 9000, 1024)]
     {
         let mut writer = write_history(source, 2);
         writer.min_view = View(min_view);
@@ -301,7 +302,10 @@ fn passes_an_archive_whose_last_window_a_restart_has_reversed() {
         }
         writer.store.flush().unwrap();
         fs::create_dir_all(source.get_path("data/archived-blocks")).unwrap();
-        update_archive(&workspace, &writer);
+        directory = update_archive(&workspace, &writer);
     }
     assert_eq!(workspace.run_json("audit archive")["tip_height"], 1016);
+    // No certificate is above this gap, but a window is.
+    fs::remove_dir_all(directory.join("000000001024")).unwrap();
+    workspace.assert_failure("audit archive", "missing at heights 1024 to 2047");
 }

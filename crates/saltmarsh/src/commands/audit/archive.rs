@@ -135,10 +135,12 @@ impl Source for ArchiveSource {
         })
     }
 
-    /// Those are the genesis block and the blocks above the last certificate.
+    /// Those are the genesis block and the blocks above the last certificate, with the gaps between those.
     fn list_unreplayed_heights(&self) -> RangeSet<u64> {
         let mut heights = self.described_heights.clone();
         if self.tip.height > Height(0) {
+            let end_height = heights.last().map_or(0, |range| range.end);
+            heights.insert(1..end_height.max(2));
             heights.remove(1..self.tip.height.next().0);
         }
         heights

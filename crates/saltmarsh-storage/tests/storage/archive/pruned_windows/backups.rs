@@ -333,3 +333,25 @@ fn backup_drops_no_block_of_the_previous_one_whose_archived_copy_is_damaged() {
         "{error}"
     );
 }
+
+#[test]
+fn backup_omits_a_snapshot_that_was_deleted_during_its_copy() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    let open_snapshots = |name| {
+        let file_system = DiskFileSystem::open(fixture.get_path(name)).unwrap();
+        SnapshotStore::open(Arc::new(file_system), *fixture.genesis.network_id()).unwrap()
+    };
+    drop(fixture.back_up("source", None));
+    let snapshots = open_snapshots("source");
+    for height in [512, 1024].map(Height) {
+        snapshots.write_chunk(height, 0, b"chunk").unwrap();
+        snapshots.commit_snapshot(height, b"manifest", 1).unwrap();
+    }
+    let entries = fs::read_dir(fixture.get_path("source/snapshots")).unwrap();
+    let first_chunk_path = entries.map(|entry| entry.unwrap().path()).min().unwrap();
+    fs::remove_file(first_chunk_path).unwrap();
+    assert_eq!(snapshots.list_missing_chunks(Height(512), 1).unwrap(), [0]);
+    fixture.try_backup("source", false, None).unwrap();
+    assert_eq!(open_snapshots("next").list_heights(), [Height(1024)]);
+}
