@@ -13,6 +13,7 @@ missed descending dates, repeated column names, `NOTPROVIDED`, a changed status,
 |---|---|
 | The host had no journal of the file | Generated references share a prefix, so the payment record shows each unknown file's accounts, amounts and times. A file is compared with those when it starts and when it resumes. |
 | A title differed, such as the export's time | Titles make no row new. |
+| A column was renamed | Its values are compared with those of each column that the file lacks. |
 | All notes differed | The same payments are refused in any directory, unless their dates are later. |
 | A cumulative export gained a section with a later date | Each row had the file's latest title date, and now has its section's. |
 | An earlier release's results were moved | Unknown details count as equal. |

@@ -9,3 +9,6 @@ that is not ignored. Only the digest or a line break excuses that. A date that i
 counts as cut, because it can have lost its time of day.
 
 **Tests.** `a_correct_total_excuses_only_a_cut_amount`, `detects_a_cut_that_removes_a_time_of_day`.
+
+**A footer's date** was not checked for a cut, as a review of payment files, by a model, found: `2027-01-25` cut to `2027-01-2` was paid early. It now follows the rule of a date column.
+Test: `notices_a_cut_in_the_date_of_a_footer`.

@@ -146,6 +146,7 @@ impl FileArguments {
             modification_time,
             size_bytes: contents.len() as u64,
             digest: saltmarsh_crypto::hash_bytes(&contents),
+            skipped_digest: file.compute_skipped_digest(),
         };
         self.check_expectations(&file, format, participant)?;
         Ok(file)

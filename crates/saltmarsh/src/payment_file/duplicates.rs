@@ -285,10 +285,25 @@ impl Comparison<'_> {
         // Unknown details can be equal.
         (!self.has_details && self.unpaid.file.has_number(index))
             || self.has_equal_date(index, row)
-            || self.list_shared_values(row).any(|(column, value)| {
+            || self.list_comparable_values(row).any(|(column, value)| {
                 value.contains(|character: char| character.is_ascii_digit())
                     && self.unpaid.has_value(&row.transfer, column, value)
             })
+    }
+
+    /// Extends [`Self::list_shared_values`] by each column that can be a renamed one of `row`.
+    fn list_comparable_values<'r>(
+        &self,
+        row: &ManifestRow<'r>,
+    ) -> impl Iterator<Item = (usize, &'r str)> {
+        let new_columns = (0..self.columns.len()).filter(|&column| self.columns[column].is_none());
+        let renamed_values = new_columns.flat_map(|column| {
+            let values = row.list_details().enumerate();
+            values
+                .filter(|&(other_column, _)| !self.columns.contains(&Some(other_column)))
+                .map(move |(_, value)| (column, value))
+        });
+        self.list_shared_values(row).chain(renamed_values)
     }
 
     /// Returns each nonempty value of `row` whose column the file has, with that column's index.

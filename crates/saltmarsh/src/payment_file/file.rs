@@ -226,6 +226,13 @@ impl PaymentFile {
         hash_transfers(self.transfers.iter().map(remove_reference))
     }
 
+    /// Covers the details of the skipped rows, in any order.
+    pub fn compute_skipped_digest(&self) -> Digest {
+        let mut details = DetailsText::new(&[]);
+        details.add_row(self.skipped_fields.iter());
+        details.compute_digest()
+    }
+
     /// Covers the titles and each row's values that are not sent, in any order of the columns.
     pub fn compute_details_digest(&self) -> Digest {
         let mut details = DetailsText::new(&self.titles);

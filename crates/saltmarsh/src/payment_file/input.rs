@@ -210,6 +210,11 @@ impl<'a> FileParser<'a> {
                 self.file.detail_titles.push(label);
                 self.file.titles.push(join_words(record));
             }
+            if *title.role == Role::ExecutionDate
+                && title.pattern.is_some_and(|pattern| pattern.ends_with('*'))
+            {
+                self.file.truncation = self.structure.find_date_truncation(table, &title.value);
+            }
             return self
                 .title_checker
                 .check_row(&title, record, table.line_number);

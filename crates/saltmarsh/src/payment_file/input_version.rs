@@ -19,6 +19,8 @@ pub struct InputVersion {
     pub modification_time: Duration,
     pub size_bytes: u64,
     pub digest: Digest,
+    /// [`PaymentFile::compute_skipped_digest`](super::file::PaymentFile::compute_skipped_digest)
+    pub skipped_digest: Digest,
 }
 
 /// Returns the distance from the Unix epoch.
@@ -68,8 +70,11 @@ impl Rows<'_> {
                     version.modification_time > read_modification_time(&journal_path)?
                 }
                 versions => {
+                    let has_equal_rows =
+                        |other: &InputVersion| other.skipped_digest == version.skipped_digest;
                     !versions.contains(&version)
                         && (versions.iter().any(|other| other.digest == version.digest)
+                            || !versions.iter().any(has_equal_rows)
                             || has_invalid_bytes())
                 }
             },

@@ -188,17 +188,7 @@ impl<'a> StructureChecker<'a> {
             Role::PayeeInstitution => value.is_empty() || is_digits(value),
             Role::Reference if value.is_empty() => !self.has_empty_reference,
             Role::Reference | Role::ReferencePart => value.parse::<Reference>().is_err(),
-            Role::ExecutionDate => {
-                value.len()
-                    < if is_digits(value) {
-                        "20270131"
-                    } else {
-                        "2027-01-31"
-                    }
-                    .len()
-                    || value.len() < self.max_date_length
-                    || value.contains(char::is_alphabetic) && !value.ends_with('Z')
-            }
+            Role::ExecutionDate => self.can_continue_date(value),
             Role::Condition(condition) => {
                 let prefix = value.to_lowercase();
                 let mut values = condition
@@ -226,6 +216,27 @@ impl<'a> StructureChecker<'a> {
             is_only_amount: (!can_continue || index == self.columns.amount_index)
                 && missing_roles.iter().all(|role| *role == Role::Ignore),
         })
+    }
+
+    /// Like [`Self::find_truncation`], for a title that ends in the execution date `value`.
+    pub fn find_date_truncation(&self, table: &Table<'_>, value: &str) -> Option<Truncation> {
+        (!table.is_terminated() && self.can_continue_date(value)).then(|| Truncation {
+            evidence: format!(
+                "line {}: the file may be cut off: the row has no line break, and {value:?} can be the start of a longer date",
+                table.line_number
+            ),
+            is_only_amount: false,
+        })
+    }
+
+    fn can_continue_date(&self, value: &str) -> bool {
+        let complete_date = if is_digits(value) {
+            "20270131"
+        } else {
+            "2027-01-31"
+        };
+        value.len() < complete_date.len().max(self.max_date_length)
+            || value.contains(char::is_alphabetic) && !value.ends_with('Z')
     }
 
     /// Whether the last separator of `amount` can mark thousands, as `1.25` starts `1.250,00`.

@@ -29,7 +29,7 @@ pub struct TitleMatch<'a> {
     pub pattern: Option<&'a str>,
     pub role: &'a Role,
     /// The text that the pattern's `*` matched, in upper case.
-    value: String,
+    pub value: String,
 }
 
 impl TitleMatch<'_> {

@@ -399,3 +399,38 @@ fn does_not_take_the_unknown_titles_or_rows_of_release_0_3_0_for_equal_or_new_on
     pay_rows(&network, "4/new.csv", &format!("{row},December,")).assert_result(8, "1 unconfirmed");
     assert_paid_amount(&network, 8);
 }
+
+#[test]
+fn refuses_a_repeated_invoice_without_a_reference_under_another_column_name() {
+    let network = Network::start(1);
+    for (name, payee, expected_code) in [("note", 701, 0), ("memo", 702, 1)] {
+        let rows = format!("0,700,0.01,Invoice 17|0,{payee},0.01,|0,{payee},0.02,");
+        write_lines(
+            &network,
+            &format!("{name}.csv"),
+            &format!("payer,payee,amount,{name}|{rows}"),
+        );
+        network
+            .run_command(&format!("transfer --file {name}.csv"))
+            .assert_result(expected_code, "");
+    }
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn refuses_a_new_export_that_differs_only_in_its_skipped_rows() {
+    let network = Network::start(1);
+    write_lines(
+        &network,
+        "mapping.toml",
+        "columns.note = { pay = ['Due'], skip = ['Held'] }",
+    );
+    for (held_row, expected_code) in [("", 0), ("0,701,1,,Held,", 1)] {
+        pay_rows(
+            &network,
+            "payroll.csv --mapping mapping.toml",
+            &format!("0,700,1,,Due,|{held_row}"),
+        )
+        .assert_result(expected_code, "");
+    }
+}

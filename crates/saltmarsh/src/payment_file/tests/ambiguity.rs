@@ -311,3 +311,16 @@ fn keeps_the_period_of_a_total_but_not_its_amount_or_row_count() {
         assert_eq!(file.detail_titles, [expected]);
     }
 }
+
+#[test]
+fn notices_a_cut_in_the_date_of_a_footer() {
+    for (date, is_cut) in [
+        ("2027-01-2", true),
+        ("2027-01-2\n", false),
+        ("2027-01-02", false),
+    ] {
+        let text = format!("payer,payee,amount_EUR\n0,1,1.00\nDue {date}");
+        let file = parse_with_mapping(text, "titles.'Due *' = 'execution_date'").unwrap();
+        assert_eq!(file.truncation.is_some(), is_cut, "{date}");
+    }
+}
