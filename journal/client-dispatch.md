@@ -154,6 +154,12 @@ that released the whole backlog at each change of the primary, and recovery took
 Without pacing, that outage had 1,392 changes of primary; 2,094 without the reserve of suspicions, and 2,257 without their limit.
 Without the limit of hedges, requests per batch rose only from 2.69 to 2.75. It was kept as the only bound on the rate of hedges.
 
+## Retries after an overload
+
+One run checked whether retries sustain an overload: 7 validators and the generator on 4 cores of a loaded machine, dev profile, single
+transfers at 300/s, then 8,000/s for 15 s, then 300/s. The backlog drained within 45 s of the burst's end, and p99 returned to about 440 ms.
+All 155,156 transfers were acknowledged, none expired, and no term failed. This does not cover 151 validators or faulty ones.
+
 ## Open
 
 - The maximum is a probability. In 24 runs of the final rules it exceeded 3 s six times, up to 5.0 s. With 151 validators and
