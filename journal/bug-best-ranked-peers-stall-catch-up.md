@@ -12,6 +12,7 @@ Peers that answered `Busy` just before that delay had the same effect, and kept 
 **Failed attempt.** Doing so only for overdue requests left the refusals open.
 
 **Result.** With 31 validators in virtual time, a rejoin took 12.6 s with silent peers and 7.9 s with refusing ones. It now takes 2.3 s and 0.7 s (one run each).
+With 151 validators and no snapshot, it takes 4.1 s and 3.3 s.
 
 **Cost.** After a failure, the nearest peers are not preferred until they have answered again. The bound is probabilistic.
 

@@ -26,3 +26,29 @@ Three recorded defects had no test, and now have expected failures:
 | Late votes limit the payload | p99 7,374 ms at 8,000 single transfers/s |
 | An overload on narrow links replaces honest leaders | Two honest terms fail in 8 s. |
 | A censor with 20 colluding participants keeps its term | p99 2,489 ms, maximum 7,485 ms |
+
+## Attempts that failed
+
+**The overload on narrow links.** Every validator sends a new leader its backlog at once, which delays the votes on that leader's link, and it then misses the expected
+service rate. Even a steady leader reaches only about C/6 there. Failed honest terms with seeds 0, 2 and 4:
+
+| Change | Terms |
+|---|---|
+| None | 1, 3, 1 |
+| A third of the forwarding rate | 0, 2, 1 |
+| The same with half of the grants, and also with requests deferred during a backlog | 0, 2, 1 |
+| Twice the tolerated lag in a term's first 4T | 1, 2, 1 |
+
+The lower rate would have passed the test, which uses seed 0, without removing the defect. A lower expected service rate would worsen the censor with 20 colluders, which
+needs a higher one: voters cannot tell a narrow link from a slow censor.
+
+**The flood of single transfers.** The payload window grows until one block of about 1 MB misses the finalization timeout.
+
+| Change | Failed honest terms | Cost |
+|---|---|---|
+| None | 1 and 2 in 60 s | |
+| Growth by 10% instead of 40% | 0, 0, 2 and 0 in 120 s | 70,000 transfers/s with 31 validators: p99 4,373 ms instead of 504 |
+| Growth by at most one full block | 0, 2 and 1 in 120 s | 8,000 single transfers/s: p99 1,238 ms instead of 943 |
+| A target of 2T/5 instead of T/2 | 5 and 1 in 60 s | |
+
+**Late votes** had no new attempt. [No threshold is sound](attack-simulation.md), and consensus cannot see its own send queues.

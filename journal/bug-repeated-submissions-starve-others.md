@@ -38,6 +38,9 @@ Found by an independent test of this fix, by a model. No release had this bug.
 **Fix.** Each new byte of a participant earns its sender a credit for two duplicate bytes of that participant, with a read grant. A validator that forwards over C/16 of it, the rate of granted requests, is thus paused only if over two
 thirds of what it forwards are duplicates, or if all credited duplicates together exceed C/2.
 
+**Result.** 4.2 MB/s through one of seven validators, with every fourth batch posted to another one first, on a busy machine: 28% were refused before (one run). Now four of six runs
+refused none, and the others 2% and 9%. Release 0.3.0 refused 1% and 13%.
+
 **Failed attempt.** Credits at any rate. Pauses also relieve a new leader's link during an overload: with 80,000 transfers/s on 50 Mbit/s in the simulator, 13 honest terms failed
 in four runs instead of 5.
 
