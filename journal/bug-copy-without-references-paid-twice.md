@@ -19,7 +19,8 @@ missed descending dates, repeated column names, `NOTPROVIDED`, a changed status,
 | An earlier release's results were moved | Unknown details count as equal. |
 | Two files had one row rejected, and both were retried | A generated reference that was copied from results counts as absent. |
 
-**Costs.** A file with unreferenced rows reads the whole payment record; that was not measured. An undated payroll that differs from the last one only in its title, or only in its notes,
+**Costs.** A file with unreferenced rows reads the whole payment record. After a million payments, a file of one row took 1.2 to 1.6 s instead of 0.4 to 0.5 s
+(three alternating runs of development builds, at a load average of 70). An undated payroll that differs from the last one only in its title, or only in its notes,
 needs `--allow-duplicate` or a date in any directory. So does one whose predecessor was paid on another host.
 
 **Open.** Two hosts that send a copy at once cannot see each other's payments. References derived from the content would let the chain reject one, but were rejected by analysis: a payee could
