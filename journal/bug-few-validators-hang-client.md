@@ -11,7 +11,11 @@ failed every payment.
 validators changes its source instead. An error needs f + 1 members. If the chain's time from three validators differs
 from the local clock, all are asked.
 
-**Limit.** In blocks that all honest validators have pruned, a faulty one can slow the outbox's first read to one block
-per request.
+In blocks that all honest validators had pruned, a faulty one could still slow the outbox's scan to one block per request. After a second,
+the scan now skips what fewer than f + 1 validators retain, and the count shows whether it missed a payment. The sources of a feed also take turns past one that refuses.
 
-**Tests.** `nearest_validator_cannot_empty_or_stall_a_default_feed`, `equal_errors_of_f_validators_end_no_read`.
+**Limit.** If the record does lack pruned payments, the outbox reads them from any validator that claims them, at that validator's speed. A timeout would
+turn a slow, honest archive into a gap, in which `accept_pruned_history` pays twice. A repair that ends in a gap now scans the retained blocks once more.
+
+**Tests.** `nearest_validator_cannot_empty_or_stall_a_default_feed`, `equal_errors_of_f_validators_end_no_read`,
+`one_validator_cannot_slow_the_scan_of_blocks_that_the_others_have_pruned`; expected to fail: `one_validator_cannot_slow_the_search_for_pruned_payments`.

@@ -23,4 +23,15 @@ clock: a call in an outage learns no height, and the chain is the same whether t
 bound the call's age, and a rejection within those bounds ends the payment with `UnorderedRejection`, unsent. **Cost:** after a reboot, that includes every equal rejection between the call's
 known height and the boot, unless the batch has the outbox's tag. A rejection in spite of which a batch was signed is no longer judged again, because that batch can still pay.
 
+An independent test of the clients, by a model, suspected three more cases, and tests confirmed them:
+
+- A restored row that had long been rejected gave a corrected payment a `Conflict`. A call now waits for a resumed payment with any content.
+- A row's height and time could be of a reversed chain, so that a later rejection counted as an earlier one, and the payment was paid. A row now names a block by its digest,
+  and its height and time count only if the chain has that block.
+- Block time was taken for a clock. While it was constant, every rejection appeared to follow the call. After a step of an hour, a later rejection appeared to precede it, and the payment was paid.
+  A block's age now has bounds: by the present offset of block time and, if that exceeds `max_clock_skew_ms`, by the wall clock. Constant block time gives no upper bound.
+
+**Cost:** a host whose clock is wrong by more than that skew gets `UnorderedRejection` for other hosts' equal rejections within its error of the call. **Limit:** a rejection from a time at which
+block time was ahead, judged after block time is right again, can still be reported for a later call, which is then not sent.
+
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

@@ -20,5 +20,13 @@ p99 was 88, 99 and 82 ms, against 81, 91 and 83 ms in alternating runs.
 `a_receipt_from_the_record_raises_the_height_of_later_reads`.
 
 **Constant block time** hid a reversal, as an independent test of the clients, by a model, found. A receipt names its block only by height and time, and after the validators' clocks
-were corrected backwards, both chains had such a block. A block without a digest now counts as reversed if a reversed one has its time; the feed then supplies the payments that remain.
-Test: `pays_a_payment_again_that_was_reversed_while_block_time_stood_still`.
+were corrected backwards, both chains had such a block. The first fix counted a block without a digest as reversed if a reversed one had its time. A review by a model
+showed that this removed imported payments that were not reversed, which no feed supplies again, and kept reversed ones if the record had no digest of their chain. Now a block with the
+time of its parent is decided by its transfers in the feed. If those are pruned, it counts as reversed only if another block is, and no matching digest is above it.
+
+The same review found two more reversed payments that stayed settled. Only the highest block of an import was proven, although an import can span a restart; now all are, at one
+proof per 256 blocks. Blocks whose headers the validators have lost still share the result of the highest one. And `list_settled_payments` accepted a proof of up to 15 s ago.
+
+Tests: `pays_a_payment_again_that_was_reversed_while_block_time_stood_still`, `keeps_exactly_the_imports_of_the_current_chain_while_block_time_is_constant`,
+`removes_an_imported_payment_that_was_reversed_below_one_of_the_current_chain`, `accepts_an_import_whose_earlier_headers_are_lost`,
+`an_outbox_that_outlives_a_reversal_lists_no_reversed_payment`.

@@ -52,7 +52,7 @@ pub struct Feed {
     confirmation: Confirmation,
     /// Whether `confirmation_count` validators have supplied every page so far.
     is_confirmed: bool,
-    /// The source of the last page, if that was the only one and ended early.
+    /// The validator whose turn the last page was, if that had one source and ended early.
     short_page_source: Option<ValidatorId>,
     /// The validators to whose first retained block the cursor has been moved.
     retention_sources: BTreeSet<ValidatorId>,
@@ -212,7 +212,7 @@ impl Feed {
             .map(|(validator, page)| (*validator, page.next_cursor))
             .expect("the demand includes required_count pages");
         self.short_page_source = (pages.len() == 1 && next_cursor < end_cursor)
-            .then_some(source)
+            .then_some(policy.preferred.unwrap_or(source))
             .filter(|_| pages[0].1.entries.len() < MAX_PAGE_ENTRIES as usize);
         if next_cursor == options.cursor {
             tokio::time::sleep(IDLE_DELAY).await;

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltmarsh_api::{ClaimRequest, NetworkResponse, ReadQuery, paths};
+use saltmarsh_api::{ClaimRequest, ErrorCode, NetworkResponse, ReadQuery, paths};
 use saltmarsh_types::{Digest, Height, VerifiedFinalization, impl_struct_codec};
 use tokio::time::Instant;
 
@@ -54,6 +54,12 @@ impl From<&PaymentReceipt> for Anchor {
     }
 }
 
+impl Anchor {
+    pub fn has_digest(&self) -> bool {
+        self.digest.is_some()
+    }
+}
+
 /// What one process knows about anchors.
 #[derive(Clone, Default)]
 pub(super) struct KnownAnchors {
@@ -80,9 +86,15 @@ pub(super) struct Comparison {
     pub reversed: BTreeSet<Anchor>,
     /// The certified blocks whose ancestors contain the other anchors.
     pub tips: BTreeSet<Anchor>,
+    /// The anchors without a digest whose block on the chain has their time, but also that of its
+    /// parent. While block time is constant, both chains have such a block.
+    pub ambiguous: BTreeSet<Anchor>,
+    /// The height of the highest anchor whose digest the chain has.
+    pub matched_height: Height,
 }
 
 impl Comparison {
+    /// `anchors` are in ascending order.
     pub async fn add_anchors(
         &mut self,
         client: &Client,
@@ -92,24 +104,58 @@ impl Comparison {
         client.raise_min_height(height);
         self.reversed
             .extend(anchors.extract_if(.., |anchor| anchor.height > height));
-        for chunk in anchors.chunks(MAX_ANCHORS_PER_PROOF) {
-            let heights = BTreeSet::from_iter(chunk.iter().map(|anchor| anchor.height));
-            let claims = heights
-                .into_iter()
-                .map(|height| ClaimRequest::Block { height });
-            let proof = client.get_proof(&Vec::from_iter(claims)).await?.contents;
-            self.tips.insert(proof.finalization().into());
-            self.reversed.extend(chunk.iter().filter(|anchor| {
-                !proof.blocks().iter().any(|block| {
-                    (block.height(), block.timestamp_ms()) == (anchor.height, anchor.timestamp_ms)
-                        && anchor.digest.is_none_or(|digest| digest == block.digest())
-                })
-            }));
+        let (mut chunk_size, mut has_compared_payment) = (MAX_ANCHORS_PER_PROOF, false);
+        while !anchors.is_empty() {
+            let start_index = anchors.len().saturating_sub(chunk_size);
+            let chunk = &anchors[start_index..];
+            match self.add_chunk(client, chunk).await {
+                Ok(()) => {
+                    has_compared_payment |= !chunk.iter().all(Anchor::has_digest);
+                    anchors.truncate(start_index);
+                }
+                Err(error) if error.code() != Some(ErrorCode::HistoryPruned) => return Err(error),
+                // A lost header must not keep the higher anchors from being compared.
+                Err(_) if chunk.len() > 1 => chunk_size = chunk.len() / 2,
+                // Without their headers, the earlier payments of an import share the result of its last one.
+                Err(_)
+                    if has_compared_payment
+                        && self.reversed.is_empty()
+                        && !anchors.iter().any(Anchor::has_digest) =>
+                {
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        // While block time stands still, both chains have blocks with equal heights and times.
-        let times_ms = BTreeSet::from_iter(self.reversed.iter().map(|anchor| anchor.timestamp_ms));
-        anchors.retain(|anchor| anchor.digest.is_none() && times_ms.contains(&anchor.timestamp_ms));
-        self.reversed.extend(anchors);
+        Ok(())
+    }
+
+    async fn add_chunk(&mut self, client: &Client, chunk: &[Anchor]) -> Result<(), ClientError> {
+        let parents = chunk.iter().filter(|anchor| !anchor.has_digest());
+        let parents = parents.map(|anchor| anchor.height.previous().max(Height(1)));
+        let heights = BTreeSet::from_iter(parents.chain(chunk.iter().map(|anchor| anchor.height)));
+        let claims = heights
+            .into_iter()
+            .map(|height| ClaimRequest::Block { height });
+        let proof = client.get_proof(&Vec::from_iter(claims)).await?.contents;
+        self.tips.insert(proof.finalization().into());
+        for &anchor in chunk {
+            let find_block = |height| {
+                proof.blocks().iter().find(|block| {
+                    (block.height(), block.timestamp_ms()) == (height, anchor.timestamp_ms)
+                })
+            };
+            match (find_block(anchor.height), anchor.digest) {
+                (Some(block), Some(digest)) if digest == block.digest() => {
+                    self.matched_height = self.matched_height.max(anchor.height);
+                }
+                (Some(_), None) => {
+                    let parent = find_block(anchor.height.previous());
+                    self.ambiguous.extend(parent.map(|_| anchor));
+                }
+                _ => _ = self.reversed.insert(anchor),
+            }
+        }
         Ok(())
     }
 }

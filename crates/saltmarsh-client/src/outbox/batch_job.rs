@@ -3,6 +3,7 @@
 //! Every attempt looks its references up and signs anew. That is safe while an earlier attempt can
 //! still execute, because the chain lets only one of them use a reference.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,10 @@ use saltmarsh_api::{ErrorCode, Execution};
 use saltmarsh_types::{BatchContent, BatchKey, Guard, Height, Outcome, ProtocolVersion};
 use tokio::time::{Instant, sleep};
 
-use super::anchor::read_latest_height;
+use super::anchor::{Anchor, read_latest_height};
 use super::follower::SyncTarget;
 use super::old_batches::OldBatch;
-use super::origin::{BatchTag, KnownBlocks, measure_clock_lead_ms};
+use super::origin::{BatchTag, BlockClock, KnownBlocks};
 use super::pending::Instruction;
 use super::sender::Sender;
 use super::sequence::{Sequence, find_guard_start};
@@ -40,7 +41,9 @@ pub(super) struct BatchJob {
     repair_count: usize,
     batch_tag: BatchTag,
     /// Measured on demand.
-    clock_lead_ms: Option<i64>,
+    block_clock: Option<BlockClock>,
+    /// Whether the chain has each anchor. They are proven on demand.
+    checked_anchors: BTreeMap<Anchor, bool>,
     /// The batches since `started_at` that expired or had a stale guard.
     outdated_count: usize,
     started_at: Instant,
@@ -56,7 +59,8 @@ impl BatchJob {
             checked_height: Height(0),
             repair_count: 0,
             batch_tag,
-            clock_lead_ms: None,
+            block_clock: None,
+            checked_anchors: BTreeMap::new(),
             outdated_count: 0,
             started_at: Instant::now(),
         }
@@ -157,26 +161,83 @@ impl BatchJob {
         instruction: Instruction,
         mut rejections: Vec<PaymentReceipt>,
     ) -> Result<Option<PaymentReceipt>, OutboxError> {
-        loop {
-            // Another call can join during the measurement.
-            let origin = self
-                .sender
-                .pending
-                .get_origin(instruction.payment.reference)?;
-            // A batch that was signed in spite of a rejection can still pay.
-            rejections.retain(|found| {
-                found.height() > self.checked_height && origin.known_blocks.excludes_result(found)
-            });
-            let may_be_abandoned =
-                instruction.is_resumed || instruction.is_reported_pending || !origin.is_recent();
-            if rejections.is_empty() || !may_be_abandoned {
-                return Ok(None);
-            }
-            if let Some(lead_ms) = self.clock_lead_ms {
-                return origin.find_later_rejection(&rejections, lead_ms);
-            }
-            self.clock_lead_ms = Some(measure_clock_lead_ms(&self.sender.client).await?);
+        // A batch that was signed in spite of a rejection can still pay.
+        rejections.retain(|found| found.height() > self.checked_height);
+        let (sender, reference) = (self.sender.clone(), instruction.payment.reference);
+        let origin = sender.pending.get_origin(reference)?;
+        let may_be_abandoned =
+            instruction.is_resumed || instruction.is_reported_pending || !origin.is_recent();
+        if rejections.is_empty() || !may_be_abandoned {
+            return Ok(None);
         }
+        let known_blocks = self.check_known_blocks(origin.known_blocks).await?;
+        rejections.retain(|found| known_blocks.excludes_result(found));
+        if rejections.is_empty() {
+            return Ok(None);
+        }
+        let clock = match self.block_clock {
+            Some(clock) => clock,
+            None => *self
+                .block_clock
+                .insert(BlockClock::measure(&sender.client).await?),
+        };
+        // Another call can have joined during the measurement.
+        let mut origin = sender.pending.get_origin(reference)?;
+        origin.known_blocks = known_blocks;
+        let is_renewed =
+            !instruction.is_resumed && !instruction.is_reported_pending && origin.is_recent();
+        match is_renewed {
+            true => Ok(None),
+            false => origin.find_later_rejection(&rejections, &clock),
+        }
+    }
+
+    /// Returns `blocks` unless they may be of a reversed chain, and otherwise no block.
+    async fn check_known_blocks(
+        &mut self,
+        blocks: KnownBlocks,
+    ) -> Result<KnownBlocks, OutboxError> {
+        let Some(anchor) = blocks.anchor else {
+            return Ok(blocks);
+        };
+        if !self.checked_anchors.contains_key(&anchor) {
+            let is_final = self.sender.follower.has_block(anchor).await?;
+            self.checked_anchors.insert(anchor, is_final);
+        }
+        Ok(match self.checked_anchors[&anchor] {
+            true => blocks,
+            false => KnownBlocks::default(),
+        })
+    }
+
+    /// Returns whether a block up to `gap_end` can have a batch of `instruction`, or of its repetition
+    /// on another host. `accept_pruned_history` does not cover those.
+    async fn may_precede_gap(
+        &mut self,
+        instruction: Instruction,
+        gap_end: Height,
+    ) -> Result<bool, OutboxError> {
+        let known_blocks = self
+            .sender
+            .pending
+            .get_origin(instruction.payment.reference)?
+            .known_blocks;
+        if instruction.is_resumed {
+            return Ok(known_blocks.get_anchor_height() < gap_end
+                || self
+                    .check_known_blocks(known_blocks)
+                    .await?
+                    .get_anchor_height()
+                    < gap_end);
+        }
+        let start_height = instruction.known_blocks.map(|blocks| blocks.height);
+        // A client that had verified no block cannot tell a new gap from the accepted one.
+        let is_new_gap =
+            known_blocks.max_timestamp_ms > 0 && known_blocks.get_anchor_height() < gap_end;
+        Ok(
+            (!self.unresolved_keys.is_empty() && start_height < Some(gap_end))
+                || (instruction.is_reported_pending && is_new_gap),
+        )
     }
 
     /// Finishes the payments that the history has, and returns the guard of the others. Returns
@@ -225,13 +286,17 @@ impl BatchJob {
                 .await?;
             return Ok(None);
         }
-        // `accept_pruned_history` does not cover blocks that can have a payment's own batch.
-        let is_unresolved = !self.unresolved_keys.is_empty();
-        let is_before_gap = |item: &mut Instruction| {
-            (item.is_resumed || is_unresolved)
-                && item.known_blocks.map(|blocks| blocks.height) < Some(lookup.gap_end)
-        };
-        for instruction in self.instructions.extract_if(.., is_before_gap) {
+        let mut gap_flags = Vec::new();
+        if lookup.gap_end > Height(0) {
+            for instruction in self.instructions.clone() {
+                gap_flags.push(self.may_precede_gap(instruction, lookup.gap_end).await?);
+            }
+        }
+        let mut gap_flags = gap_flags.into_iter();
+        for instruction in self
+            .instructions
+            .extract_if(.., |_| gap_flags.next() == Some(true))
+        {
             let error = self.unresolved_error.clone();
             let error = error.map_or(OutboxError::HistoryPruned, Into::into);
             pending.finish_payment(instruction.payment.reference, Err(error));

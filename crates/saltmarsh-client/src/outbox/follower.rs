@@ -24,6 +24,20 @@ use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
 pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 16;
 /// The interval at which a count is compared again while acknowledgements are expected.
 const COUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A scan that takes longer compares its position with the validators' retention, at doubling intervals.
+const RETENTION_CHECK_DELAY: Duration = Duration::from_secs(1);
+
+/// The validators from which a page is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FeedSource {
+    /// `confirmation_count` of them.
+    Merged,
+    /// One. It skips the blocks that fewer than `confirmation_count` retain, because a faulty validator
+    /// could be their only source and serve them slowly. The count shows whether they had payments.
+    Shared,
+    /// Any one that has the blocks.
+    Any,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum SyncTarget {
@@ -187,13 +201,14 @@ impl Follower {
                 SyncTarget::Latest(_) => return Ok(()),
                 _ => self.client.confirm_finalized_height().await?,
             };
-            self.read_feed(height, true).await?;
+            self.read_feed(height, FeedSource::Merged).await?;
         } else {
-            self.read_feed(log_start.previous(), true).await?;
+            self.read_feed(log_start.previous(), FeedSource::Merged)
+                .await?;
             let is_rejected = matches!(target, SyncTarget::Repair(_));
             if is_rejected || !self.follow_log(target).await? {
                 let (end, last_height) = self.confirm_log_end().await?;
-                self.read_feed(last_height, false).await?;
+                self.read_feed(last_height, FeedSource::Shared).await?;
                 if is_rejected || !self.complete_by_count(end).await? {
                     self.repair_log(end).await?;
                     state.repaired_height = end.height;
@@ -216,7 +231,7 @@ impl Follower {
         let started_at = Instant::now();
         while !self.complete_by_count(end).await? {
             if !matches!(target, SyncTarget::Latest(timeout) if started_at.elapsed() < timeout) {
-                self.read_feed(last_height, false).await?;
+                self.read_feed(last_height, FeedSource::Shared).await?;
                 return self.complete_by_count(end).await;
             }
             tokio::time::sleep(COUNT_POLL_INTERVAL).await;
@@ -243,15 +258,22 @@ impl Follower {
     async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
         let reset_position = |progress: &mut Progress| progress.position = progress.confirmed;
         self.edit_progress(reset_position).await?;
-        let is_pruned = self.read_feed(end.height, true).await?;
+        let is_pruned = self.read_feed(end.height, FeedSource::Merged).await?;
         if !is_pruned || self.complete_by_count(end).await? {
             return Ok(());
         }
-        self.edit_progress(reset_position).await?;
-        self.access_history(move |history, _| history.count_stored_payments(end.height))
-            .await?;
-        if self.complete_by_count(end).await? {
-            return Ok(());
+        for should_read_again in [false, true] {
+            self.edit_progress(reset_position).await?;
+            if should_read_again {
+                // A single validator can have the payments that the record lacks.
+                self.read_feed(end.height, FeedSource::Any).await?;
+                self.edit_progress(reset_position).await?;
+            }
+            self.access_history(move |history, _| history.count_stored_payments(end.height))
+                .await?;
+            if self.complete_by_count(end).await? {
+                return Ok(());
+            }
         }
         // A gap is permanent, so one validator's count must not cause it.
         let log = self.client.get_reference_log(self.signer).await?;
@@ -352,16 +374,23 @@ impl Follower {
     }
 
     /// Adds the payments up to `end_height`, and returns whether it skipped pruned blocks.
-    async fn read_feed(&self, end_height: Height, should_merge: bool) -> Result<bool, OutboxError> {
+    async fn read_feed(&self, end_height: Height, source: FeedSource) -> Result<bool, OutboxError> {
         let (mut open_feed, mut is_pruned) = (None::<Feed>, false);
+        let (started_at, mut check_delay) = (Instant::now(), RETENTION_CHECK_DELAY);
         loop {
             // Another process can move the record's position at any time.
             let start_height = self.find_payments(Vec::new()).await?.guard.height;
             if start_height >= end_height {
                 return Ok(is_pruned);
             }
+            if source == FeedSource::Shared && started_at.elapsed() > check_delay {
+                is_pruned |= self.skip_unshared_blocks(start_height, end_height).await;
+                check_delay = 2 * started_at.elapsed();
+                continue;
+            }
             open_feed.take_if(|feed| feed.cursor().height != start_height.next());
-            let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, should_merge));
+            let feed = open_feed
+                .get_or_insert_with(|| self.open_feed(start_height, source == FeedSource::Merged));
             let (entries, next_height) = match feed.next_page(false).await {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
@@ -390,6 +419,27 @@ impl Follower {
             })
             .await?;
         }
+    }
+
+    /// Skips the blocks above `start_height` and up to `end_height` that the count covers, and that
+    /// fewer than `confirmation_count` validators retain. Returns whether there are any.
+    async fn skip_unshared_blocks(&self, start_height: Height, end_height: Height) -> bool {
+        // After an error the scan continues, which is slower at worst.
+        let starts = self.client.list_history_starts().await.unwrap_or_default();
+        let shared_start = starts
+            .iter()
+            .take(self.client.get_confirmation_count())
+            .next_back();
+        let last_height = shared_start.map_or(Height(0), |(height, _)| height.previous());
+        let should_skip = last_height > start_height && start_height.next() >= self.get_log_start();
+        if should_skip {
+            let skip = self.access_history(move |history, _| {
+                history.complete_range(start_height, last_height.min(end_height));
+                Ok(())
+            });
+            return skip.await.is_ok();
+        }
+        false
     }
 
     /// Skips the pruned blocks above `start_height` and up to `end_height`, which no count covers.

@@ -99,8 +99,11 @@ impl View {
 }
 
 impl History {
-    /// Also returns the height up to which the record has the payments.
-    pub fn open(path: &Path, imports: ImportDirectory) -> Result<(Self, Height), OutboxError> {
+    /// Also returns the highest certified block that the record names.
+    pub fn open(
+        path: &Path,
+        imports: ImportDirectory,
+    ) -> Result<(Self, Option<Anchor>), OutboxError> {
         let owner = imports.owner;
         let mut view = View {
             reader: Record::new(path.into(), owner),
@@ -111,14 +114,14 @@ impl History {
             accepted_guard: Guard::default(),
             complete_imports: None,
         };
-        let height = view.read_record(&[])?.progress.position.height;
+        let tips = view.read_record(&[])?.metadata.tips;
         let history = Self {
             writer: Mutex::new(Record::new(path.into(), owner)),
             view: Mutex::new(view),
             imports,
             anchors: Mutex::default(),
         };
-        Ok((history, height))
+        Ok((history, tips.into_iter().rfind(Anchor::has_digest)))
     }
 
     pub fn find_payments(
@@ -340,9 +343,8 @@ impl History {
                 let payments: Vec<PaymentReceipt> = self.imports.read_items(&path)?;
                 writer.add_payments(&payments, |_, metadata| {
                     metadata.import_ids.insert(derive_import_id(&path));
-                    metadata
-                        .tips
-                        .extend(payments.iter().map(Anchor::from).max());
+                    // The payments can be of two chains, so the highest block does not cover the others.
+                    metadata.tips.extend(payments.iter().map(Anchor::from));
                 })?;
             }
         }

@@ -128,7 +128,7 @@ impl Outbox {
             path: prefix.with_extension("imported"),
             owner,
         };
-        let (is_migrated, old_batches, (history, record_height)) = run_blocking(move || {
+        let (is_migrated, old_batches, (history, record_anchor)) = run_blocking(move || {
             Ok((
                 migration::migrate_record(&legacy_path, &imports, options.accept_pruned_history)?,
                 OldBatches::open(&imports)?,
@@ -155,7 +155,7 @@ impl Outbox {
         let (queue, rows) = run_blocking(open_queue).await?.unzip();
 
         let (group_sender, groups) = mpsc::unbounded_channel();
-        let pending = PendingSet::new(queue, group_sender, record_height);
+        let pending = PendingSet::new(queue, group_sender, record_anchor);
         let resumed_payments = rows.into_iter().flatten().flat_map(|row| {
             let futures = pending.resume_row(&row);
             row.payments.into_iter().zip(futures)
@@ -315,6 +315,7 @@ impl Outbox {
         loop {
             self.find_payments(&[]).await?;
             let height = follower.find_payments(Vec::new()).await?.guard.height;
+            follower.prove_history().await?;
             let is_match = is_match.clone();
             let listing = follower.access_history(move |history, _| {
                 history.list_payments(|found| found.receipt.outcome.is_settled() && is_match(found))

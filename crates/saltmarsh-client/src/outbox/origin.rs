@@ -3,12 +3,13 @@
 //! A rejected reference may be used again, even with equal content. Taking an earlier rejection for
 //! the result drops the payment, and overlooking its own one pays what was reported as rejected.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use saltmarsh_types::{BatchId, Height, impl_struct_codec};
 use tokio::time::{Instant, sleep};
 
-use super::anchor::read_latest_height;
+use super::anchor::{Anchor, read_latest_height};
 use super::local_time::LocalTime;
 use super::{OutboxError, PaymentReceipt};
 use crate::{Client, ClientError};
@@ -49,14 +50,17 @@ impl BatchTag {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct KnownBlocks {
     pub height: Height,
-    /// Every block that the client had verified has at most this time. Unlike heights, block times
-    /// do not recur after a restart with data loss.
+    /// Every block that the client had verified has at most this time.
     pub max_timestamp_ms: u64,
+    /// The highest block whose digest was known. If the chain lacks it, later blocks can have any
+    /// height and time.
+    pub anchor: Option<Anchor>,
 }
 
 impl_struct_codec!(KnownBlocks {
     height,
-    max_timestamp_ms
+    max_timestamp_ms,
+    anchor
 });
 
 impl Default for KnownBlocks {
@@ -70,18 +74,31 @@ impl KnownBlocks {
         Self {
             height,
             max_timestamp_ms: u64::MAX,
+            anchor: None,
         }
     }
 
     pub fn from_client(client: &Client) -> Self {
         let height = client.min_height();
-        match client.shared.finality.get_latest_block() {
-            (latest_height, max_timestamp_ms) if latest_height >= height => Self {
-                height,
-                max_timestamp_ms,
+        let latest = client.shared.finality.get_latest_finalization();
+        let header = latest.as_ref().map(|latest| latest.header());
+        let (latest_height, timestamp_ms) = header.map_or((Height(0), 0), |header| {
+            (header.height, header.timestamp_ms)
+        });
+        Self {
+            height,
+            max_timestamp_ms: if latest_height >= height {
+                timestamp_ms
+            } else {
+                u64::MAX
             },
-            _ => Self::from_height(height),
+            anchor: latest.as_deref().map(Anchor::from),
         }
+    }
+
+    /// Returns the height above which the call's batches are, if the chain has `anchor`.
+    pub fn get_anchor_height(&self) -> Height {
+        self.anchor.map_or(self.height, |anchor| anchor.height)
     }
 
     /// Whether the client cannot have verified the block of `result`.
@@ -114,7 +131,7 @@ impl Origin {
     pub fn find_later_rejection(
         &self,
         rejections: &[PaymentReceipt],
-        clock_lead_ms: i64,
+        clock: &BlockClock,
     ) -> Result<Option<PaymentReceipt>, OutboxError> {
         // Release 0.3.0 tagged no batch, so any rejection can be that of its row.
         if self.time.unix_ms == 0 {
@@ -122,18 +139,18 @@ impl Origin {
         }
         let now = LocalTime::now();
         let age_ms = self.time.compute_age_ms(&now);
-        let is_within_age = |found: &PaymentReceipt, max_age_ms: u64| {
-            let uptime_ms = i128::from(found.receipt.timestamp_ms) + i128::from(clock_lead_ms);
-            i128::from(now.uptime_ms) - uptime_ms <= i128::from(max_age_ms)
-        };
-        let find_rejection = |min_height, max_age_ms| {
-            let mut rejections = rejections.iter().copied();
-            rejections.find(|found| found.height() > min_height && is_within_age(found, max_age_ms))
-        };
-        if let Some(found) = find_rejection(Height(0), *age_ms.start()) {
+        let get_age_ms =
+            |found: &PaymentReceipt| clock.compute_age_ms(found.receipt.timestamp_ms, &now);
+        let mut candidates = rejections.iter().copied();
+        if let Some(found) = candidates
+            .clone()
+            .find(|found| get_age_ms(found).end() <= age_ms.start())
+        {
             return Ok(Some(found));
         }
-        match find_rejection(self.known_blocks.height, *age_ms.end()) {
+        match candidates.find(|found| {
+            found.height() > self.known_blocks.height && get_age_ms(found).start() <= age_ms.end()
+        }) {
             Some(found) => Err(OutboxError::UnorderedRejection {
                 key: found.receipt.batch_key,
             }),
@@ -142,23 +159,59 @@ impl Origin {
     }
 }
 
-/// Returns a close upper bound of the time by which the uptime is ahead of block time.
-pub(super) async fn measure_clock_lead_ms(client: &Client) -> Result<i64, ClientError> {
-    let (started_at, timeout) = (Instant::now(), client.shared.options.submit_timeout);
-    let (mut lead_ms, mut sample_count, mut last_height) = (i64::MAX, 0, Height(0));
-    while sample_count < MIN_CLOCK_SAMPLES || started_at.elapsed() < MIN_CLOCK_SAMPLING_TIME {
-        if sample_count < MIN_CLOCK_SAMPLES && started_at.elapsed() > timeout {
-            let pool = &client.shared.dispatch.pool;
-            return Err(pool.build_timeout_error(timeout, None));
+/// The present relation between block time and the local clocks.
+#[derive(Clone, Copy)]
+pub(super) struct BlockClock {
+    /// A close upper bound of the time by which the uptime is ahead of block time.
+    lead_ms: i64,
+    /// Whether block time stands still, as it does after the validators' clocks were set back.
+    is_constant: bool,
+    max_skew_ms: u64,
+}
+
+impl BlockClock {
+    pub async fn measure(client: &Client) -> Result<Self, ClientError> {
+        let (started_at, timeout) = (Instant::now(), client.shared.options.submit_timeout);
+        let (mut lead_ms, mut blocks) = (i64::MAX, Vec::new());
+        while blocks.len() < MIN_CLOCK_SAMPLES || started_at.elapsed() < MIN_CLOCK_SAMPLING_TIME {
+            if blocks.len() < MIN_CLOCK_SAMPLES && started_at.elapsed() > timeout {
+                let pool = &client.shared.dispatch.pool;
+                return Err(pool.build_timeout_error(timeout, None));
+            }
+            // A single validator could inflate the result by lagging.
+            read_latest_height(&client.unpin_validator(), true).await?;
+            let (height, timestamp_ms) = client.shared.finality.get_latest_block();
+            let uptime_ms = LocalTime::now().uptime_ms;
+            lead_ms = lead_ms.min(uptime_ms.wrapping_sub(timestamp_ms).cast_signed());
+            if height > blocks.last().map_or(Height(0), |&(height, _)| height) {
+                blocks.push((height, timestamp_ms));
+            }
+            sleep(CLOCK_POLL_INTERVAL).await;
         }
-        // A single validator could inflate the result by lagging.
-        read_latest_height(&client.unpin_validator(), true).await?;
-        let (height, timestamp_ms) = client.shared.finality.get_latest_block();
-        let uptime_ms = LocalTime::now().uptime_ms;
-        lead_ms = lead_ms.min(uptime_ms.wrapping_sub(timestamp_ms).cast_signed());
-        sample_count += usize::from(height > last_height);
-        last_height = height;
-        sleep(CLOCK_POLL_INTERVAL).await;
+        // Two blocks can have one time because of the skew between two leaders.
+        let is_constant =
+            matches!(blocks[..], [.., (_, first_ms), _, (_, last_ms)] if first_ms == last_ms);
+        Ok(Self {
+            lead_ms,
+            is_constant,
+            max_skew_ms: client.genesis().parameters().max_clock_skew_ms,
+        })
     }
-    Ok(lead_ms)
+
+    /// Returns bounds of the age of a block with `timestamp_ms`. They hold if block time has had no
+    /// step since then, or if it then agreed with the local wall clock.
+    fn compute_age_ms(&self, timestamp_ms: u64, now: &LocalTime) -> RangeInclusive<u64> {
+        let block_time_ms = now.uptime_ms.saturating_sub_signed(self.lead_ms);
+        let age_ms = block_time_ms.saturating_sub(timestamp_ms);
+        let other_age_ms = match block_time_ms.abs_diff(now.unix_ms) > self.max_skew_ms {
+            true => now.unix_ms.saturating_sub(timestamp_ms),
+            false => age_ms,
+        };
+        let max_age_ms = if self.is_constant {
+            u64::MAX
+        } else {
+            age_ms.max(other_age_ms)
+        };
+        age_ms.min(other_age_ms)..=max_age_ms
+    }
 }

@@ -132,7 +132,7 @@ pub enum OutboxError {
     OldBatch { key: BatchKey, reason: String },
     /// Terminal: the stored payment is not sent. Its rejection may have been reported elsewhere.
     #[error(
-        "batch {} has a rejection of this payment, and a restart or a clock step hides whether that was before or after the payment was stored; repeat the payment if it is still due",
+        "batch {} has a rejection of this payment, and a restart or a wrong clock hides whether that was before or after the payment was stored; repeat the payment if it is still due",
         key.id
     )]
     UnorderedRejection { key: BatchKey },

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use saltmarsh_types::{Height, Reference};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
+use super::anchor::Anchor;
 use super::local_time::LocalTime;
 use super::origin::{BatchTag, KnownBlocks, Origin};
 use super::queue::{Completion, Queue, QueueRow};
@@ -56,6 +57,7 @@ struct PendingEntry {
     /// its latest one.
     origin: Origin,
     is_resumed: bool,
+    is_reported_pending: bool,
 }
 
 impl PendingEntry {
@@ -65,7 +67,7 @@ impl PendingEntry {
             known_blocks: self.is_resumed.then_some(self.origin.known_blocks),
             batch_tag: self.origin.batch_tag,
             is_resumed: self.is_resumed,
-            is_reported_pending: false,
+            is_reported_pending: self.is_reported_pending,
         }
     }
 }
@@ -110,12 +112,11 @@ impl State {
         let Some(entries) = self.entries.get_mut(&payment.reference) else {
             return Ok(None);
         };
-        let is_pending = entries.iter().any(|entry| entry.payment == payment);
         let last = entries.last_mut().expect("no list of entries is empty");
         match last.is_resumed {
-            true if is_pending => Ok(None),
+            true => Ok(None),
             false if last.payment == payment => Ok(Some(last)),
-            _ => Err(OutboxError::Conflict {
+            false => Err(OutboxError::Conflict {
                 existing: last.payment,
                 receipt: None,
             }),
@@ -132,8 +133,8 @@ pub(super) struct PendingSet {
     capacity: Semaphore,
     queue: Option<Queue>,
     groups: mpsc::UnboundedSender<Vec<Instruction>>,
-    /// The height of the record when the outbox was opened.
-    initial_height: Height,
+    /// The highest block that the record named when the outbox was opened.
+    initial_anchor: Option<Anchor>,
     batch_tag: BatchTag,
 }
 
@@ -141,7 +142,7 @@ impl PendingSet {
     pub fn new(
         queue: Option<Queue>,
         groups: mpsc::UnboundedSender<Vec<Instruction>>,
-        initial_height: Height,
+        initial_anchor: Option<Anchor>,
     ) -> Self {
         Self {
             state: Mutex::new(Some(State::default())),
@@ -149,15 +150,15 @@ impl PendingSet {
             capacity: Semaphore::new(MAX_PENDING_PAYMENTS),
             queue,
             groups,
-            initial_height,
+            initial_anchor,
             batch_tag: BatchTag::generate(),
         }
     }
 
     fn build_origin(&self, mut known_blocks: KnownBlocks) -> Origin {
-        // The record's height is not proven yet, and can be that of reversed blocks.
-        if known_blocks.height == Height(0) {
-            known_blocks.height = self.initial_height;
+        if known_blocks.height == Height(0) && known_blocks.anchor.is_none() {
+            known_blocks.anchor = self.initial_anchor;
+            known_blocks.height = known_blocks.get_anchor_height();
         }
         Origin {
             known_blocks,
@@ -214,6 +215,7 @@ impl PendingSet {
                         row_id: group.row_id.clone(),
                         origin,
                         is_resumed: false,
+                        is_reported_pending: false,
                     }));
                 }
             }
@@ -233,7 +235,15 @@ impl PendingSet {
             origin: entry.origin,
             payments: vec![entry.payment],
         });
-        self.release_row(entry.row_id.replace(id.into()));
+        self.remove_payment(entry.row_id.replace(id.into()), entry.payment.reference);
+    }
+
+    /// Releases a row, and keeps it from resuming `reference` while it has other payments.
+    fn remove_payment(&self, row_id: Option<Arc<i64>>, reference: Reference) {
+        if let Some((queue, &id)) = self.queue.as_ref().zip(row_id.as_deref()) {
+            queue.remove_payment(id, reference);
+        }
+        self.release_row(row_id);
     }
 
     /// Succeeds once the queue's file has every payment that was added and has no result.
@@ -302,6 +312,7 @@ impl PendingSet {
                 row_id: Some(row_id.clone()),
                 origin: row.origin,
                 is_resumed: true,
+                is_reported_pending: false,
             }));
             PendingPayment(receiver)
         }));
@@ -351,8 +362,15 @@ impl PendingSet {
             let is_rejection = matches!(&result, Ok(paid) if !paid.receipt.outcome.is_settled());
             let first = entries.remove(0);
             let payment = first.payment;
-            let equal_entries =
-                entries.extract_if(.., |entry| !is_rejection && entry.payment == payment);
+            // The pruned blocks can have a payment of the reference, whatever its content.
+            let is_unknown = result == Err(OutboxError::HistoryPruned);
+            if result.is_err() {
+                // A payment can only be removed from a row that exists.
+                self.close_group(state.open_group.take());
+            }
+            let equal_entries = entries.extract_if(.., |entry| {
+                is_unknown || (!is_rejection && entry.payment == payment)
+            });
             finished.extend(equal_entries.map(|entry| (entry, mark_repeated(result.clone()))));
             finished.push((first, result));
             if let Some(next) = entries.first() {
@@ -362,12 +380,20 @@ impl PendingSet {
         }
         drop(guard);
         let mut permit_count = 0;
-        for (entry, mut result) in finished {
+        for (entry, result) in finished {
             permit_count += usize::from(!entry.is_resumed);
-            self.release_row(entry.row_id);
-            for waiter in entry.waiters {
-                let _ = waiter.send(result.clone());
-                result = mark_repeated(result);
+            match (&self.queue, result) {
+                // The chain does not have this result, so a remaining row could pay the payment.
+                (Some(queue), Err(error)) => {
+                    self.remove_payment(entry.row_id, entry.payment.reference);
+                    queue.run_after_flush(move |result| {
+                        send_result(entry.waiters, result.and(Err(error)));
+                    });
+                }
+                (_, result) => {
+                    self.release_row(entry.row_id);
+                    send_result(entry.waiters, result);
+                }
             }
         }
         self.capacity.add_permits(permit_count);
@@ -381,12 +407,11 @@ impl PendingSet {
         for instruction in instructions {
             instruction.is_reported_pending = true;
             let entries = state.entries.get_mut(&instruction.payment.reference);
-            for waiter in entries
-                .into_iter()
-                .flatten()
-                .flat_map(|entry| entry.waiters.drain(..))
-            {
-                let _ = waiter.send(Err(OutboxError::Pending(Box::new(error.clone()))));
+            for entry in entries.into_iter().flatten() {
+                entry.is_reported_pending = true;
+                for waiter in entry.waiters.drain(..) {
+                    let _ = waiter.send(Err(OutboxError::Pending(Box::new(error.clone()))));
+                }
             }
         }
     }
@@ -404,6 +429,13 @@ impl PendingSet {
             Some(queue) => queue.close().await,
             None => Ok(()),
         }
+    }
+}
+
+fn send_result(waiters: Vec<oneshot::Sender<PaymentResult>>, mut result: PaymentResult) {
+    for waiter in waiters {
+        let _ = waiter.send(result.clone());
+        result = mark_repeated(result);
     }
 }
 

@@ -7,11 +7,14 @@ mod file;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use foldhash::HashSet;
+use saltmarsh_types::Reference;
 use tokio::sync::oneshot;
 
 use super::database::DatabaseError;
@@ -36,7 +39,8 @@ pub(super) type Completion = oneshot::Sender<Result<(), OutboxError>>;
 enum Command {
     Insert(QueueRow),
     Delete { id: i64 },
-    Flush(Completion),
+    RemovePayment { id: i64, reference: Reference },
+    Flush(Box<dyn FnOnce(Result<(), OutboxError>) + Send>),
     Close(Completion),
 }
 
@@ -71,9 +75,18 @@ impl Queue {
         let _ = self.commands.send(Command::Delete { id });
     }
 
+    pub fn remove_payment(&self, id: i64, reference: Reference) {
+        let _ = self.commands.send(Command::RemovePayment { id, reference });
+    }
+
     /// `completion` succeeds once all earlier changes are durable. After `close`, it is dropped.
     pub fn flush_changes(&self, completion: Completion) {
-        let _ = self.commands.send(Command::Flush(completion));
+        self.run_after_flush(move |result| _ = completion.send(result));
+    }
+
+    /// Like [`Self::flush_changes`]. `callback` runs on the queue's thread.
+    pub fn run_after_flush(&self, callback: impl FnOnce(Result<(), OutboxError>) + Send + 'static) {
+        let _ = self.commands.send(Command::Flush(Box::new(callback)));
     }
 
     /// Writes the outstanding changes, and lets another outbox adopt the rows.
@@ -89,17 +102,24 @@ fn run_writer(mut file: QueueFile, receiver: &mpsc::Receiver<Command>) {
         let first = receiver.recv_timeout(CHECK_INTERVAL);
         let is_dropped = matches!(first, Err(RecvTimeoutError::Disconnected));
         let (mut completions, mut closure) = (Vec::new(), None);
+        let mut removals = BTreeMap::<_, HashSet<_>>::new();
         for command in Vec::from_iter(first.into_iter().chain(receiver.try_iter())) {
             match command {
                 Command::Insert(row) => file.insert_row(&row),
                 Command::Delete { id } => file.delete_row(id),
+                Command::RemovePayment { id, reference } => {
+                    _ = removals.entry(id).or_default().insert(reference)
+                }
                 Command::Flush(completion) => completions.push(completion),
                 Command::Close(completion) => closure = Some(completion),
             }
         }
+        for (id, references) in removals {
+            file.retain_payments(id, |payment| !references.contains(&payment.reference));
+        }
         let result = file.write_changes();
-        for completion in completions {
-            let _ = completion.send(result.clone());
+        for callback in completions {
+            callback(result.clone());
         }
         if is_dropped || closure.is_some() {
             break (closure, result);

@@ -4,13 +4,16 @@
 //! journals tell which rows those were, so a host that lacks a journal cannot rule any of them out.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::files::replace_private_file;
 use saltmarsh_api::{Cursor, ErrorCode};
 use saltmarsh_client::outbox::{Outbox, Payment};
-use saltmarsh_client::{ClientError, FeedOptions, Participant};
+use saltmarsh_client::{Client, ClientError, Feed, FeedOptions, Participant};
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
     BatchId, Encode, Height, ProtocolVersion, Reader, Transfer, impl_struct_codec,
@@ -90,51 +93,101 @@ impl OldTransfers {
         if cache.height >= end_height {
             return Ok(cache);
         }
-        let is_pruned = |error: &ClientError| error.code() == Some(ErrorCode::HistoryPruned);
-        let open_feed = |cursor| {
-            client.open_feed(FeedOptions {
-                cursor,
-                participant: Some(participant.id()),
-                ..FeedOptions::default()
-            })
-        };
-        let progress_bar = start_progress_bar("reading old transfers", end_height.0, "blocks");
-        let mut feed = open_feed(Cursor::from_height(cache.height.next()));
-        while feed.cursor().height <= end_height {
+        let heights = cache.height.next()..=end_height;
+        let entries = read_entries(participant, heights).await?;
+        cache.transfers.extend(entries.into_values());
+        cache.height = end_height;
+        cache.write_file().map(|()| cache)
+    }
+}
+
+type Entries = BTreeMap<Cursor, OldTransfer>;
+
+/// Returns the participant's transfers without a reference in `heights`, unless all validators that
+/// answer have pruned them.
+async fn read_entries(
+    participant: &Participant,
+    heights: RangeInclusive<Height>,
+) -> Result<Entries> {
+    let (client, id) = (participant.client(), participant.id());
+    let progress_bar = start_progress_bar("reading old transfers", heights.end().0, "blocks");
+    let (members, mut validators) = (client.validator_set(), client.list_validators());
+    validators.retain(|&validator| members.find_member(validator).is_some());
+    let confirmation_count = client.get_confirmation_count();
+    let open_feed = |client: &Client, cursor, confirm_completeness| {
+        client.open_feed(FeedOptions {
+            cursor,
+            participant: Some(id),
+            confirm_completeness,
+            ..FeedOptions::default()
+        })
+    };
+    let scan_feed = async |feed: &mut Feed, entries: &mut Entries| {
+        while feed.cursor().height <= *heights.end() {
             progress_bar.set_position(feed.cursor().height.0);
-            let mut result = feed.next_page(false).await;
-            if result.as_ref().is_err_and(is_pruned) {
-                // The claim can be false, so blocks are skipped only if no validator serves them.
-                let mut single_feed = open_feed(feed.cursor()).allow_omissions();
-                result = single_feed.next_page(false).await;
-                if result.is_ok() {
-                    feed = open_feed(single_feed.cursor());
-                }
-            }
-            let entries = match result {
-                Err(error) if is_pruned(&error) => {
-                    if !feed.skip_pruned_blocks().await? {
-                        return Err(error.into());
-                    }
-                    continue;
-                }
-                result => result?,
-            };
-            for entry in entries {
-                if entry.participant == participant.id()
+            for entry in feed.next_page(false).await? {
+                if entry.participant == id
                     && entry.reference.is_none()
-                    && entry.cursor.height <= end_height
+                    && heights.contains(&entry.cursor.height)
                 {
-                    cache.transfers.push(OldTransfer {
+                    let old = OldTransfer {
                         transfer: entry.to_transfer(),
                         batch_id: entry.batch_id,
                         timestamp_ms: entry.timestamp_ms,
-                    });
+                    };
+                    entries.insert(entry.cursor, old);
                 }
             }
         }
-        cache.height = end_height;
-        cache.write_file().map(|()| cache)
+        Ok::<_, ClientError>(())
+    };
+    let (cursor, mut entries) = (Cursor::from_height(*heights.start()), Entries::new());
+    let mut feed = open_feed(client, cursor, validators.len() >= confirmation_count);
+    let Err(mut last_error) = scan_feed(&mut feed, &mut entries).await else {
+        return Ok(entries);
+    };
+    // A claim of pruning and an empty page can both be false, so each validator supplies all that it has.
+    let scan_validator = async |validator| {
+        let mut feed = open_feed(&client.pin_validator(validator), feed.cursor(), false);
+        let (mut entries, mut is_complete) = (Entries::new(), true);
+        let result = loop {
+            match scan_feed(&mut feed, &mut entries).await {
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    is_complete = false;
+                    match feed.skip_pruned_blocks().await {
+                        Ok(true) => {}
+                        result => break result.and(Err(error)),
+                    }
+                }
+                result => break result,
+            }
+        };
+        (entries, result.map(|()| is_complete))
+    };
+    let mut scans = FuturesUnordered::from_iter(validators.iter().map(|&id| scan_validator(id)));
+    let (mut usable_count, mut finished_count, mut complete_count) = (validators.len(), 0, 0);
+    while complete_count < confirmation_count
+        && let Some((found, result)) = scans.next().await
+    {
+        entries.extend(found);
+        match result {
+            Ok(is_complete) => {
+                finished_count += 1;
+                complete_count += usize::from(is_complete);
+            }
+            Err(error) => {
+                let code = error.code();
+                usable_count -= usize::from(matches!(
+                    code,
+                    Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden)
+                ));
+                last_error = error;
+            }
+        }
+    }
+    match finished_count >= usable_count.clamp(1, confirmation_count) {
+        true => Ok(entries),
+        false => Err(last_error.into()),
     }
 }
 

@@ -1,12 +1,18 @@
 //! Runs of releases 0.1.0 and 0.2.0 that were interrupted, or that ignored a reference column.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
+use hyper::Request;
+use hyper::body::Incoming;
 use saltmarsh_client::{BatchId, Participant, generate_batch_id};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, Encode, ProtocolVersion, Transfer};
+use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
 use serde_json::json;
 
+use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxy};
 use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
@@ -543,4 +549,42 @@ async fn does_not_settle_a_row_under_a_title_that_an_old_run_did_not_store() {
     network
         .run_command("transfer --file old/february.csv --mapping mapping.toml")
         .assert_result(8, "1 unconfirmed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_endpoints() {
+    let mut network = Network::generate(4, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
+    execute_batch(&network, &batch).await;
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let text = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let mut sections = text.split("[[endpoint]]");
+    let mut config = sections.next().unwrap().to_owned();
+    for (index, section) in sections.take(2).enumerate() {
+        let url = genesis.validator_set().members()[index].api_url.clone();
+        let scan_count = Arc::new(AtomicUsize::new(0));
+        let proxy_url = start_proxy(move |request: Request<Incoming>| {
+            let (url, scan_count, uri) =
+                (url.clone(), scan_count.clone(), request.uri().to_string());
+            async move {
+                // Only the outbox's scan includes rejected transfers.
+                let is_scan = uri.contains("/feed") && !uri.contains("include_rejected");
+                if index > 0 {
+                    tokio::time::sleep(Duration::from_millis(60)).await;
+                } else if is_scan && scan_count.fetch_add(1, Ordering::SeqCst) == 0 {
+                    return serve_pruned_history(url, request, Height(u64::MAX)).await;
+                }
+                forward_request(url, request, index == 0 && is_scan).await
+            }
+        });
+        config += &format!("[[endpoint]]{section}url = {:?}\n", proxy_url.await);
+    }
+    fs::write(network.get_path("proxy.toml"), config).unwrap();
+    let text = format_file("EndToEndId", &[(0, "A")]);
+    fs::write(network.get_path("copy.csv"), text).unwrap();
+    network
+        .run_command("transfer --file copy.csv --config proxy.toml")
+        .assert_result(1, "Run `saltmarsh import-journals` on this host");
+    assert_paid_amount(&network, 3);
 }

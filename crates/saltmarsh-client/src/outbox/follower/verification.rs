@@ -1,10 +1,10 @@
 //! Lookups that are valid for the validators' current chain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use saltmarsh_api::ErrorCode;
-use saltmarsh_types::{Height, Reference};
+use saltmarsh_api::{Cursor, ErrorCode, FeedEntry};
+use saltmarsh_types::{BatchKey, Height, Reference};
 use tokio::time::Instant;
 
 use super::Follower;
@@ -12,6 +12,7 @@ use crate::outbox::OutboxError;
 use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_latest_height};
 use crate::outbox::history::Lookup;
 use crate::outbox::record::Rollback;
+use crate::{ClientError, FeedOptions};
 
 /// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
 /// of a network is that fast.
@@ -96,13 +97,97 @@ impl Follower {
         match comparison.add_anchors(&self.client, anchors).await {
             // Only validators that have lost their archive lack a header.
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                match self.accepts_pruned_history {
-                    true => Ok(()),
-                    false => Err(OutboxError::HistoryPruned),
+                if !self.accepts_pruned_history {
+                    return Err(OutboxError::HistoryPruned);
                 }
             }
-            result => Ok(result?),
+            result => result?,
         }
+        self.compare_payments(comparison).await
+    }
+
+    /// Decides the ambiguous anchors of `comparison` by the payments of their blocks.
+    async fn compare_payments(&self, comparison: &mut Comparison) -> Result<(), OutboxError> {
+        let anchors = std::mem::take(&mut comparison.ambiguous);
+        if anchors.is_empty() {
+            return Ok(());
+        }
+        let listing = self.access_history(move |history, _| {
+            history.list_payments(|found| anchors.contains(&found.into()))
+        });
+        let (payments, mut pruned_anchors) = (listing.await?.0, Vec::new());
+        for block in payments.chunk_by(|left, right| left.height() == right.height()) {
+            match self.list_block_transfers(block[0].height()).await {
+                Ok(transfers) => {
+                    let missing = block.iter().filter(|found| {
+                        let (payment, receipt) = (found.payment, found.receipt);
+                        let expected = (
+                            payment.payer,
+                            payment.payee,
+                            payment.amount,
+                            receipt.outcome,
+                        );
+                        transfers
+                            .get(&(receipt.batch_key, receipt.index))
+                            .is_none_or(|entry| {
+                                (entry.payer, entry.payee, entry.amount, entry.outcome) != expected
+                            })
+                    });
+                    comparison.reversed.extend(missing.map(Anchor::from));
+                }
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    pruned_anchors.extend(block.iter().map(Anchor::from));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // Removing a pruned payment leaves a gap, in which the outbox pays nothing.
+        if !comparison.reversed.is_empty() {
+            pruned_anchors.retain(|anchor| anchor.height > comparison.matched_height);
+            comparison.reversed.extend(pruned_anchors);
+        }
+        Ok(())
+    }
+
+    /// Returns the participant's transfers at `height`, by batch and index.
+    async fn list_block_transfers(
+        &self,
+        height: Height,
+    ) -> Result<BTreeMap<(BatchKey, u16), FeedEntry>, ClientError> {
+        let mut feed = self.client.open_feed(FeedOptions {
+            cursor: Cursor::from_height(height),
+            participant: Some(self.signer),
+            include_rejected: true,
+            ..FeedOptions::default()
+        });
+        let mut transfers = BTreeMap::new();
+        while feed.cursor().height <= height {
+            for entry in feed.next_page(false).await? {
+                let key = BatchKey {
+                    id: entry.batch_id,
+                    participant: entry.participant,
+                };
+                if entry.cursor.height == height {
+                    transfers.insert((key, entry.transfer_index), entry);
+                }
+            }
+        }
+        Ok(transfers)
+    }
+
+    /// Returns whether the validators prove that their chain has `anchor`, which has a digest.
+    pub async fn has_block(&self, anchor: Anchor) -> Result<bool, OutboxError> {
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(&self.client, vec![anchor]).await {
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(false),
+            result => Ok(result.map(|()| comparison.reversed.is_empty())?),
+        }
+    }
+
+    /// Fails unless the chain has every block in the history, or the record is then corrected.
+    pub async fn prove_history(&self) -> Result<(), OutboxError> {
+        let lookup = self.find_proven_payments(Vec::new(), MAX_PROOF_AGE_FOR_RESULTS);
+        lookup.await.map(drop)
     }
 
     /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.

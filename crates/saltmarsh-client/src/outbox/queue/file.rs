@@ -22,13 +22,13 @@ use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{DecodeError, Encode, MAX_TRANSFERS, Reader};
 
 use super::QueueRow;
-use crate::outbox::OutboxError;
 use crate::outbox::database::{
     DatabaseError, DatabaseLock, create_private_file, find_inode, ignore_absence, try_lock_file,
 };
 use crate::outbox::fork::CloseOnForkFile;
 use crate::outbox::origin::{KnownBlocks, Origin};
 use crate::outbox::record::Owner;
+use crate::outbox::{OutboxError, Payment};
 
 /// Only release 0.3.0 adds rows to `queue`.
 const SCHEMA: &str = "
@@ -106,6 +106,15 @@ impl QueueFile {
         self.delete_row(row.id);
         self.checksum ^= checksum;
         self.rows.insert(row.id, (checksum, data));
+    }
+
+    /// Does nothing if the row was deleted.
+    pub fn retain_payments(&mut self, id: i64, should_retain: impl Fn(&Payment) -> bool) {
+        if let Some((_, data)) = self.rows.get(&id) {
+            let mut row = decode_data(id, data.clone(), false).expect("insert_row encoded it");
+            row.payments.retain(should_retain);
+            self.insert_row(&row);
+        }
     }
 
     pub fn delete_row(&mut self, id: i64) {
@@ -289,26 +298,26 @@ impl QueueFile {
         if !is_old_format && checksum != self.compute_checksum(session_id, id, &data) {
             return Err(DecodeError::invalid("checksum", "it differs from that of the row").into());
         }
-        let mut reader = Reader::new(data.into());
-        let origin = match is_old_format {
-            true => Origin {
-                known_blocks: KnownBlocks::from_height(reader.read()?),
-                ..Origin::default()
-            },
-            false => reader.read()?,
-        };
-        let payments = reader.read_list("payment count", MAX_TRANSFERS)?;
-        reader.finish()?;
-        Ok((
-            session_id,
-            checksum,
-            QueueRow {
-                id,
-                origin,
-                payments,
-            },
-        ))
+        Ok((session_id, checksum, decode_data(id, data, is_old_format)?))
     }
+}
+
+fn decode_data(id: i64, data: Vec<u8>, is_old_format: bool) -> Result<QueueRow> {
+    let mut reader = Reader::new(data.into());
+    let origin = match is_old_format {
+        true => Origin {
+            known_blocks: KnownBlocks::from_height(reader.read()?),
+            ..Origin::default()
+        },
+        false => reader.read()?,
+    };
+    let payments = reader.read_list("payment count", MAX_TRANSFERS)?;
+    reader.finish()?;
+    Ok(QueueRow {
+        id,
+        origin,
+        payments,
+    })
 }
 
 impl Drop for QueueFile {

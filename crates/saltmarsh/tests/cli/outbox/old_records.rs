@@ -2,6 +2,7 @@
 
 use rusqlite::{Connection, params};
 use saltmarsh_client::Transfer;
+use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_types::{Batch, BatchId};
 
 use super::*;
@@ -152,4 +153,35 @@ async fn a_zero_padded_number_has_one_reference_and_finds_the_payment_of_the_old
         assert_eq!(network.get_json(&arguments)["already_paid"], true, "{text}");
     }
     assert_paid_amount(&network, 2);
+}
+
+#[tokio::test]
+async fn does_not_resume_a_payment_whose_caller_got_a_terminal_error() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let id = BatchId::new(
+        saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000,
+        [0; 10],
+    );
+    write_old_record(&network, id, 1);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    // The second payment stays pending, and keeps the row of both in the queue.
+    let scheme = saltmarsh_client::Scheme::falcon512();
+    outbox.set_signer(saltmarsh_types::testing::derive_key(scheme, "unknown"));
+    let payments = [0, 1].map(build_payment);
+    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
+    let result = futures.remove(0).await;
+    assert!(
+        matches!(result, Err(OutboxError::OldBatch { .. })),
+        "{result:?}"
+    );
+    // A kill at this point would leave these files.
+    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
+    outbox.close().await.unwrap();
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    let resumed = outbox.take_resumed_payments();
+    assert_eq!(
+        Vec::from_iter(resumed.iter().map(|(payment, _)| *payment)),
+        payments[1..]
+    );
 }

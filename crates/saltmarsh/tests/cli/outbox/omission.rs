@@ -2,7 +2,8 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -11,15 +12,16 @@ use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use saltmarsh_api::files::ClientFile;
-use saltmarsh_api::{BundleRequest, ClaimRequest};
+use saltmarsh_api::{BundleRequest, ClaimRequest, Cursor, FeedPage};
 use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{Client, ClientOptions, Outcome, ValidatorId};
+use saltmarsh_types::Height;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use super::*;
 use crate::payment_files::assert_paid_amount;
-use crate::support::{run_command, wait_until};
+use crate::support::{TIMEOUT, run_command, wait_until};
 
 type ProxyResult = anyhow::Result<Response<Full<Bytes>>>;
 
@@ -127,7 +129,7 @@ async fn connect_through_handler<F: Future<Output = ProxyResult> + Send + 'stati
         let forward_slowly = move |request| {
             let response = forward_request(url.clone(), request, false);
             async {
-                tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
                 response.await
             }
         };
@@ -309,4 +311,192 @@ async fn does_not_repeat_a_payment_that_is_pruned_before_its_acknowledgement_arr
         assert_paid_amount(&network, 1);
         output.assert_result(4, "history_pruned");
     }
+}
+
+/// Returns the number that follows `prefix` in the query.
+fn parse_query_height(request: &Request<Incoming>, prefix: &str) -> Option<Height> {
+    let (_, value) = request.uri().query()?.split_once(prefix)?;
+    let mut numbers = value.split(|character: char| !character.is_ascii_digit());
+    numbers.next()?.parse().ok().map(Height)
+}
+
+fn build_pruned_response() -> ProxyResult {
+    let body = json!({"code": "history_pruned", "message": "pruned"});
+    Ok(Response::builder()
+        .status(410)
+        .body(body.to_string().into())?)
+}
+
+/// Answers like a validator that has pruned the feed below `first_height`.
+pub async fn serve_pruned_history(
+    validator_url: String,
+    request: Request<Incoming>,
+    first_height: Height,
+) -> ProxyResult {
+    if parse_query_height(&request, "cursor=").is_some_and(|height| height < first_height) {
+        return build_pruned_response();
+    }
+    let is_status = request.uri().path() == "/v1/status";
+    let mut response = forward_request(validator_url, request, false).await?;
+    if is_status && response.status().is_success() {
+        let body = response.body().clone().collect().await?.to_bytes();
+        let mut status: Value = serde_json::from_slice(&body)?;
+        status["first_available_height"] = json!(first_height);
+        *response.body_mut() = status.to_string().into();
+        response.headers_mut().remove(http::header::CONTENT_LENGTH);
+    }
+    Ok(response)
+}
+
+/// Answers a request for the feed with an empty page of one block.
+async fn serve_minimal_page(validator_url: String, request: Request<Incoming>) -> ProxyResult {
+    let parse_height = |name| parse_query_height(&request, name);
+    let Some((height, finalized_height)) = parse_height("cursor=").zip(parse_height("min_height="))
+    else {
+        return forward_request(validator_url, request, false).await;
+    };
+    tokio::time::sleep(Duration::from_millis(250)).await;
+    let page = FeedPage {
+        entries: Vec::new(),
+        next_cursor: Cursor::from_height(height.next()),
+        finalized_height,
+    };
+    Ok(Response::new(serde_json::to_vec(&page)?.into()))
+}
+
+/// Validator 0 serves minimal pages of the blocks that the others have pruned.
+async fn assert_few_pages(is_payment_pruned: bool) {
+    let mut network = Network::generate(4, |spec| {
+        spec.parameters.block_interval_ms = 10;
+    });
+    network.start_validators();
+    super::reversals::add_blocks(&network, 30).await;
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    let first_height = Height(first[0].receipt.cursor.height.0 + u64::from(is_payment_pruned));
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    let page_count = Arc::new(AtomicU64::new(0));
+    for (index, member) in genesis.validator_set().members().iter().enumerate() {
+        let (url, page_count) = (member.api_url.clone(), page_count.clone());
+        let handle_request = move |request: Request<Incoming>| {
+            let (url, page_count) = (url.clone(), page_count.clone());
+            async move {
+                if index > 0 {
+                    return serve_pruned_history(url, request, first_height).await;
+                }
+                let is_page = request.uri().path().ends_with("/feed");
+                page_count.fetch_add(is_page.into(), Ordering::SeqCst);
+                serve_minimal_page(url, request).await
+            }
+        };
+        options.endpoints[index].url = Some(start_proxy(handle_request).await);
+    }
+    let client = Client::new(genesis, options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let options = OutboxOptions {
+        accept_pruned_history: is_payment_pruned,
+        ..build_options(network.get_path("second"))
+    };
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let references = [build_payment(0).reference];
+    let result = tokio::time::timeout(TIMEOUT, outbox.find_payments(&references)).await;
+    let receipt = result.unwrap().unwrap()[0].map(|found| found.receipt);
+    assert_eq!(receipt, (!is_payment_pruned).then_some(first[0].receipt));
+    let page_count = page_count.load(Ordering::SeqCst);
+    assert!(
+        page_count < 20,
+        "the scan is slow: page_count is {page_count}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_validator_cannot_slow_the_scan_of_blocks_that_the_others_have_pruned() {
+    assert_few_pages(false).await;
+}
+
+/// The outbox cannot tell that validator from a slow one that has the missing payments.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the scan is slow")]
+async fn one_validator_cannot_slow_the_search_for_pruned_payments() {
+    assert_few_pages(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_send_a_pending_payment_that_another_host_can_have_paid_in_pruned_blocks() {
+    let network = start_pruning_network(ProtocolVersion::V3);
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let url = genesis.validator_set().members()[0].api_url.clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    let is_connected = Arc::new(AtomicBool::new(true));
+    let should_forward = is_connected.clone();
+    let handle_request = move |request| {
+        let (url, should_forward) = (url.clone(), should_forward.load(Ordering::SeqCst));
+        async move {
+            anyhow::ensure!(should_forward);
+            forward_request(url, request, false).await
+        }
+    };
+    options.endpoints[0].url = Some(start_proxy(handle_request).await);
+    options.read_timeout = Duration::from_secs(3);
+    let client = Client::new(genesis, options).unwrap();
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    let verify_block = async { while client.get_finalized_height().await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, verify_block).await.unwrap();
+    is_connected.store(false, Ordering::SeqCst);
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        ..build_options(network.get_path("host"))
+    };
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let result = outbox.send_payment(build_payment(0)).await;
+    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
+    wait_for_pruning(&network, &network.get_json(&format_transfer(0))["height"]);
+    let result = loop {
+        let mut futures = outbox.enqueue_payments(&[build_payment(0)]).await.unwrap();
+        is_connected.store(true, Ordering::SeqCst);
+        match futures.remove(0).await {
+            Err(OutboxError::Pending(_)) => {}
+            result => break result,
+        }
+    };
+    assert_eq!(result, Err(OutboxError::HistoryPruned));
+    assert_paid_amount(&network, 1);
+}
+
+#[tokio::test]
+async fn accepts_an_import_whose_earlier_headers_are_lost() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let mut payments = Vec::new();
+    for number in 0..2 {
+        super::reversals::add_blocks(&network, 2).await;
+        payments.push(super::reversals::pay_without_reference(&network, number).await);
+    }
+    let lost_claim = ClaimRequest::Block {
+        height: payments[0].receipt.cursor.height,
+    };
+    let lose_header = move |validator_url, request: Request<Incoming>| async move {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let bundle = serde_json::from_slice::<BundleRequest>(&body);
+        if bundle.is_ok_and(|bundle| bundle.claims.contains(&lost_claim)) {
+            return build_pruned_response();
+        }
+        forward_request(
+            validator_url,
+            Request::from_parts(head, Full::new(body)),
+            false,
+        )
+        .await
+    };
+    let participant = connect_through_handler(&network, 1, lose_header).await;
+    let outbox = Outbox::open(participant, build_options(network.get_path("host")))
+        .await
+        .unwrap();
+    outbox.import_payments(payments.clone()).await.unwrap();
+    let references = Vec::from_iter(payments.iter().map(|paid| paid.payment.reference));
+    let expected = Vec::from_iter(payments.into_iter().map(Some));
+    assert_eq!(outbox.find_payments(&references).await, Ok(expected));
 }

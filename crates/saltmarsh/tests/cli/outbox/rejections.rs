@@ -1,9 +1,14 @@
 //! Which rejection is the result of a payment, and which one precedes it.
 
 use saltmarsh_api::files::read_secret_key;
+use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_client::{Outcome, Scheme};
 use saltmarsh_types::testing::derive_key;
 
+use super::reversals::{
+    DATA_DIRECTORY, add_blocks, copy_directory, restart_with_clock_offset,
+    start_with_constant_block_time,
+};
 use super::*;
 use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY};
 
@@ -258,7 +263,6 @@ async fn a_clock_step_neither_pays_a_rejected_payment_nor_reports_an_old_rejecti
 
 #[tokio::test]
 async fn a_restored_payment_keeps_a_rejection_below_the_height_of_a_reversed_record() {
-    use super::reversals::{DATA_DIRECTORY, copy_directory};
     for version in VERSIONS {
         let mut network = start_network(1, version);
         copy_directory(&mut network, DATA_DIRECTORY, "backup");
@@ -273,4 +277,80 @@ async fn a_restored_payment_keeps_a_rejection_below_the_height_of_a_reversed_rec
             [Outcome::InsufficientFunds]
         );
     }
+}
+
+#[tokio::test]
+async fn a_corrected_payment_does_not_conflict_with_a_restored_one_that_was_rejected() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    let backup = back_up_rejected_payment(&mut network).await;
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    assert_eq!(
+        send_for_outcome(&outbox, build_payment(0)).await,
+        Outcome::Settled
+    );
+    assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test]
+async fn a_payment_conflicts_with_a_resumed_one_that_settles() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    store_in_outage(&mut network, &[build_payment(0)]).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    let result = outbox.send_payment(build_excessive_payment()).await;
+    assert!(
+        matches!(result, Err(OutboxError::Conflict { existing, .. }) if existing == build_payment(0)),
+        "{result:?}"
+    );
+    assert_paid_once(&network, 1).await;
+}
+
+async fn assert_unordered_rejection(network: &Network) {
+    let outbox = open_outbox(network, STATE_DIRECTORY).await;
+    let result = outbox.take_resumed_payments().remove(0).1.await;
+    assert!(
+        matches!(result, Err(OutboxError::UnorderedRejection { .. })),
+        "{result:?}"
+    );
+    assert_paid_once(network, 0).await;
+}
+
+#[tokio::test]
+async fn a_step_of_block_time_does_not_pay_a_rejected_payment() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    store_in_outage(&mut network, &[build_excessive_payment()]).await;
+    reject_payment(&network, "other", build_excessive_payment()).await;
+    fund_payer(&network);
+    restart_with_clock_offset(&mut network, "+1h");
+    assert_unordered_rejection(&network).await;
+}
+
+#[tokio::test]
+async fn constant_block_time_does_not_make_an_old_rejection_the_result() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    reject_payment(&network, "other", build_excessive_payment()).await;
+    fund_payer(&network);
+    store_in_outage(&mut network, &[build_excessive_payment()]).await;
+    assert_unordered_rejection(&network).await;
+}
+
+#[tokio::test]
+async fn does_not_pay_a_resumed_payment_whose_rejection_has_the_time_of_a_reversed_block() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    // The rejection on the new chain must be below this height.
+    add_blocks(&network, 30).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.find_payments(&[]).await.unwrap();
+    network.cluster.stop_all();
+    let payments = [build_excessive_payment()];
+    outbox.enqueue_payments(&payments).await.unwrap();
+    outbox.close().await.unwrap();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    reject_payment(&network, "other", payments[0]).await;
+    fund_payer(&network);
+    add_blocks(&network, 35).await;
+    assert_unordered_rejection(&network).await;
 }

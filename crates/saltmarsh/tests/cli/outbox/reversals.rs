@@ -10,6 +10,7 @@ use crate::payment_files::assert_paid_amount;
 use crate::support::STATE_DIRECTORY;
 
 pub const DATA_DIRECTORY: &str = "validators/0/data";
+const EMPTY_TRANSFER: &str = "transfer --from 0 --to 0 --amount 0";
 
 pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
     network.cluster.stop_all();
@@ -20,6 +21,60 @@ pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
         .current_dir(&network.directory);
     assert!(command.status().unwrap().success());
     network.start_validators();
+}
+
+/// Restarts the only validator with a wall clock that has `offset`, such as `+1h`.
+pub fn restart_with_clock_offset(network: &mut Network, offset: &str) {
+    network.cluster.stop_all();
+    let (script_path, program) = (
+        network.get_path("offset.sh"),
+        env!("CARGO_BIN_EXE_saltmarsh"),
+    );
+    let script = format!(
+        "export LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME={offset} \
+         DONT_FAKE_MONOTONIC=1\nexec '{program}' \"$@\"\n"
+    );
+    fs::write(&script_path, format!("#!/bin/sh\n{script}")).unwrap();
+    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o700)).unwrap();
+    network.cluster.set_command(0, script_path, &[""; 0]);
+    network.start_validators();
+}
+
+/// Starts a new network whose block time is constant for an hour.
+pub fn start_with_constant_block_time(network: &mut Network) {
+    for (offset, height) in [("+1h", 1), ("+0", 2)] {
+        restart_with_clock_offset(network, offset);
+        wait_for_height(network, height);
+    }
+}
+
+/// Finalizes at least `block_count` blocks, faster than an idle network does.
+pub async fn add_blocks(network: &Network, block_count: usize) {
+    let participant = load_participant(network, 0);
+    for _ in 0..block_count {
+        let transfer = saltmarsh_types::testing::build_transfer(0, 0, 0);
+        let _ = participant.send_transfer(transfer).await.unwrap();
+    }
+}
+
+pub fn wait_for_height(network: &Network, height: impl std::fmt::Display) {
+    let command = format!("balance 0 --min-height {height}");
+    wait_until(|| network.run_command(&command).exit_code == 0);
+}
+
+/// Settles payment `number` without its reference, as release 0.2.0 did.
+pub async fn pay_without_reference(network: &Network, number: u32) -> PaymentReceipt {
+    let payment = build_payment(number);
+    let transfer = saltmarsh_client::Transfer {
+        reference: None,
+        ..payment.into()
+    };
+    let receipt = load_participant(network, 0).send_transfer(transfer).await;
+    PaymentReceipt {
+        payment,
+        receipt: receipt.unwrap(),
+        is_repeated: true,
+    }
 }
 
 #[track_caller]
@@ -83,26 +138,99 @@ async fn an_outbox_that_outlives_a_reversal_stops_and_leaves_a_correctable_recor
 #[test]
 fn pays_a_payment_again_that_was_reversed_while_block_time_stood_still() {
     let mut network = Network::generate(1, |_| {});
-    let (script_path, program) = (
-        network.get_path("ahead.sh"),
-        env!("CARGO_BIN_EXE_saltmarsh"),
-    );
-    let script = format!(
-        "#!/bin/sh\nexport LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME=+1h \
-         DONT_FAKE_MONOTONIC=1\nexec '{program}' \"$@\"\n"
-    );
-    fs::write(&script_path, script).unwrap();
-    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o700)).unwrap();
-    network.cluster.set_command(0, script_path, &[""; 0]);
-    network.start_validators();
+    restart_with_clock_offset(&mut network, "+1h");
     assert_already_paid(&network, &[false]);
-    network.cluster.set_command(0, program, &[""; 0]);
+    restart_with_clock_offset(&mut network, "+0");
     copy_directory(&mut network, DATA_DIRECTORY, "backup");
     assert_already_paid(&network, &[true, false]);
     let height = network.get_json("transfer --from 0 --to 0 --amount 0")["height"].clone();
     copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    let command = format!("balance 0 --min-height {height}");
-    wait_until(|| network.run_command(&command).exit_code == 0);
+    wait_for_height(&network, height);
     assert_already_paid(&network, &[true, false]);
     assert_paid_amount(&network, 3);
+}
+
+#[tokio::test]
+async fn keeps_exactly_the_imports_of_the_current_chain_while_block_time_is_constant() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    start_with_constant_block_time(&mut network);
+    let kept = pay_without_reference(&network, 0).await;
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let reversed = pay_without_reference(&network, 1).await;
+    let references = [kept, reversed].map(|paid| paid.payment.reference);
+    let outbox = open_outbox(&network, "before").await;
+    outbox.import_payments(vec![kept, reversed]).await.unwrap();
+    let found = outbox.find_payments(&references).await;
+    assert_eq!(found.unwrap(), [Some(kept), Some(reversed)]);
+    outbox.close().await.unwrap();
+    let height = network.get_json(EMPTY_TRANSFER)["height"].clone();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, height);
+    let outbox = open_outbox(&network, "after").await;
+    outbox.import_payments(vec![kept, reversed]).await.unwrap();
+    let mut results = Vec::new();
+    for outbox in [open_outbox(&network, "before").await, outbox] {
+        results.push(outbox.find_payments(&references).await.unwrap());
+    }
+    assert_eq!(results, [[Some(kept), None]; 2]);
+}
+
+#[tokio::test]
+async fn removes_an_imported_payment_that_was_reversed_below_one_of_the_current_chain() {
+    let mut network = start_network(1, ProtocolVersion::V2);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let reversed = pay_without_reference(&network, 0).await;
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, reversed.receipt.cursor.height);
+    let kept = pay_without_reference(&network, 1).await;
+    let outbox = open_outbox(&network, "host").await;
+    outbox.import_payments(vec![reversed, kept]).await.unwrap();
+    let references = [reversed, kept].map(|paid| paid.payment.reference);
+    let found = outbox.find_payments(&references).await;
+    assert_eq!(found.unwrap(), [None, Some(kept)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outbox_that_outlives_a_reversal_lists_no_reversed_payment() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let outbox = open_outbox(&network, "host").await;
+    pay_numbers(&outbox, 0..1).await;
+    let (payments, _) = outbox.list_settled_payments(|_| true).await.unwrap();
+    assert_eq!(payments.len(), 1);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    // Both chains then count one payment.
+    network.get_json(&format_transfer(1));
+    let result = outbox.list_settled_payments(|_| true).await;
+    assert!(
+        matches!(result, Err(OutboxError::ChainReplaced { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn does_not_resume_a_payment_in_pruned_blocks_below_the_height_of_a_reversed_record() {
+    let mut network = start_pruning_network(ProtocolVersion::V3);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    // The gap of the new chain must end below this height.
+    add_blocks(&network, 50).await;
+    let outbox = open_outbox(&network, "host").await;
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.close().await.unwrap();
+    network.cluster.stop_all();
+    let outbox = open_outbox(&network, "host").await;
+    outbox.enqueue_payments(&[build_payment(0)]).await.unwrap();
+    outbox.close().await.unwrap();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_pruning(&network, &network.get_json(&format_transfer(0))["height"]);
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        ..build_options(network.get_path("host"))
+    };
+    let outbox = Outbox::open(load_participant(&network, 0), options)
+        .await
+        .unwrap();
+    let (_, result) = outbox.take_resumed_payments().remove(0);
+    assert_eq!(result.await, Err(OutboxError::HistoryPruned));
+    assert_paid_amount(&network, 1);
 }

@@ -1,0 +1,15 @@
+# A false claim of pruning hid the transfers of release 0.2.0
+
+**Found by** an independent test of the clients, by a model.
+
+**Symptom.** A client listed two of four validators. One answered `history_pruned`, and then an empty page. A second host then paid a file of release 0.2.0 again.
+
+**Cause.** When a merged page failed as pruned, the scan for transfers without a reference read it from any one validator, and cached the result.
+
+**Fix.** The scan needs f + 1 validators if the client lists that many. After any failure, it reads the remaining blocks from every validator separately, each skipping only what
+it has pruned itself, and uses the union. It fails unless f + 1 of those scans finish, or all for which the client has an endpoint and a token. The other reads from one validator are
+safe: the outbox's are checked by the count of the reference log, and a search by reference accepts only a settled transfer from one.
+
+**Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block.
+
+**Test.** `a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_endpoints`.
