@@ -83,6 +83,8 @@ pub struct BlockStoreConfig {
     pub cache_size_bytes: usize,
     /// Whether pruning waits until an [`archive::ArchiveWriter`] has verified the archived copy.
     pub has_archive: bool,
+    /// Whether blocks can be deleted, which makes an empty archive location dangerous.
+    pub has_prune_policy: bool,
 }
 
 impl Default for BlockStoreConfig {
@@ -93,6 +95,7 @@ impl Default for BlockStoreConfig {
             segment_block_period_ms: NOMINAL_BLOCK_INTERVAL_MS,
             cache_size_bytes: 8 << 20,
             has_archive: false,
+            has_prune_policy: true,
         }
     }
 }

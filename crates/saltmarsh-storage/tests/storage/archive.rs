@@ -26,6 +26,7 @@ const SEALED_END: usize = 3072;
 /// The end of the last segment within complete windows.
 const PRUNE_HEIGHT: Height = Height(3000);
 const CONFIG: BlockStoreConfig = BlockStoreConfig {
+    has_prune_policy: true,
     has_archive: true,
     segment_size_bytes: 64 << 20,
     segment_block_count: 100,

@@ -17,6 +17,7 @@ pub const TIP: usize = 30;
 pub const EPOCH_BOUNDARIES: [usize; 2] = [12, 21];
 pub const CONFIG: BlockStoreConfig = BlockStoreConfig {
     has_archive: false,
+    has_prune_policy: true,
     segment_size_bytes: 1 << 20,
     segment_block_count: 4,
     segment_block_period_ms: 0,

@@ -297,6 +297,7 @@ fn validator_with_a_replaced_disk_creates_no_archive_at_an_empty_mount_point() {
     let mut network = Network::generate(1, |spec| {
         spec.node_config.archive =
             Some(toml::from_str(&format!("location = {location:?}")).unwrap());
+        spec.node_config.storage.max_payload_bytes = Some(0);
     });
     let is_empty = || fs::read_dir(&location).unwrap().next().is_none();
     network.start_validators();

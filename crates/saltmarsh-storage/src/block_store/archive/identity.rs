@@ -15,7 +15,8 @@ use crate::{BlockStore, IndexWindow, Result, StorageError};
 
 /// Backups omit it, because another validator may restore them.
 const PATH: &str = "archive-identity";
-/// An empty file in a data directory whose predecessor may have used the archive.
+/// A file in a data directory whose predecessor may have used the archive. It is empty, or has the
+/// ID of a provisional archive: one that this store created, possibly at an empty mount point.
 const REQUIREMENT_PATH: &str = "archive-required";
 const TAG: Tag = b"SM3:AIDN";
 const DIRECTORY: &str = "identity";
@@ -72,7 +73,7 @@ fn build_error() -> StorageError {
 }
 
 impl BlockStore {
-    /// Keeps this store from creating an archive at an empty location. Call it if the data directory
+    /// Keeps this store from pruning against a location that it finds empty. Call it if the data directory
     /// replaces a lost one, whose identity of the archive is unknown.
     pub fn require_existing_archive(&self) -> Result<()> {
         let file_system = &self.0.directory.file_system;
@@ -101,9 +102,20 @@ impl BlockStore {
     pub(super) fn identify_archive(&self, objects: &dyn ObjectStore) -> Result<Identity> {
         let directory = &self.0.directory;
         let location_digest = hash_bytes(objects.get_location().as_bytes());
-        let stored = directory.read_value::<Identity>(PATH, TAG)?;
+        let requirement = directory.file_system.read_file(REQUIREMENT_PATH)?;
         let names = self.list_identity_objects(objects)?;
         let listed_ids: Vec<Digest> = names.keys().filter_map(|name| name.parse().ok()).collect();
+        let is_accepted = names.contains_key(ACCEPTED_NAME);
+        let is_provisional = |id: &Digest| !is_accepted && requirement.as_deref() == Some(&id.0);
+        let has_prune_policy = self.0.config.has_prune_policy;
+        if has_prune_policy && listed_ids.iter().any(is_provisional) {
+            return Err(build_error());
+        }
+        // The real archive replaces a provisional one once it is mounted.
+        let stored = (directory.read_value::<Identity>(PATH, TAG)?).filter(|stored| {
+            listed_ids.contains(&stored.archive_id) || !is_provisional(&stored.archive_id)
+        });
+        let mut should_mark_provisional = false;
         let may_adopt = match stored {
             Some(stored) if stored.location_digest == location_digest => {
                 if listed_ids.contains(&stored.archive_id) {
@@ -112,20 +124,22 @@ impl BlockStore {
                 false
             }
             _ if !listed_ids.is_empty() => true,
-            None if directory.file_system.open_file(REQUIREMENT_PATH)?.is_some()
-                && list_archived_windows(objects)?.is_empty() =>
-            {
-                false
+            None if requirement.is_some() && list_archived_windows(objects)?.is_empty() => {
+                should_mark_provisional = !is_accepted;
+                !has_prune_policy
             }
             _ => self.has_first_window(objects, stored.is_some())?,
         };
-        if !may_adopt && !names.contains_key(ACCEPTED_NAME) {
+        if !may_adopt && !is_accepted {
             return Err(build_error());
         }
         let archive_id = match listed_ids.first() {
             Some(&archive_id) => archive_id,
             None => {
                 let archive_id = Digest(rand::random());
+                if should_mark_provisional {
+                    (directory.file_system).replace_file(REQUIREMENT_PATH, &archive_id.0)?;
+                }
                 objects.write_object(&format!("{DIRECTORY}/{archive_id}"), TAG[..].into())?;
                 archive_id
             }

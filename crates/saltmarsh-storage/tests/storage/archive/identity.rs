@@ -68,6 +68,39 @@ fn empty_data_directory_does_not_prune_against_an_empty_mount_point() {
 }
 
 #[test]
+fn replaced_disk_without_a_prune_policy_archives_provisionally_at_an_empty_location() {
+    let mounted = Fixture::create(Arc::default());
+    mounted.run_writer().unwrap();
+    for is_mounted_later in [false, true] {
+        let mut fixture = Fixture::create(Arc::default());
+        fixture.store.require_existing_archive().unwrap();
+        let config = BlockStoreConfig {
+            has_prune_policy: false,
+            ..CONFIG
+        };
+        let file_system = share_file_system(&fixture.file_system);
+        fixture.store = BlockStore::open(file_system, &CHAIN.genesis, config).unwrap();
+        fixture.run_writer().unwrap();
+        assert_eq!(
+            list_archived_windows(&*fixture.objects).unwrap(),
+            list_archived_windows(&*mounted.objects).unwrap()
+        );
+
+        let fixture = Fixture::open(fixture.file_system, fixture.objects);
+        assert!(fixture.archive_and_prune().is_err());
+        assert_eq!(fixture.prune_payloads().unwrap(), Height(0));
+        if is_mounted_later {
+            *fixture.objects.objects.lock() = mounted.objects.objects.lock().clone();
+        } else {
+            let objects = &fixture.objects;
+            (objects.write_object("identity/accepted", Default::default())).unwrap();
+        }
+        assert_eq!(fixture.archive_and_prune().unwrap(), PRUNE_HEIGHT);
+        fixture.assert_blocks((0..=TIP).step_by(7));
+    }
+}
+
+#[test]
 fn uploads_the_objects_that_a_new_location_lacks() {
     let original = Fixture::create(Arc::default());
     original.run_writer().unwrap();
