@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use saltmarsh_crypto::{Scheme, hash_bytes};
 use saltmarsh_storage::{BlockStore, DiskFileSystem, PrunePolicy};
-use saltmarsh_types::testing::{certify_header, derive_key};
-use saltmarsh_types::{Batch, ExecutedBlock, Height, Outcome, encode_payload};
+use saltmarsh_types::testing::{build_batch_id, build_protocol_change, certify_header, derive_key};
+use saltmarsh_types::{Batch, ExecutedBlock, Height, Outcome, ProtocolVersion, encode_payload};
 use serde_json::{Value, json};
 
 use crate::history::HistoryWriter;
@@ -113,6 +113,32 @@ fn refuses_a_wrong_directory_or_network() {
         &format!("audit data --network-id {}", hash_bytes(b"other")),
         "but --network-id is",
     );
+}
+
+#[test]
+fn refuses_an_unsupported_protocol_version_without_accusing_its_quorum() {
+    let workspace = Workspace::new();
+    let mut writer = write_history(&workspace, 2);
+    let version = ProtocolVersion(ProtocolVersion::LATEST.0 + 1);
+    let change = build_protocol_change(writer.ledger.get_validator_set(), version, |_| {});
+    let id = build_batch_id(writer.get_next_timestamp_ms(), 0);
+    let mut block = writer.build_block(&[]);
+    let boundary = writer.build_block(&[change.build_batch(id).unwrap()]);
+    let header = &mut block.header;
+    (header.height, header.view) = (header.height.next(), header.view.next());
+    (header.parent, header.epoch) = (boundary.digest, header.epoch.next());
+    header.validator_set = boundary.header.next_validator_set;
+    header.next_validator_set = header.validator_set;
+    writer.append_block(boundary);
+    certify_block(&writer, block);
+    drop(writer);
+    let output = workspace.run_expecting("audit data", 1);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        message.contains("install a release that supports it"),
+        "{output:?}"
+    );
+    assert!(output.stdout.is_empty(), "{output:?}");
 }
 
 #[test]

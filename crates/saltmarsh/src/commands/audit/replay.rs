@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::{iter, mem, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use saltmarsh_ledger::{Checkpoint, Ledger, SnapshotManifest};
@@ -177,6 +177,15 @@ impl Replay<'_, '_> {
             None => (ReplayResult::Skipped, None),
             Some(mut ledger) => {
                 let height = block.header.height.0;
+                if let Err(cause) = ledger
+                    .get_validator_set()
+                    .protocol_version()
+                    .check_supported()
+                {
+                    bail!(
+                        "cannot audit block {height}: {cause}; install a release that supports it"
+                    );
+                }
                 self.results
                     .lock()
                     .report
