@@ -12,5 +12,7 @@ such `validator backup` deletes them. At first it only warned, so a script of 0.
 A first version kept only the voting keys. The restart could then be signed, but the validators could not connect to each other.
 Letting a later key sign for an earlier epoch was rejected: no verifier could authenticate that key without the lost transition.
 
+An independent test of that fix, by a model, found that a second rotation before the backup left the request pending forever. A later epoch now suffices.
+
 **Test.** `restarts_after_the_retired_keys_are_deleted`, which now also covers the refusals, and
 `next_backup_with_the_new_keys_completes_their_retirement`.

@@ -31,6 +31,11 @@ fn next_backup_with_the_new_keys_completes_their_retirement() {
     let command = select_validator(0);
     (network.workspace).run_command(&format!("{command} backup old"));
     network.rotate_keys(0);
+    network.wait_until_voting(0, 1);
+    for _ in 0..2 {
+        (network.workspace).run_command(&format!("{command} retire-keys"));
+    }
+    network.rotate_keys(0);
     network.wait_for_validator_height(
         0,
         &network.prove_new_transfer("first.bin")["certified_height"],
@@ -44,9 +49,6 @@ fn next_backup_with_the_new_keys_completes_their_retirement() {
             .map(|name| workspace.get_path(&format!("validators/0/keys/{name}")))
             .map(|path| path.exists())
     };
-    for _ in 0..2 {
-        workspace.run_command(&format!("{command} retire-keys"));
-    }
     std::fs::rename(&data, &current).unwrap();
     std::fs::rename(&old, &data).unwrap();
     workspace.run_command(&format!("{command} backup too-old"));

@@ -10,7 +10,7 @@ use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, ObjectStore, SnapshotStore, back_up_history,
     can_restore_ledger,
 };
-use saltmarsh_types::{Genesis, Height, Validator};
+use saltmarsh_types::{Epoch, Genesis, Height, Validator};
 
 pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
@@ -53,8 +53,14 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     Ok(())
 }
 
-/// Fails unless a restart from the backup in `directory` needs no keys older than those of `member`.
-pub fn check_keys(config: &NodeConfig, directory: &Path, member: &Validator) -> Result<()> {
+/// Fails unless a restart from the backup in `directory` needs no keys older than those that `member`
+/// has in `epoch`.
+pub fn check_keys(
+    config: &NodeConfig,
+    directory: &Path,
+    member: &Validator,
+    epoch: Epoch,
+) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
     let genesis = read_json(&config.genesis_file)?;
@@ -66,7 +72,7 @@ pub fn check_keys(config: &NodeConfig, directory: &Path, member: &Validator) -> 
         directory.display()
     );
     let tip = store.get_tip();
-    let validators = store.get_validator_set(tip.epoch)?.into_option();
+    let validators = store.get_validator_set(tip.epoch.min(epoch))?.into_option();
     let entry = validators
         .as_ref()
         .and_then(|set| set.find_member(member.id));
