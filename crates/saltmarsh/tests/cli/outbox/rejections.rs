@@ -354,3 +354,16 @@ async fn does_not_pay_a_resumed_payment_whose_rejection_has_the_time_of_a_revers
     add_blocks(&network, 35).await;
     assert_unordered_rejection(&network).await;
 }
+
+#[tokio::test]
+async fn a_payment_is_sent_after_a_rejection_in_its_record_while_block_time_is_constant() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    reject_payment(&network, STATE_DIRECTORY, build_excessive_payment()).await;
+    fund_payer(&network);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.close().await.unwrap();
+    store_in_outage(&mut network, &[build_excessive_payment()]).await;
+    assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
+}
