@@ -12,6 +12,9 @@ known journal accounts for them. That costs one read of those blocks per host, a
 that equals such a transfer. Publishing the references as transfers of zero was rejected, because they would appear in
 statements. `transfer --reference` makes the same comparison, and now has `--allow-duplicate`; so do rows without references.
 
+A later test, by a model, showed the cost: `transfer --reference` is also refused once after an equal plain `transfer`, on a network that never had a file. Releases 0.1.0 and 0.2.0 signed
+the same batch for that command and for a file of one row, so no host can tell them apart. Exempting batches of one transfer would pay such a file's row twice, and the refusal stays.
+
 **Open:** the SDKs' outbox is not checked on a host without the import, and neither are pruned blocks. The chain is the same whichever reference an old run ignored, so
 an outbox could only refuse every new payment that equals an old transfer. That would stop unattended programs that follow the documentation and never used a file.
 

@@ -241,6 +241,7 @@ fn store_with_clock_offset(network: &mut Network, offset: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn a_clock_step_neither_pays_a_rejected_payment_nor_reports_an_old_rejection() {
     for is_rejected_first in [true, false] {
         let mut network = start_network(1, ProtocolVersion::V3);
@@ -316,6 +317,7 @@ async fn assert_unordered_rejection(network: &Network) {
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn a_step_of_block_time_does_not_pay_a_rejected_payment() {
     let mut network = start_network(1, ProtocolVersion::V3);
     store_in_outage(&mut network, &[build_excessive_payment()]).await;
@@ -326,6 +328,7 @@ async fn a_step_of_block_time_does_not_pay_a_rejected_payment() {
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn constant_block_time_does_not_make_an_old_rejection_the_result() {
     let mut network = Network::generate(1, |_| {});
     start_with_constant_block_time(&mut network);
@@ -336,6 +339,7 @@ async fn constant_block_time_does_not_make_an_old_rejection_the_result() {
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn does_not_pay_a_resumed_payment_whose_rejection_has_the_time_of_a_reversed_block() {
     let mut network = Network::generate(1, |_| {});
     start_with_constant_block_time(&mut network);
@@ -356,6 +360,7 @@ async fn does_not_pay_a_resumed_payment_whose_rejection_has_the_time_of_a_revers
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn a_payment_is_sent_after_a_rejection_in_its_record_while_block_time_is_constant() {
     let mut network = Network::generate(1, |_| {});
     start_with_constant_block_time(&mut network);

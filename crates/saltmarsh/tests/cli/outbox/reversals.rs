@@ -136,6 +136,7 @@ async fn an_outbox_that_outlives_a_reversal_stops_and_leaves_a_correctable_recor
 }
 
 #[test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 fn pays_a_payment_again_that_was_reversed_while_block_time_stood_still() {
     let mut network = Network::generate(1, |_| {});
     restart_with_clock_offset(&mut network, "+1h");
@@ -151,6 +152,7 @@ fn pays_a_payment_again_that_was_reversed_while_block_time_stood_still() {
 }
 
 #[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
 async fn keeps_exactly_the_imports_of_the_current_chain_while_block_time_is_constant() {
     let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
     start_with_constant_block_time(&mut network);
