@@ -18,6 +18,14 @@ missed descending dates, repeated column names, `NOTPROVIDED`, a changed status,
 | A cumulative export gained a section with a later date | Each row had the file's latest title date, and now has its section's. |
 | An earlier release's results were moved | Unknown details count as equal. |
 | Two files had one row rejected, and both were retried | A generated reference that was copied from results counts as absent. |
+| One retry combined two results files | One row from a file exempted all rows from the comparison with it. Only rows with one prefix are now exempt from each other. |
+| Another host or `transfer --reference` paid a rejected row | The journal's rejection counted. The references of matching rejected rows are now looked up. |
+| Another host's export paid a row before its retry | A retry continues the comparison of its source with the payment record. |
+| A running number differed | A column that numbers the rows from 1 makes no row new. |
+| A section had only skipped rows | Its date went to the adjacent section. Titles are now ordered by line, for each pattern. |
+| A restart with data loss put another host's copy at a lower height | A resumed file compares the payments with a later height or a later block time. |
+
+An independent review of the fix, by a model, found the last six.
 
 **Costs.** A file with unreferenced rows reads the whole payment record. After a million payments, a file of one row took 1.2 to 1.6 s instead of 0.4 to 0.5 s
 (three alternating runs of development builds, at a load average of 70). An undated payroll that differs from the last one only in its title, or only in its notes,
@@ -29,5 +37,5 @@ test guesses of the other rows against its reference, and hosts share no secret 
 **Tests.** `refuses_an_edited_copy_without_references_in_any_directory`,
 `refuses_an_identical_copy_with_descending_dates_or_repeated_column_names`,
 `refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`,
-`gives_each_section_the_date_of_its_own_title` and `tests/cli/equal_files.rs`.
-Expected failure: `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`
+`gives_each_section_the_date_of_its_own_title`, `tests/cli/equal_files.rs` and `tests/cli/repeated_files.rs`.
+Expected failures: `refuses_an_undated_copy_with_other_notes_and_other_rows`, `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`

@@ -8,17 +8,21 @@ the cases with retries, totals, exchanged columns and encodings.
 **Cause.** Equal details confirmed a row, whatever the rest of its file was. The first fix required all paid rows of the earlier file, which a payroll has. Details also
 compared as equal although they differed: a total lost all its numbers, including `11.2026`; values were compared without their columns; and invalid bytes all became U+FFFD.
 
-**Fix.** A row without a date or UUID is `unconfirmed` in any other file that keeps the earlier one's order, and the message names that file. Any row is `unconfirmed` if each
+**Fix.** A row without a date or UUID is `unconfirmed` in any other file that keeps the earlier one's order, and the message names that file. So it is if each
 file has payments that the other lacks. The journal stores the modification time and digest of each input that it ran, so a finished file that was written again
-is refused. Runs of earlier releases are judged by the journal's modification time. A total keeps every number but its amount and row count.
+is refused, with [exceptions](bug-documented-reruns-refused.md). Runs of earlier releases are judged by the journal's modification time. A total keeps every number but its amount and row count.
 
-**Costs.** A plain copy of a file with undated text references, and a finished file that a job generates again, need `--accept-already-paid`. So do overlapping exports.
+**Further cases,** from an independent review of that fix, by a model. A payroll that differed only in the amount of a skipped row counted as saved again; the journal's digest
+now covers it. A retry without the other columns of its results had a text reference as a UUID, so any transfer settled it; a UUID of version 8 now always counts as text.
+Tests: `refuses_a_new_export_that_differs_only_in_its_skipped_rows`, `does_not_trust_a_text_reference_that_was_copied_from_results_as_a_uuid`.
+
+**Costs.** A plain copy of a file with undated text references, and a finished file that a job generates again, need `--accept-already-paid`.
 
 **Failed attempt.** Making every other file `unconfirmed` broke a documented case: a sorted copy must exit with 0.
 
 **Open.** Three new payrolls have the path and bytes of a documented copy that must be `settled`: one in another order, one that gains a row under the old name, and one whose
 UUIDs or dates recur too. The modification time does not help, because sorting and extending change it as well. The last case is the meaning of a reference, as for `transfer --reference`.
 
-**Tests.** `tests/cli/equal_files.rs`, `settles_no_equal_new_payroll_and_pays_no_copy_on_another_host`, `does_not_settle_an_equal_row_of_an_otherwise_different_file`,
+**Tests.** `tests/cli/equal_files.rs`, `settles_no_equal_new_payroll_and_pays_no_copy_on_another_host`, `does_not_settle_an_equal_undated_row_of_an_otherwise_different_file`,
 `keeps_the_period_of_a_total_but_not_its_amount_or_row_count`. Expected to fail: `does_not_settle_an_undated_payroll_that_extends_the_previous_one_under_its_name`,
-`does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order`
+`does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order`, `does_not_settle_an_equal_payroll_whose_uuids_or_dates_recur`

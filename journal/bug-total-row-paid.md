@@ -17,3 +17,7 @@ checked or refused, unless that pattern's real totals lack a payee. The cost is 
 
 **Subtotals per payee** were still paid, as an independent test of the clients, by a model, found. With a first group of one row, `Total ACME` had too few features, and then no later sum matched.
 A row with a total word is now refused if it equals the sum of its payee's adjacent rows, above or below it. Test: `refuses_a_subtotal_of_the_payments_to_one_payee`.
+
+An independent review of that fix, by a model, paid subtotals that included skipped rows, and those of a payee named `Total Energies`, and had `Remaining sum of order 7` refused after an equal deposit.
+A group now has its skipped rows, and a subtotal is a row with more total words than the rows that it sums. After a single row, `sum` between other words does not count.
+Test: `refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word`.

@@ -5,7 +5,6 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::OutboxOptions;
-use saltmarsh_types::Height;
 
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
@@ -78,14 +77,17 @@ pub async fn check_file(
         rows.retain_rejections(&history, None)?;
         rows.admit_file(&history, contents.as_ref()).await?;
     }
-    if let Some(contents) = &contents
-        && rows.can_be_new_export(contents)?
-    {
+    if let Some(contents) = &contents {
         if let Some(instruction) = contents.get_instruction().filter(|_| is_resumed) {
             let (id, height) = (instruction.first_reference, instruction.previous_height);
             rows.find_payments(Some(id), Some(height)).await?;
+            if let Some(start) = instruction.compared_until {
+                let history = History::load(input_path, participant)?;
+                rows.check_foreign_files(&history, Some(start)).await?;
+            }
         }
-        rows.check_new_export()?;
+        let export_time = rows.find_export_time(contents)?;
+        export_time.map_or(Ok(()), |time| rows.check_new_export(time))?;
     }
     let result = rows.check_references();
     rows.close().await;
@@ -142,16 +144,17 @@ impl Rows<'_> {
             None => {
                 self.check_references()?;
                 let previous = contents.and_then(|contents| contents.list_ids().last());
-                self.check_for_duplicates(history, &instruction, previous)?;
+                self.check_for_duplicates(history, &instruction, previous)
+                    .await?;
                 self.check_old_transfers(history)?;
-                let height = self.check_foreign_files(history, Height(0)).await?;
-                instruction.compared_height = Some(height);
+                instruction.compared_until = Some(self.check_foreign_files(history, None).await?);
             }
         }
         Ok(instruction)
     }
 
-    /// Fails if columns have exchanged their values since `own` was stored, which its digest omits.
+    /// Fails if columns have exchanged their values, or invalid bytes have changed, since `own` was
+    /// stored. Its digest omits both.
     pub fn check_columns(&self, own: &EarlierFile) -> Result<()> {
         let (file, manifest) = (self.file, own.entry.manifest.as_ref());
         let mut versions = manifest
@@ -166,12 +169,13 @@ impl Rows<'_> {
         let columns = file.match_columns(own.get_detail_names());
         let (mut row_index, mut has_changed) = (0, false);
         own.visit_rows(|row| {
-            has_changed |= file.has_changed_column(row_index, row, &columns);
+            has_changed |= file.has_changed_column(row_index, row, &columns)
+                || !file.has_equal_bytes(row_index, row.raw_checksum);
             row_index += 1;
         })?;
         ensure!(
             !has_changed,
-            "dates, notes or titles changed their columns. {CHANGED_DETAILS_HELP}"
+            "dates, notes or titles changed their columns, or bytes that are invalid in the file's encoding. {CHANGED_DETAILS_HELP}"
         );
         Ok(())
     }

@@ -142,6 +142,7 @@ impl FileArguments {
         };
         let mut file = parse_payments(&text, format, &mapping, &ledger, build_error_reporter())
             .map_err(|error| append_draft(error, &contents, &mapping, format))?;
+        file.set_raw_checksums(&contents);
         file.input_version = InputVersion {
             modification_time,
             size_bytes: contents.len() as u64,

@@ -16,6 +16,7 @@ use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
 use super::old_batches::OldBatches;
 use super::state::{RowReceipt, RowState};
+use super::title_labels::replace_number;
 use crate::output::format_timestamp;
 
 /// How firmly a stored row is tied to a transfer.
@@ -62,6 +63,8 @@ struct Evidence<'a> {
     sorted_link: Link,
     /// Whether a file has an equal row, and the order of the current one.
     is_in_same_order: bool,
+    /// The height at which a version of the file had the row rejected.
+    rejection_height: Option<Height>,
     /// A file whose row has other details.
     different_file: Option<&'a EarlierFile>,
     has_different_sender: bool,
@@ -209,6 +212,16 @@ impl Rows<'_> {
                 by_position,
             };
             let source_results = LazyCell::new(|| self.compare_source_titles(history, &row_index));
+            for version in history.files.values().filter(|file| file.is_version) {
+                // The next loop reports an error.
+                let _ = version.visit_rows(|row| {
+                    if let (Claim::Rejected(receipt), Some(index)) =
+                        (row.claim, row_index.find_row(row))
+                    {
+                        evidence[index].rejection_height = Some(receipt.height);
+                    }
+                });
+            }
             for earlier in history.files.values() {
                 let file_result = LazyCell::new(|| compare_titles(earlier, self.file));
                 let compare_files = |index: usize| match earlier.omits_titles() {
@@ -247,7 +260,7 @@ impl Rows<'_> {
         let file = self.file;
         let columns = file.match_columns(earlier.get_detail_names());
         let (mut equal_rows, mut shared_count, mut has_other_payments) = (Vec::new(), 0, false);
-        let (mut last_index, mut is_sorted) = (None, false);
+        let (mut last_index, mut is_sorted, mut has_foreign_payments) = (None, false, false);
         earlier.visit_rows(|row| {
             let Some(index) = row_index.find_row(row) else {
                 // Another file's unconfirmed row tells the files apart too.
@@ -261,6 +274,8 @@ impl Rows<'_> {
                 return;
             };
             let link = Link::new(earlier, row.claim, receipt);
+            has_foreign_payments |=
+                link == Link::Absent && !matches!(row.claim, Claim::Rejected(_));
             if link == Link::Absent || is_own {
                 evidence[index].equal_link = evidence[index].equal_link.max(link);
                 return;
@@ -282,7 +297,8 @@ impl Rows<'_> {
                 evidence[index].has_different_sender |= link == Link::Sent;
             } else {
                 evidence[index].similar_file = Some(earlier);
-                let is_equal = has_equal_titles.is_some() && !file.has_invalid_bytes(index);
+                let is_equal =
+                    has_equal_titles.is_some() && file.has_equal_bytes(index, row.raw_checksum);
                 if is_equal && is_own_retry {
                     evidence[index].equal_link = evidence[index].equal_link.max(link);
                 } else if is_equal {
@@ -292,9 +308,17 @@ impl Rows<'_> {
         })?;
         // If each file has payments that the other lacks, an equal row can be a recurring payment.
         let is_part = shared_count == file.count_references();
+        // A retry can also be copied from the input. It then has only rows that were rejected, and
+        // unless those are all rows, it differs from the next export.
+        let can_be_retry = !is_part && !has_other_payments && !has_foreign_payments;
+        let start_height = earlier.entry.instruction.previous_height;
         for (index, link) in equal_rows {
             let evidence = &mut evidence[index];
-            if (is_part || !has_other_payments) && (earlier.is_version || file.has_identity(index))
+            let was_rejected =
+                (evidence.rejection_height).is_some_and(|height| height <= start_height);
+            if file.has_identity(index)
+                || (earlier.is_version && (is_part || !has_other_payments))
+                || (can_be_retry && was_rejected)
             {
                 evidence.equal_link = evidence.equal_link.max(link);
             } else if is_sorted && !has_other_payments && earlier.is_in_searched_directory {
@@ -429,11 +453,31 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
         None if file.detail_titles.is_empty() && earlier.omits_titles() => Some(true),
         Some(titles) => Some(*titles == file.detail_titles),
         None => {
-            let mut details = DetailsText::new(&file.titles);
-            earlier
-                .visit_rows(|row| details.add_row(row.list_details()))
-                .ok()?;
-            (earlier.entry.instruction.details_digest == details.compute_digest()).then_some(true)
+            // Release 0.3.0 stored a digest of the titles, with the total and the row count of that time.
+            let (mut total, mut row_count) = (0, 0);
+            let add_row = |row: &ManifestRow<'_>| {
+                total += u128::from(row.transfer.amount);
+                row_count += 1;
+            };
+            earlier.visit_rows(add_row).ok()?;
+            let replace_numbers = |titles: &[String], old_number, new_number| {
+                // Only a total or a footer differs from its label.
+                let replace = |title: &String| match file.detail_titles.binary_search(title) {
+                    Ok(_) => title.clone(),
+                    Err(_) => replace_number(title, old_number, new_number),
+                };
+                Vec::from_iter(titles.iter().map(replace))
+            };
+            let old_totals = replace_numbers(&file.titles, file.compute_total(), total);
+            let old_counts = replace_numbers(&old_totals, file.transfers.len() as u128, row_count);
+            let is_equal = |titles: &[String]| {
+                let mut details = DetailsText::new(titles);
+                let result = earlier.visit_rows(|row| details.add_row(row.list_details()));
+                result.is_ok()
+                    && earlier.entry.instruction.details_digest == details.compute_digest()
+            };
+            (is_equal(&file.titles) || is_equal(&old_totals) || is_equal(&old_counts))
+                .then_some(true)
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Refuses a new instruction whose unpaid rows can be earlier payments under other references. The
 //! chain cannot tell, so each row is compared with the stored rows that have its accounts and amount.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap};
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use saltmarsh_types::{Reference, Transfer};
@@ -11,12 +11,12 @@ use super::attribution::compare_titles;
 use super::build_error_reporter;
 use super::file::{PaymentFile, TimeRange, remove_reference};
 use super::history::{EarlierFile, History};
-use super::instruction::{Instruction, has_low_index, split_generated_reference};
+use super::instruction::{Instruction, get_source_id};
 use super::lookup::Rows;
-use super::manifest::ManifestRow;
+use super::manifest::{Claim, ManifestRow};
 use super::old_results::describe_missing_results;
 use super::row::is_absent_reference;
-use super::spelling::Spelling;
+use super::spelling::{Spelling, can_be_resaved_value};
 use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
@@ -24,7 +24,7 @@ const UNKNOWN_ROWS_HELP: &str =
 
 impl Rows<'_> {
     /// `previous` is the instruction that `instruction` replaces in the file's journal.
-    pub fn check_for_duplicates(
+    pub async fn check_for_duplicates(
         &self,
         history: &History,
         instruction: &Instruction,
@@ -55,12 +55,52 @@ impl Rows<'_> {
                 journal.error
             );
         }
-        for (&id, earlier) in &history.files {
-            if id != instruction.first_reference {
-                unpaid.check_file(history, earlier, instruction, Some(id) == previous)?;
-            }
+        let check_files = |rejections: &Rejections| {
+            let mut files = history.files.iter();
+            files.try_for_each(|(&id, earlier)| match id == instruction.first_reference {
+                true => Ok(()),
+                false => {
+                    let is_previous = Some(id) == previous;
+                    unpaid.check_file(history, earlier, instruction, is_previous, rejections)
+                }
+            })
+        };
+        let mut rejections = Rejections::default();
+        check_files(&rejections)?;
+        let references = Vec::from_iter(rejections.references.take());
+        if references.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let payments = self.outbox.find_payments(&references).await?;
+        rejections.settled_transfers = (payments.into_iter().flatten())
+            .filter(|paid| paid.receipt.outcome.is_settled())
+            .map(|paid| paid.payment.into())
+            .collect();
+        match rejections.settled_transfers.is_empty() {
+            true => Ok(()),
+            false => check_files(&rejections),
+        }
+    }
+}
+
+/// The stored rows that were rejected. Another host or command can have paid them since.
+#[derive(Default)]
+struct Rejections {
+    /// Of those that have the content of an unpaid row, as far as they were compared.
+    references: RefCell<HashSet<Reference>>,
+    /// The transfers that the chain has under those references.
+    settled_transfers: HashSet<Transfer>,
+}
+
+impl Rejections {
+    fn may_be_paid(&self, row: &ManifestRow<'_>) -> bool {
+        let reference = Some(row.reference);
+        row.claim.may_be_paid()
+            || matches!(row.claim, Claim::Rejected(_))
+                && self.settled_transfers.contains(&Transfer {
+                    reference,
+                    ..row.transfer
+                })
     }
 }
 
@@ -96,6 +136,7 @@ impl UnpaidRows<'_> {
         earlier: &EarlierFile,
         instruction: &Instruction,
         is_previous: bool,
+        rejections: &Rejections,
     ) -> Result<()> {
         let (file, name) = (self.file, earlier.get_name());
         let other = earlier.entry.instruction;
@@ -125,6 +166,7 @@ impl UnpaidRows<'_> {
             has_details: manifest.detail_names.is_some(),
             has_equal_titles: OnceCell::new(),
             history,
+            rejections,
         };
         let row_indexes = comparison
             .find_duplicates(is_previous, has_equal_contents)
@@ -155,6 +197,7 @@ struct Comparison<'a> {
     has_details: bool,
     has_equal_titles: OnceCell<bool>,
     history: &'a History,
+    rejections: &'a Rejections,
 }
 
 impl Comparison<'_> {
@@ -165,6 +208,9 @@ impl Comparison<'_> {
         has_equal_contents: bool,
     ) -> Result<BTreeSet<usize>> {
         use ReferenceKind::{Absent, Text, Uuid};
+        if has_equal_contents && self.is_other_export()? {
+            return Ok(BTreeSet::new());
+        }
         let (unpaid, file) = (self.unpaid, self.unpaid.file);
         let references = unpaid
             .indexes_by_reference
@@ -173,13 +219,24 @@ impl Comparison<'_> {
             (BTreeSet::new(), Vec::new(), Vec::new());
         let (mut row_count, mut shares_references, mut has_similar_row) = (0, false, false);
         let mut copy_counts = HashMap::<Transfer, usize>::new();
+        let mut candidates_by_source = HashMap::<_, Vec<usize>>::new();
         self.earlier.visit_rows(|row| {
-            row_count += usize::from(row.claim.may_be_paid());
+            let may_be_paid = self.rejections.may_be_paid(row);
+            row_count += usize::from(may_be_paid);
             let is_shared = references.contains_key(&row.reference);
             shares_references |= is_shared;
             let find_rows =
                 |min_kind, max_kind| unpaid.find_rows(&row.transfer, min_kind, max_kind);
-            if is_shared || !row.claim.may_be_paid() || find_rows(Absent, Uuid).is_empty() {
+            if is_shared || find_rows(Absent, Uuid).is_empty() {
+                return;
+            }
+            if !may_be_paid {
+                if matches!(row.claim, Claim::Rejected(_)) {
+                    self.rejections
+                        .references
+                        .borrow_mut()
+                        .insert(row.reference);
+                }
                 return;
             }
             let is_due = |index: &usize| !self.is_later(*index, row);
@@ -190,9 +247,27 @@ impl Comparison<'_> {
             );
             replaced_rows.extend(find_rows(Text, Text).first().copied().filter(is_due));
             let is_generated = self.earlier.entry.instruction.is_generated(row.reference);
-            let is_unreferenced = is_generated || self.is_copied_reference(row.reference);
-            let max_kind = if is_unreferenced { Uuid } else { Absent };
-            let candidates = find_rows(Absent, max_kind);
+            let is_retry =
+                (self.earlier.entry.manifest.as_ref()).is_some_and(|manifest| manifest.is_retry);
+            let is_unreferenced =
+                is_generated || self.history.can_be_generated(row.reference, is_retry);
+            let mut candidates = find_rows(Absent, if is_unreferenced { Uuid } else { Absent });
+            // Two rows whose references one instruction generated are two payments.
+            if let Some(id) = get_source_id(row.reference).filter(|&id| unpaid.has_source(id)) {
+                let has_other_source = |&index: &usize| {
+                    file.transfers[index].reference.and_then(get_source_id) != Some(id)
+                };
+                let filter_rows = || {
+                    candidates
+                        .iter()
+                        .copied()
+                        .filter(has_other_source)
+                        .collect()
+                };
+                candidates = candidates_by_source
+                    .entry((id, row.transfer))
+                    .or_insert_with(filter_rows);
+            }
             // Release 0.1.0 or 0.2.0 can have ignored any reference.
             if is_generated && !self.has_details && self.earlier.entry.instruction.records_batches {
                 duplicates.extend(find_rows(Text, Uuid).first().copied().filter(is_due));
@@ -200,10 +275,10 @@ impl Comparison<'_> {
             if !candidates.is_empty() {
                 let count = copy_counts.entry(row.transfer).or_default();
                 // The earliest row of a kind decides, whatever the order of the stored ones.
-                let earliest_rows = [Absent, Text, Uuid]
-                    .into_iter()
-                    .filter(|&kind| kind <= max_kind)
-                    .filter_map(|kind| find_rows(kind, kind).first());
+                let earliest_rows = [Absent, Text, Uuid].into_iter().filter_map(|kind| {
+                    let precedes_kind = |&index: &usize| get_sort_key(file, index).3 < kind;
+                    candidates.get(candidates.partition_point(precedes_kind))
+                });
                 if let Some(next) = candidates.get(*count)
                     && let Some(index) = [next]
                         .into_iter()
@@ -237,23 +312,45 @@ impl Comparison<'_> {
         Ok(duplicates)
     }
 
-    /// Whether the earlier file has copied a generated `reference` from results. Other rows of the
-    /// same results are other payments.
-    fn is_copied_reference(&self, reference: Reference) -> bool {
-        let get_id = |reference| Some(split_generated_reference(reference)?.0);
-        let Some(id) = get_id(reference) else {
-            return false;
-        };
-        let source_ids = self.unpaid.source_ids.get_or_init(|| {
-            let transfers = self.unpaid.file.transfers.iter();
-            transfers
-                .filter_map(|transfer| get_id(transfer.reference?))
-                .collect()
+    /// Whether the file, which has the payments of the earlier one, is an undated export of another
+    /// program: it is in another directory, and has other columns and another note for a payment.
+    fn is_other_export(&self) -> Result<bool> {
+        let (unpaid, file) = (self.unpaid, self.unpaid.file);
+        let has_other_columns = (self.earlier.entry.manifest.as_ref()).is_some_and(|manifest| {
+            !manifest.is_retry
+                && !manifest.column_names.is_empty()
+                && manifest.column_names != file.column_names
         });
-        let manifest = self.earlier.entry.manifest.as_ref();
-        let is_retry = manifest.is_some_and(|manifest| manifest.is_retry);
-        (self.history.files.contains_key(&id) || (is_retry && has_low_index(reference)))
-            && !source_ids.contains(&id)
+        if self.earlier.is_in_searched_directory
+            || !has_other_columns
+            || file.count_references() > 0
+            || file.execution_times.iter().any(|time| time.latest_ms > 0)
+        {
+            return Ok(false);
+        }
+        let lacks_value = |values: &[&str], others: &[&str]| {
+            let can_recur = |value| {
+                others
+                    .iter()
+                    .any(|other| can_be_resaved_value(value, other))
+            };
+            (values.iter()).any(|value| !is_absent_reference(value) && !can_recur(value))
+        };
+        let mut has_other_note = false;
+        self.earlier.visit_rows(|row| {
+            let kind = ReferenceKind::Absent;
+            if let &[index] = unpaid.find_rows(&row.transfer, kind, kind) {
+                let columns =
+                    (0..self.columns.len()).filter(|&column| unpaid.can_distinguish_rows(column));
+                let notes = Vec::from_iter(columns.map(|column| file.get_detail(index, column)));
+                let all_notes = Vec::from_iter(file.list_details(index));
+                let stored_notes = Vec::from_iter(row.list_details());
+                // A column that only one file has is no other note.
+                has_other_note |=
+                    lacks_value(&notes, &stored_notes) && lacks_value(&stored_notes, &all_notes);
+            }
+        })?;
+        Ok(has_other_note)
     }
 
     /// Whether the row with `index` has a later execution date than `row`, and not only under
@@ -324,6 +421,7 @@ impl Comparison<'_> {
     fn has_similar_details(&self, row: &ManifestRow<'_>) -> bool {
         let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
         self.list_shared_values(row)
+            .filter(|&(column, _)| self.unpaid.can_distinguish_rows(column))
             .all(|(column, value)| has_value(column, value) || has_value(column, ""))
     }
 

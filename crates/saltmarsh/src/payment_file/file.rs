@@ -11,7 +11,7 @@ use super::columns::count_results_columns;
 use super::input_version::InputVersion;
 use super::manifest::ManifestRow;
 use super::mapping::normalize_name;
-use super::results::unescape_formula;
+use super::results::{format_optional, unescape_formula};
 use super::structure::Truncation;
 
 /// The earliest and the latest Unix time that an execution date can mean, or 0 without a date.
@@ -47,6 +47,8 @@ pub struct PaymentFile {
     pub execution_times: Vec<TimeRange>,
     /// By row index: whether the reference is derived from text, which can recur or be reformatted.
     pub has_text_reference: Vec<bool>,
+    /// The normalized names of all columns.
+    pub column_names: BTreeSet<String>,
     pub ignored_names: Vec<String>,
     /// The names of the columns that are copied to the results.
     pub extra_names: Vec<String>,
@@ -65,11 +67,16 @@ pub struct PaymentFile {
     pub skipped_line_numbers: Vec<usize>,
     /// `extra_names.len()` fields per skipped row.
     pub skipped_fields: StringRecord,
+    /// The payee and the amount of each skipped row.
+    pub skipped_payments: Vec<(Option<u32>, i128)>,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
-    /// The distinct `titles` in sorted order, without the amounts and row counts of totals.
+    /// The [labels](super::title_labels) of `titles`.
     pub detail_titles: Vec<String>,
-    pub has_invalid_title: bool,
+    /// The first line number and the line count of each title with bytes that decoding has replaced.
+    pub invalid_title_lines: Vec<(usize, usize)>,
+    /// By row index: a checksum of the bytes that decoding has replaced. It is empty if no row has any.
+    pub raw_checksums: Vec<Option<u32>>,
     pub truncation: Option<Truncation>,
 }
 
@@ -122,13 +129,13 @@ impl PaymentFile {
         fields.filter_map(|field| field.parse().ok()).collect()
     }
 
-    /// Whether the row's reference is a UUID that the user chose. Results, and so a retry, have text
-    /// references and generated ones as UUIDs of version 8.
+    /// Whether the row's reference is a UUID that the user chose. Results, and so any row that is
+    /// copied from them, have text references and generated ones as UUIDs of version 8.
     pub fn has_uuid(&self, row_index: usize) -> bool {
         let reference = self.transfers[row_index].reference;
         reference.is_some_and(|reference| {
             let is_derived = reference.0.get_version() == Some(uuid::Version::Custom);
-            !(self.has_text_reference[row_index] || (is_derived && self.results_column_count > 0))
+            !(self.has_text_reference[row_index] || is_derived)
         })
     }
 
@@ -145,11 +152,15 @@ impl PaymentFile {
             || details.any(|value| value.bytes().any(|byte| byte.is_ascii_digit()))
     }
 
-    /// Whether decoding has replaced bytes of the row's details or of a title, so that they can equal
-    /// those of another text.
-    pub fn has_invalid_bytes(&self, row_index: usize) -> bool {
-        let is_invalid = |value: &str| value.contains(char::REPLACEMENT_CHARACTER);
-        self.has_invalid_title || self.list_details(row_index).any(is_invalid)
+    /// Whether the detail `column` numbers the rows from 1, so that its value depends on their order.
+    pub fn is_running_number(&self, column: usize) -> bool {
+        let row_count = self.transfers.len();
+        let numbers = (0..row_count).map(|index| self.get_detail(index, column).parse().ok());
+        let max_first_number = 1 + self.skipped_line_numbers.len();
+        let mut pairs = numbers.clone().zip(numbers.clone().skip(1));
+        row_count > 1
+            && (numbers.clone().next().flatten()).is_some_and(|first| max_first_number >= first)
+            && pairs.all(|(number, next): (Option<usize>, _)| number < next)
     }
 
     /// Returns, by detail column, the index of its name in `names`. Equal names correspond in their order.
@@ -226,10 +237,14 @@ impl PaymentFile {
         hash_transfers(self.transfers.iter().map(remove_reference))
     }
 
-    /// Covers the details of the skipped rows, in any order.
+    /// Covers the payees, amounts and details of the skipped rows, in any order of the columns.
     pub fn compute_skipped_digest(&self) -> Digest {
         let mut details = DetailsText::new(&[]);
         details.add_row(self.skipped_fields.iter());
+        for (payee, amount) in &self.skipped_payments {
+            let payee = format_optional(*payee);
+            details.add_row([&*format!("{payee} {amount}")].into_iter());
+        }
         details.compute_digest()
     }
 

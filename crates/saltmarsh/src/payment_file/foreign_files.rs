@@ -4,46 +4,87 @@
 //! prefix. It lacks their details, so those count as equal.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
 use saltmarsh_client::outbox::PaymentReceipt;
 use saltmarsh_types::{Height, Reference, Transfer};
+use serde::{Deserialize, Serialize};
 
 use super::build_error_reporter;
 use super::file::remove_reference;
 use super::history::History;
 use super::instruction::{generate_reference, has_low_index, split_generated_reference};
 use super::lookup::Rows;
-use super::unpaid_rows::{ReferenceKind::Absent, UnpaidRows};
 use crate::output::format_timestamp;
 
+/// The end of the payments that a file was compared with.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainPosition {
+    height: Height,
+    /// Of the last payment with the content of a row. A restart with data loss uses heights again.
+    timestamp_ms: u64,
+}
+
+impl ChainPosition {
+    fn precedes_payment(self, paid: &PaymentReceipt) -> bool {
+        paid.receipt.cursor.height > self.height || paid.receipt.timestamp_ms > self.timestamp_ms
+    }
+}
+
+/// The unpaid rows that the chain cannot recognize, by their content and then in the order of their dates.
+type RowsByContent = HashMap<Transfer, Vec<usize>>;
+
 impl Rows<'_> {
-    /// Compares the unpaid rows with the payments above `start_height`, and returns the height up to
-    /// which it has.
+    /// Compares the unpaid rows with the payments of unknown files, and returns the end of those. For a
+    /// file that resumes, `start` is the result of its first comparison.
     pub async fn check_foreign_files(
         &self,
         history: &History,
-        start_height: Height,
-    ) -> Result<Height> {
-        let rows = self.file.transfers.iter().zip(&self.states);
-        let contents: HashSet<_> = rows
-            .filter(|(transfer, state)| transfer.reference.is_none() && state.can_be_sent())
-            .map(|(transfer, _)| *transfer)
-            .collect();
+        start: Option<ChainPosition>,
+    ) -> Result<ChainPosition> {
+        let list_contents = || {
+            let indexes = (0..self.states.len()).filter(|&index| {
+                let reference = self.file.transfers[index].reference;
+                self.states[index].can_be_sent()
+                    && reference.is_none_or(|reference| {
+                        history.can_be_generated(reference, self.file.results_column_count > 0)
+                    })
+            });
+            indexes.map(|index| (remove_reference(&self.file.transfers[index]), index))
+        };
+        let contents: HashSet<_> = list_contents().map(|(content, _)| content).collect();
         if contents.is_empty() {
-            return Ok(start_height);
+            return Ok(start.unwrap_or_default());
         }
         let known_ids: HashSet<_> = history.files.keys().copied().collect();
         let is_allowed = self.arguments.allow_duplicate;
+        let max_time_ms = Arc::new(AtomicU64::new(0));
+        let shared_time_ms = max_time_ms.clone();
         let is_match = move |paid: &PaymentReceipt| {
+            if !contents.contains(&get_content(paid)) {
+                return false;
+            }
+            shared_time_ms.fetch_max(paid.receipt.timestamp_ms, Ordering::Relaxed);
             !is_allowed
-                && paid.receipt.cursor.height > start_height
+                && start.is_none_or(|start| start.precedes_payment(paid))
                 && split_generated_reference(paid.payment.reference)
                     .is_some_and(|(id, _)| !known_ids.contains(&id))
-                && contents.contains(&get_content(paid))
         };
         let (payments, height) = self.outbox.list_settled_payments(is_match).await?;
-        let duplicates = self.find_foreign_duplicates(&payments).await?;
+        let mut rows =
+            RowsByContent::from_iter(payments.iter().map(|paid| (get_content(paid), Vec::new())));
+        for (content, index) in list_contents() {
+            rows.entry(content)
+                .and_modify(|indexes| indexes.push(index));
+        }
+        for indexes in rows.values_mut() {
+            indexes.sort_by_key(|&index| self.file.execution_times[index].earliest_ms);
+        }
+        let duplicates = self
+            .find_foreign_duplicates(history, &rows, &payments, start.is_some())
+            .await?;
         let mut report_error = build_error_reporter();
         for (&index, PaymentReceipt { receipt, .. }) in &duplicates {
             let (batch_id, time) = (receipt.batch_key.id, format_timestamp(receipt.timestamp_ms));
@@ -58,18 +99,38 @@ impl Rows<'_> {
              `saltmarsh import-journals` makes the journals of another directory known. If all are new payments, pass --allow-duplicate",
             duplicates.len()
         );
-        Ok(height)
+        Ok(ChainPosition {
+            height,
+            timestamp_ms: max_time_ms.load(Ordering::Relaxed),
+        })
     }
 
     /// Returns, by row index, one of `payments` that can be that row's.
     async fn find_foreign_duplicates(
         &self,
+        history: &History,
+        rows_by_content: &RowsByContent,
         payments: &[PaymentReceipt],
+        is_resumed: bool,
     ) -> Result<BTreeMap<usize, PaymentReceipt>> {
         if payments.is_empty() {
             return Ok(BTreeMap::new());
         }
-        let (file, unpaid) = (self.file, UnpaidRows::new(self));
+        let file = self.file;
+        let rejection_height = file.list_rejection_heights().pop_first();
+        // A retry continues the comparison of the file that generated its reference.
+        let is_compared = |index: usize, id: Reference, paid: &PaymentReceipt| {
+            let reference = file.transfers[index].reference;
+            let Some((source_id, _)) = reference.and_then(split_generated_reference) else {
+                return false;
+            };
+            let source = history.files.get(&source_id);
+            source_id == id
+                || match source.and_then(|source| source.entry.instruction.compared_until) {
+                    Some(position) => !position.precedes_payment(paid),
+                    None => Some(paid.receipt.cursor.height) < rejection_height,
+                }
+        };
         let mut matches = BTreeMap::<Reference, Vec<(usize, &PaymentReceipt)>>::new();
         let mut match_counts = HashMap::<(Reference, Transfer), usize>::new();
         for paid in payments {
@@ -77,9 +138,8 @@ impl Rows<'_> {
                 continue;
             };
             let count = match_counts.entry((id, get_content(paid))).or_default();
-            // The rows with one content are sorted by date.
-            let row_indexes = unpaid.find_rows(&get_content(paid), Absent, Absent);
-            if let Some(&index) = row_indexes.get(*count)
+            if let Some(&index) = rows_by_content[&get_content(paid)].get(*count)
+                && !is_compared(index, id, paid)
                 && file.execution_times[index].earliest_ms <= paid.receipt.timestamp_ms
             {
                 *count += 1;
@@ -99,9 +159,10 @@ impl Rows<'_> {
         for (rows, [first, later]) in matches.values().zip(found.as_chunks().0) {
             if rows.len() > 1 || first.is_some() || has_low_index(rows[0].1.payment.reference) {
                 let is_copy = later.is_none() || 2 * rows.len() > file.transfers.len();
+                // A file that has started cannot lose a row, so only a copy stops it.
                 let rows = rows
                     .iter()
-                    .filter(|&&(index, _)| is_copy || file.has_number(index));
+                    .filter(|&&(index, _)| is_copy || !is_resumed && file.has_number(index));
                 duplicates.extend(rows.map(|&(index, paid)| (index, *paid)));
             }
         }

@@ -17,6 +17,7 @@ use saltmarsh_client::outbox::find_state_directory;
 use saltmarsh_types::{Digest, Reference};
 
 use super::import::list_directories;
+use super::instruction::{get_source_id, has_low_index};
 use super::journal::{Contents, Entry, Identity, Journal, get_journal_path, list_journals};
 use super::manifest::{Claim, ManifestRow, decode_rows};
 
@@ -260,6 +261,13 @@ impl History {
             },
             has_only_own_references: contents.has_only_own_references(),
         });
+    }
+
+    /// Whether an instruction can have generated `reference`, which a file then copied from its results.
+    /// `is_retry` tells whether that file has the columns of results.
+    pub fn can_be_generated(&self, reference: Reference, is_retry: bool) -> bool {
+        let id = get_source_id(reference);
+        id.is_some_and(|id| self.files.contains_key(&id)) || (is_retry && has_low_index(reference))
     }
 
     /// Copies the instructions that other hosts made to the state directory.

@@ -10,10 +10,12 @@ use saltmarsh_client::OwnerDirectory;
 use super::amount::AmountFormat;
 use super::columns::{Columns, RoleResolver, find_amount_unit};
 use super::file::PaymentFile;
+use super::invalid_bytes::count_lines;
 use super::mapping::{Mapping, Role, normalize_name};
 use super::row::RowParser;
-use super::structure::{StructureChecker, check_text, resembles_payment};
+use super::structure::{StructureChecker, check_text, parse_account_number, resembles_payment};
 use super::table::{MAX_HEADER_RECORDS, Table};
+use super::title_labels::TitleLabels;
 use super::titles::{TitleChecker, TitleMatch, TitleMatcher, describe_unknown_title, join_words};
 use super::total_candidates::TotalCandidateChecker;
 use super::values::ValueChecker;
@@ -70,7 +72,9 @@ pub fn parse_payments(
         rows: RowParser::new(&columns, checker, ledger, mapping.references_per_payee),
         title_matcher: TitleMatcher::new(mapping, format),
         title_checker: TitleChecker::new(mapping, checker, columns.amount_index),
+        title_labels: TitleLabels::new(mapping, format, columns.header.len()),
         file: PaymentFile {
+            column_names: columns.header.iter().map(normalize_name).collect(),
             delimiter: header.delimiter,
             ignored_names: columns
                 .header
@@ -105,11 +109,12 @@ pub fn parse_payments(
     }
     let mut file = parser.file;
     columns.describe_extra_columns(&mut file);
-    file.detail_titles.sort_unstable();
-    file.detail_titles.dedup();
-    for (row_index, time) in file.execution_times.iter_mut().enumerate() {
+    file.detail_titles = parser.title_labels.list_labels();
+    let lines = file.line_numbers.iter().chain(&file.skipped_line_numbers);
+    let row_lines = *lines.clone().min().unwrap_or(&0)..=*lines.max().unwrap_or(&0);
+    for (time, &line_number) in file.execution_times.iter_mut().zip(&file.line_numbers) {
         if time.latest_ms == 0 {
-            *time = parser.title_checker.find_execution_time(row_index);
+            *time = (parser.title_checker).find_execution_time(line_number, &row_lines);
         }
     }
     for (line_number, error) in parser.structure.field_counts.list_errors(header.delimiter) {
@@ -152,6 +157,7 @@ struct FileParser<'a> {
     rows: RowParser<'a>,
     title_matcher: TitleMatcher<'a>,
     title_checker: TitleChecker<'a>,
+    title_labels: TitleLabels<'a>,
     total_candidates: TotalCandidateChecker<'a>,
     file: PaymentFile,
 }
@@ -205,9 +211,16 @@ impl<'a> FileParser<'a> {
                 self.total_candidates.add_distinct_title(&title);
             }
             if title.pattern.is_some() {
-                let label = self.title_checker.format_label(&title, record);
-                self.file.has_invalid_title |= label.contains(char::REPLACEMENT_CHARACTER);
-                self.file.detail_titles.push(label);
+                match self.title_checker.find_total_text(record, &title.value) {
+                    Some(amount) if *title.role == Role::Total => {
+                        self.title_labels.add_total(record, amount)
+                    }
+                    _ => self.title_labels.add_title(record),
+                }
+                if record.as_slice().contains(char::REPLACEMENT_CHARACTER) {
+                    let lines = (table.line_number, count_lines(record));
+                    self.file.invalid_title_lines.push(lines);
+                }
                 self.file.titles.push(join_words(record));
             }
             if *title.role == Role::ExecutionDate
@@ -237,9 +250,14 @@ impl<'a> FileParser<'a> {
             .extra_indexes
             .iter()
             .map(|&index| table.get_field(index));
-        if self.rows.is_skipped(table) {
-            let amount = self.format.parse_signed_amount(amount);
-            self.title_checker.add_amounts(None, amount.unwrap_or(0));
+        let is_skipped = self.rows.is_skipped(table);
+        self.title_labels.add_row(record, is_skipped);
+        if is_skipped {
+            let amount = self.format.parse_signed_amount(amount).unwrap_or(0);
+            let payee = parse_account_number(table.get_field(self.columns.payee_index));
+            self.total_candidates.check_skipped_row(table, amount)?;
+            self.title_checker.add_row(amount, true);
+            file.skipped_payments.push((payee, amount));
             file.skipped_line_numbers.push(table.line_number);
             file.skipped_fields.extend(extra_fields);
         } else if let Some(row) = self.rows.parse_row(table, report_error) {
@@ -249,7 +267,8 @@ impl<'a> FileParser<'a> {
                 self.title_matcher.match_pattern(record).as_ref(),
                 self.title_checker.list_sums(),
             )?;
-            self.title_checker.add_amounts(Some(row.transfer.amount), 0);
+            self.title_checker
+                .add_row(row.transfer.amount.into(), false);
             file.transfers.push(row.transfer);
             file.execution_times.push(row.execution_time);
             file.has_text_reference.push(row.has_text_reference);

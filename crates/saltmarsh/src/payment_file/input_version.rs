@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::file::compute_unordered_digest;
 use super::journal::{Contents, get_journal_path};
 use super::lookup::Rows;
+use super::results::{find_results_path, read_results};
 use super::state::RowState;
+
+/// The shortest time after which a payment recurs in an export that is equal in every byte.
+const MIN_RECURRENCE_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
 /// The bytes of an input file, and when they were written.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,53 +47,76 @@ impl Rows<'_> {
         Ok(())
     }
 
-    /// Whether the input can be a new export under the name of the journal with `contents`. An export
-    /// keeps its format and order, so equal payments in other bytes are the file, saved or sorted.
-    pub fn can_be_new_export(&self, contents: &Contents) -> Result<bool> {
+    /// Returns `None` if the input is the file whose journal has `contents`. Otherwise it can be a new
+    /// export, and the result is its modification time, or `Duration::MAX` if its rows differ.
+    ///
+    /// An export keeps its format and order, so equal rows in other bytes are the file, saved or
+    /// sorted. Equal bytes with a later modification time have both meanings.
+    pub fn find_export_time(&self, contents: &Contents) -> Result<Option<Duration>> {
         if self.arguments.accept_already_paid || self.arguments.accept_changed_details {
-            return Ok(false);
+            return Ok(None);
         }
         let (file, version) = (self.file, self.file.input_version);
         if !contents.matches_file(file) {
             let digest = contents
                 .get_instruction()
                 .map(|instruction| instruction.unordered_digest);
-            return Ok(digest != Some(compute_unordered_digest(&file.transfers)));
+            let has_other_rows = digest != Some(compute_unordered_digest(&file.transfers));
+            return Ok(has_other_rows.then_some(Duration::MAX));
         }
-        let has_invalid_bytes =
-            || (0..file.transfers.len()).any(|index| file.has_invalid_bytes(index));
         let manifest = contents
             .entries
             .last()
             .and_then(|entry| entry.manifest.as_ref());
-        Ok(
-            match manifest.map_or(&[][..], |manifest| &manifest.input_versions) {
-                // Earlier releases stored none.
-                [] => {
-                    let journal_path = get_journal_path(self.input_path);
-                    version.modification_time > read_modification_time(&journal_path)?
-                }
-                versions => {
-                    let has_equal_rows =
-                        |other: &InputVersion| other.skipped_digest == version.skipped_digest;
-                    !versions.contains(&version)
-                        && (versions.iter().any(|other| other.digest == version.digest)
-                            || !versions.iter().any(has_equal_rows)
-                            || has_invalid_bytes())
-                }
-            },
-        )
+        let versions = manifest.map_or(&[][..], |manifest| &manifest.input_versions);
+        let has_equal_rows = |other: &InputVersion| other.skipped_digest == version.skipped_digest;
+        let known_time = match versions {
+            // Earlier releases stored none.
+            [] => Some(read_modification_time(&get_journal_path(self.input_path))?),
+            _ if !versions.iter().any(has_equal_rows) => return Ok(Some(Duration::MAX)),
+            _ => (versions.iter())
+                .filter(|other| other.digest == version.digest)
+                .map(|other| other.modification_time)
+                .max(),
+        };
+        let time = version.modification_time;
+        Ok(known_time.filter(|&known| time > known).map(|_| time))
+    }
+
+    /// Whether the results show that the last run did not finish, so that the next one resumes it.
+    fn is_unfinished(&self) -> bool {
+        let mut is_unfinished = false;
+        let result = find_results_path(self.input_path).and_then(|path| {
+            read_results(&path, |row| {
+                is_unfinished |= matches!(row.get_field("status"), "unknown" | "unsent");
+                Ok(())
+            })
+        });
+        result.is_ok() && is_unfinished
     }
 
     /// Fails if a new export would have nothing to send, only because its rows equal settled ones.
-    pub fn check_new_export(&self) -> Result<()> {
+    /// `export_time` is a result of [`Self::find_export_time`].
+    pub fn check_new_export(&self, export_time: Duration) -> Result<()> {
         let is_repeated = |(index, state): (usize, &RowState)| {
             matches!(state, RowState::Final(receipt) if receipt.outcome.is_settled())
-                && (!self.file.has_identity(index) || self.file.has_invalid_bytes(index))
+                && !self.file.has_identity(index)
         };
+        let receipts = self.states.iter().filter_map(RowState::get_receipt);
+        let end_time_ms = receipts
+            .map(|receipt| receipt.timestamp_ms)
+            .max()
+            .unwrap_or(0);
+        // Without a number such as an invoice's, the files of any two periods are equal, and a user who
+        // catches up pays them in succession.
+        let is_too_early = export_time
+            < Duration::from_millis(end_time_ms) + MIN_RECURRENCE_INTERVAL
+            && (0..self.states.len()).any(|index| self.file.has_number(index));
         ensure!(
-            self.states.iter().any(RowState::can_be_sent)
-                || !self.states.iter().enumerate().any(is_repeated),
+            is_too_early
+                || self.states.iter().any(RowState::can_be_sent)
+                || !self.states.iter().enumerate().any(is_repeated)
+                || self.is_unfinished(),
             "the file was written again since its last run, and has only rows that are final. Without dates or UUIDs, they can be new payments that equal the earlier ones. \
              If they are the same payments, pass --accept-already-paid, which pays no row again. \
              New payments need a file with another name, and new references or else --allow-duplicate"

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::file::{PaymentFile, compute_unordered_digest};
+use super::foreign_files::ChainPosition;
 use super::input::MAX_ROWS;
 
 /// The leading bytes that the generated references of an instruction share.
@@ -26,9 +27,9 @@ pub struct Instruction {
     /// Whether the journal has the ID of every batch, unlike that of release 0.3.0.
     #[serde(default)]
     pub records_batches: bool,
-    /// Up to this height, its rows were compared with the files whose journals are unknown.
+    /// Up to this position, its rows were compared with the files whose journals are unknown.
     #[serde(default)]
-    pub compared_height: Option<Height>,
+    pub compared_until: Option<ChainPosition>,
 }
 
 impl Instruction {
@@ -43,7 +44,7 @@ impl Instruction {
             max_execution_time_ms: times_ms.max().unwrap_or(0),
             previous_height,
             records_batches: true,
-            compared_height: None,
+            compared_until: None,
         }
     }
 
@@ -82,6 +83,11 @@ pub fn split_generated_reference(reference: Reference) -> Option<(Reference, usi
             Reference(Uuid::from_u128(value - row_index)),
             row_index as usize,
         ))
+}
+
+/// Returns the `first_reference` of the instruction that can have generated `reference`.
+pub fn get_source_id(reference: Reference) -> Option<Reference> {
+    split_generated_reference(reference).map(|(id, _)| id)
 }
 
 /// Whether `reference` is probably that of one of an instruction's first rows. Of the references that

@@ -57,6 +57,7 @@ impl Identity {
             input_path: input_path.display().to_string(),
             revision: 0,
             detail_names: Some(file.get_detail_names().into()),
+            column_names: file.column_names.clone(),
             titles: Some(file.detail_titles.clone()),
             is_retry: file.results_column_count > 0,
             rejection_heights: file.list_rejection_heights(),

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::file::{PaymentFile, TimeRange};
 use super::input_version::InputVersion;
+use super::results::format_optional;
 use super::state::RowReceipt;
 
 /// The fields of a row that precede its details.
-const FIXED_FIELD_COUNT: usize = 7;
+const FIXED_FIELD_COUNT: usize = 8;
 
 /// Describes the rows, which follow it in the journal as CSV without a header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub struct Manifest {
     pub revision: u64,
     /// `None` if the details are unknown, as for an earlier release's run without its results.
     pub detail_names: Option<Vec<String>>,
+    /// [`PaymentFile::column_names`]. Earlier releases stored none.
+    #[serde(default)]
+    pub column_names: BTreeSet<String>,
     /// [`PaymentFile::detail_titles`], which earlier releases did not store.
     pub titles: Option<Vec<String>>,
     /// Whether the rows were copied from a results file, which has no titles.
@@ -66,6 +70,8 @@ pub struct ManifestRow<'a> {
     pub reference: Reference,
     pub claim: Claim,
     pub execution_time: TimeRange,
+    /// [`PaymentFile::get_raw_checksum`]
+    pub raw_checksum: Option<u32>,
     record: &'a StringRecord,
 }
 
@@ -93,6 +99,7 @@ impl<'a> ManifestRow<'a> {
                 earliest_ms: record.get(5)?.parse().ok()?,
                 latest_ms: record.get(6)?.parse().ok()?,
             },
+            raw_checksum: record.get(7)?.parse().ok(),
             record,
         })
     }
@@ -127,6 +134,7 @@ pub fn encode_rows(
             },
             time.earliest_ms.to_string(),
             time.latest_ms.to_string(),
+            format_optional(file.get_raw_checksum(row_index)),
         ] {
             writer.write_field(field)?;
         }

@@ -20,6 +20,7 @@ mod import;
 mod input;
 mod input_version;
 mod instruction;
+mod invalid_bytes;
 mod journal;
 mod lookup;
 mod manifest;
@@ -37,6 +38,7 @@ mod structure;
 mod table;
 #[cfg(test)]
 mod tests;
+mod title_labels;
 mod titles;
 mod total_candidates;
 mod unpaid_rows;

@@ -189,7 +189,7 @@ fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static,
     }
 }
 
-fn format_optional(value: Option<impl ToString>) -> String {
+pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 

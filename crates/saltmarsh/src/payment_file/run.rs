@@ -50,8 +50,7 @@ impl<'a> Run<'a> {
         options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
         let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
         let contents = journal.as_ref().map(Journal::contents);
-        let can_be_new_export =
-            contents.map_or(Ok(false), |contents| rows.can_be_new_export(contents))?;
+        let export_time = contents.map_or(Ok(None), |contents| rows.find_export_time(contents))?;
         if let Some(journal) = &mut journal {
             for result in journal
                 .contents()
@@ -103,19 +102,19 @@ impl<'a> Run<'a> {
         rows.retain_rejections(&history, own)?;
         let has_unpaid_rows = rows.states.iter().any(RowState::can_be_sent);
         rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
+        // Another host can have paid a copy while this file was unfinished.
+        let copy_result = match instruction.and_then(|instruction| instruction.compared_until) {
+            Some(start) => rows
+                .check_foreign_files(&history, Some(start))
+                .await
+                .map(drop),
+            None => Ok(()),
+        };
         let instruction = match instruction {
-            Some(instruction) => {
-                // Another host can have paid a copy while this file was unfinished.
-                if let Some(height) = instruction.compared_height {
-                    rows.check_foreign_files(&history, height).await?;
-                }
-                instruction
-            }
+            Some(instruction) => instruction,
             None => rows.admit_file(&history, contents).await?,
         };
-        if can_be_new_export {
-            rows.check_new_export()?;
-        }
+        export_time.map_or(Ok(()), |time| rows.check_new_export(time))?;
         rows.check_input_version()?;
         let journal = rows.prepare_journal(&history, journal)?;
         let run = Self {
@@ -129,7 +128,10 @@ impl<'a> Run<'a> {
             run.check_results_coverage()?;
         }
         run.store_rows(&mut history)?;
-        Ok(run)
+        if copy_result.is_err() {
+            run.write_results(Phase::BeforeSending)?;
+        }
+        copy_result.map(|()| run)
     }
 
     /// Fails if the results name a batch or a generated reference that this run does not know, as

@@ -76,6 +76,18 @@ impl Spelling {
     }
 }
 
+/// Whether saving a file again can turn one of the values into the other. It keeps ASCII text.
+pub fn can_be_resaved_value(left: &str, right: &str) -> bool {
+    let is_text = |value: &str, spelling: &Spelling| {
+        value.is_ascii() && value.contains(char::is_alphabetic) && spelling.format == Format::Text
+    };
+    let [first, second] = [left, right].map(Spelling::new);
+    match is_text(left, &first) && is_text(right, &second) {
+        true => left.eq_ignore_ascii_case(right),
+        false => first.can_equal(&second),
+    }
+}
+
 /// Returns `digits` after truncation, after rounding, and as the nearest `f64` in both its forms.
 fn round_integer(digits: &str) -> Option<[String; 4]> {
     let (leading, rest) = digits.split_at(SIGNIFICANT_DIGITS);

@@ -2,6 +2,7 @@
 //! a pattern in the mapping, apart from a row that only says `Total`. Totals are checked.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
@@ -116,8 +117,25 @@ pub struct Sums {
 }
 
 impl Sums {
-    pub fn matches_total(self, total: u64) -> bool {
+    pub fn add_amount(&mut self, amount: i128, is_skipped: bool) {
+        let (sum, count) = match is_skipped {
+            true => (&mut self.skipped, &mut self.skipped_count),
+            false => (&mut self.paid, &mut self.paid_count),
+        };
+        *sum += amount;
+        *count += 1;
+    }
+
+    pub fn count_rows(self) -> u32 {
+        self.paid_count + self.skipped_count
+    }
+
+    pub fn matches_total(self, total: impl Into<i128>) -> bool {
         [self.paid, self.paid + self.skipped].contains(&total.into())
+    }
+
+    pub fn matches_count(self, count: u32) -> bool {
+        [self.paid_count, self.count_rows()].contains(&count)
     }
 }
 
@@ -134,8 +152,8 @@ pub struct TitleChecker<'a> {
     has_trailing_total: bool,
     /// The totals above the first payment, with their line numbers.
     leading_totals: Vec<(usize, u64)>,
-    /// The latest execution date of the titles at one position, by the number of rows above them.
-    execution_times: BTreeMap<u32, TimeRange>,
+    /// By pattern and line number: the execution dates of the titles.
+    execution_times: BTreeMap<Option<&'a str>, BTreeMap<usize, TimeRange>>,
 }
 
 impl<'a> TitleChecker<'a> {
@@ -153,18 +171,10 @@ impl<'a> TitleChecker<'a> {
         }
     }
 
-    /// Adds one row. `paid` is `None` if the mapping skips it.
-    pub fn add_amounts(&mut self, paid: Option<u64>, skipped: i128) {
+    pub fn add_row(&mut self, amount: i128, is_skipped: bool) {
         self.has_payments = true;
-        for sums in [
-            &mut self.file_sums,
-            self.section_sums.get_or_insert_default(),
-        ] {
-            sums.paid += i128::from(paid.unwrap_or(0));
-            sums.paid_count += u32::from(paid.is_some());
-            sums.skipped_count += u32::from(paid.is_none());
-            sums.skipped += skipped;
-        }
+        self.file_sums.add_amount(amount, is_skipped);
+        (self.section_sums.get_or_insert_default()).add_amount(amount, is_skipped);
     }
 
     /// Returns the sums that a total at the current row can state.
@@ -203,11 +213,8 @@ impl<'a> TitleChecker<'a> {
             _ => match self.checker.check_value(role, value) {
                 Ok(None) => Ok(()),
                 Ok(Some(time)) => {
-                    let latest_time = self
-                        .execution_times
-                        .entry(self.file_sums.paid_count)
-                        .or_default();
-                    *latest_time = time.max(*latest_time);
+                    let times = self.execution_times.entry(title.pattern).or_default();
+                    times.insert(line_number, time);
                     Ok(())
                 }
                 Err(reason) => bail!("{value:?} {reason}"),
@@ -215,40 +222,35 @@ impl<'a> TitleChecker<'a> {
         }
     }
 
-    /// Returns the date of the payment with `row_index`: that of the title above its section, or
-    /// below it if no such title precedes the first payment. It needs all rows.
-    pub fn find_execution_time(&self, row_index: usize) -> TimeRange {
-        let (times, row_index) = (&self.execution_times, row_index as u32);
-        let above = times.range(..=row_index).next_back();
-        let below = times.range(row_index + 1..).next();
-        let is_footer = |&(&row_count, _): &(&u32, _)| {
-            !times.contains_key(&0) || row_count == self.file_sums.paid_count
+    /// Returns the date of the payment on `line_number`. A pattern gives it that of the nearest title
+    /// above, or below if no such title precedes `row_lines`, the lines of all paid and skipped rows.
+    pub fn find_execution_time(
+        &self,
+        line_number: usize,
+        row_lines: &RangeInclusive<usize>,
+    ) -> TimeRange {
+        let find_time = |times: &BTreeMap<usize, TimeRange>| {
+            let above = times.range(..line_number).next_back();
+            let below = times.range(line_number..).next();
+            let has_heading = times.range(..row_lines.start()).next().is_some();
+            match (above, below) {
+                (Some((_, &above)), below) if has_heading => {
+                    // A title below the last row is a footer, or heads an empty section.
+                    let footer = below.filter(|&(number, _)| number > row_lines.end());
+                    let latest_ms = footer.map_or(0, |(_, time)| time.latest_ms);
+                    Some(TimeRange {
+                        latest_ms: latest_ms.max(above.latest_ms),
+                        ..above
+                    })
+                }
+                _ => below.or(above).map(|(_, &time)| time),
+            }
         };
-        let titles = above.into_iter().chain(below.filter(is_footer));
-        titles.map(|(_, &time)| time).max().unwrap_or_default()
+        let times = self.execution_times.values().filter_map(find_time);
+        times.max().unwrap_or_default()
     }
 
-    /// Returns the text of `title` without the amount and the row count of a total, which change when
-    /// a file is extended. Any other number can be a period. It must precede [`Self::check_row`].
-    pub fn format_label(&self, title: &TitleMatch<'_>, record: &StringRecord) -> String {
-        let text = join_words(record);
-        if *title.role != Role::Total {
-            return text;
-        }
-        let amount = join_words(self.find_total_text(record, &title.value));
-        let (prefix, suffix) = text.rsplit_once(&amount).unwrap_or((&text, ""));
-        let is_count = |word: &str| {
-            let matches_sums = |sums: Sums| {
-                let counts = [sums.paid_count, sums.paid_count + sums.skipped_count];
-                word.parse().is_ok_and(|count| counts.contains(&count))
-            };
-            self.list_sums().any(matches_sums)
-        };
-        let words = prefix.split(' ').chain(suffix.split(' '));
-        join_words(words.filter(|word| !is_count(word)))
-    }
-
-    fn find_total_text<'r>(
+    pub fn find_total_text<'r>(
         &self,
         record: &'r StringRecord,
         matched_value: &'r str,

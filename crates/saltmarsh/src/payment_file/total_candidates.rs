@@ -1,6 +1,7 @@
 //! Refuses a row that has both accounts but can be a total, which exports write with the debit
 //! account and the number of payments.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
@@ -13,61 +14,72 @@ use super::table::Table;
 use super::titles::{Sums, TitleMatch};
 
 /// In English, German, French, Spanish, Italian and Dutch.
-const TOTAL_WORDS: &str = "TOTAL TOTALS SUBTOTAL SUM SUMME GESAMT GESAMTSUMME GESAMTBETRAG ZWISCHENSUMME \
-    SOMME TOTAUX SUMA TOTALE SUBTOTALE SOMMA TOTAAL SUBTOTAAL TRAILER";
-const TOTAL_MODIFIERS: [&str; 3] = ["SUB", "GRAND", "SOUS"];
+const TOTAL_WORDS: &str = "TOTAL TOTALS SUBTOTAL GESAMT GESAMTSUMME GESAMTBETRAG ZWISCHENSUMME \
+    TOTAUX TOTALE SUBTOTALE TOTAAL SUBTOTAAL TRAILER";
+/// The total words that also mean any amount, as in `Remaining sum of order 7`.
+const AMOUNT_WORDS: &str = "SUM SUMME SOMME SUMA SOMMA";
+const TOTAL_MODIFIERS: &str = "SUB GRAND SOUS";
 const ERROR: &str = "the row can be a payment or the total of other rows; if it is a total, empty its payee field; if it is a payment, change its label or put it in another file";
 
 /// The features of a total that a row has.
 #[derive(Clone, Copy)]
 struct Candidate {
     line_number: usize,
-    amount: u64,
+    amount: i128,
+    is_skipped: bool,
     payee: Option<u32>,
-    has_total_word: bool,
+    total_word_count: usize,
+    /// Whether a field has only a total word and modifiers.
+    has_total_label: bool,
+    /// Whether each total word is one of [`AMOUNT_WORDS`], between other words.
+    has_only_amount_words: bool,
 }
 
 impl Candidate {
     /// A payment can equal a sum by chance, so two further features are required.
     fn can_be_total(&self, sums: Sums) -> bool {
-        let row_counts = [sums.paid_count, sums.paid_count + sums.skipped_count];
         let features = [
-            self.has_total_word,
-            self.payee.is_some_and(|payee| row_counts.contains(&payee)),
+            self.total_word_count > 0,
+            self.payee.is_some_and(|payee| sums.matches_count(payee)),
             sums.paid_count > 1,
         ];
         sums.matches_total(self.amount) && features.into_iter().filter(|&is_set| is_set).count() > 1
     }
+
+    /// `sums` are those of adjacent rows with its payee and fewer total words.
+    fn can_be_subtotal(&self, sums: Sums) -> bool {
+        !self.is_skipped
+            && sums.matches_total(self.amount)
+            && (sums.count_rows() > 1 || !self.has_only_amount_words)
+    }
 }
 
-/// Consecutive payments to one payee, which an export that is grouped by payee sums in a subtotal.
+/// Consecutive rows with one payee and equally many total words, which can be in the payee's name. An
+/// export that is grouped by payee sums them in a row with more such words.
 #[derive(Default)]
 struct PayeeGroup {
-    payee: Option<u32>,
-    /// Of the rows without a total word, since the last row with one.
-    sum: Option<u128>,
-    /// That last row.
+    last_row: Option<Candidate>,
+    sums: Sums,
+    /// The row above the group, if it has the payee and more total words.
     leading_row: Option<Candidate>,
 }
 
 impl PayeeGroup {
     /// Fails if `row` completes a subtotal above or below the rows that it sums.
     fn add_row(&mut self, row: Candidate) -> Result<()> {
-        if self.payee != row.payee {
-            *self = Self {
-                payee: row.payee,
-                ..Self::default()
-            };
+        let last_row = self.last_row.filter(|last| last.payee == row.payee);
+        let order = last_row.map(|last| row.total_word_count.cmp(&last.total_word_count));
+        ensure!(
+            order != Some(Ordering::Greater) || !row.can_be_subtotal(self.sums),
+            ERROR
+        );
+        if order != Some(Ordering::Equal) {
+            self.sums = Sums::default();
+            self.leading_row = last_row.filter(|_| order == Some(Ordering::Less));
         }
-        if row.has_total_word {
-            self.leading_row = Some(row);
-            ensure!(self.sum.take() != Some(row.amount.into()), ERROR);
-            return Ok(());
-        }
-        let sum = *self
-            .sum
-            .insert(self.sum.unwrap_or(0) + u128::from(row.amount));
-        match self.leading_row.filter(|total| sum == total.amount.into()) {
+        self.last_row = Some(row);
+        self.sums.add_amount(row.amount, row.is_skipped);
+        match (self.leading_row).filter(|total| total.can_be_subtotal(self.sums)) {
             Some(total) => bail!("line {}: {ERROR}", total.line_number),
             None => Ok(()),
         }
@@ -107,6 +119,44 @@ impl<'a> TotalCandidateChecker<'a> {
         self.distinct_patterns.extend(title.pattern);
     }
 
+    fn build_candidate(&self, table: &Table<'_>, amount: i128, is_skipped: bool) -> Candidate {
+        let mut candidate = Candidate {
+            line_number: table.line_number,
+            amount,
+            is_skipped,
+            payee: parse_account_number(table.get_field(self.columns.payee_index)),
+            total_word_count: 0,
+            has_total_label: false,
+            has_only_amount_words: true,
+        };
+        let fields = (table.record.iter().zip(&self.columns.roles))
+            .filter(|(_, role)| !matches!(role, Role::Condition(_) | Role::ExecutionDate));
+        for (field, _) in fields {
+            let words = field.split(|character: char| !character.is_alphabetic());
+            let words = words.filter(|&word| {
+                !word.is_empty()
+                    && word != self.format.currency
+                    && !contains_word(TOTAL_MODIFIERS, word)
+            });
+            for (index, word) in words.clone().enumerate() {
+                let is_amount_word = contains_word(AMOUNT_WORDS, word);
+                if is_amount_word || contains_word(TOTAL_WORDS, word) {
+                    let word_count = words.clone().count();
+                    candidate.total_word_count += 1;
+                    candidate.has_total_label |= word_count == 1;
+                    candidate.has_only_amount_words &=
+                        is_amount_word && (1..word_count - 1).contains(&index);
+                }
+            }
+        }
+        candidate
+    }
+
+    pub fn check_skipped_row(&mut self, table: &Table<'_>, amount: i128) -> Result<()> {
+        let candidate = self.build_candidate(table, amount, true);
+        self.payee_group.add_row(candidate)
+    }
+
     /// Checks a payment of `amount`, whose text matches `title`. A correct total at its position
     /// would equal one of `sums`.
     pub fn check_payment(
@@ -116,29 +166,9 @@ impl<'a> TotalCandidateChecker<'a> {
         title: Option<&TitleMatch<'a>>,
         mut sums: impl Iterator<Item = Sums>,
     ) -> Result<()> {
-        let labels = (table.record.iter().zip(&self.columns.roles))
-            .filter(|(_, role)| !matches!(role, Role::Condition(_) | Role::ExecutionDate))
-            .map(|(field, _)| {
-                let words = field.split(|character: char| !character.is_alphabetic());
-                words.filter(|word| !word.is_empty() && *word != self.format.currency)
-            })
-            .filter(|words| words.clone().next().is_some());
-        let is_labeled_total = labels.clone().any(|words| {
-            let is_modifier = |word: &str| {
-                let mut modifiers = TOTAL_MODIFIERS.iter();
-                modifiers.any(|modifier| word.eq_ignore_ascii_case(modifier))
-            };
-            let mut words = words.filter(|word| !is_modifier(word));
-            words.next().is_some_and(is_total_word) && words.next().is_none()
-        });
-        let candidate = Candidate {
-            line_number: table.line_number,
-            amount,
-            payee: parse_account_number(table.get_field(self.columns.payee_index)),
-            has_total_word: labels.flatten().any(is_total_word),
-        };
+        let candidate = self.build_candidate(table, amount.into(), false);
         ensure!(
-            !is_labeled_total && !sums.any(|sums| candidate.can_be_total(sums)),
+            !candidate.has_total_label && !sums.any(|sums| candidate.can_be_total(sums)),
             ERROR
         );
         self.payee_group.add_row(candidate)?;
@@ -158,14 +188,14 @@ impl<'a> TotalCandidateChecker<'a> {
         let outer_rows = self.first_row.iter().chain(&self.last_row);
         for row in outer_rows.filter(|_| !self.has_distinct_total) {
             let other_sums = Sums {
-                paid: file_sums.paid - i128::from(row.amount),
+                paid: file_sums.paid - row.amount,
                 paid_count: file_sums.paid_count - 1,
                 ..file_sums
             };
             // The total of a file that has lost rows exceeds their sum.
-            let is_larger_total = row.has_total_word
+            let is_larger_total = row.total_word_count > 0
                 && other_sums.paid_count > 1
-                && i128::from(row.amount) > other_sums.paid;
+                && row.amount > other_sums.paid;
             ensure!(
                 !is_larger_total && !row.can_be_total(other_sums),
                 "line {}: {ERROR}",
@@ -183,7 +213,8 @@ impl<'a> TotalCandidateChecker<'a> {
     }
 }
 
-fn is_total_word(word: &str) -> bool {
-    let mut total_words = TOTAL_WORDS.split(' ');
-    total_words.any(|total_word| word.eq_ignore_ascii_case(total_word))
+/// `words` are separated by spaces.
+fn contains_word(words: &str, word: &str) -> bool {
+    let mut words = words.split(' ');
+    words.any(|other| word.eq_ignore_ascii_case(other))
 }

@@ -7,6 +7,7 @@ use std::hash::{BuildHasher, RandomState};
 use saltmarsh_types::{Reference, Transfer};
 
 use super::file::{PaymentFile, remove_reference};
+use super::instruction::get_source_id;
 use super::lookup::Rows;
 use super::spelling::{Format, Spelling};
 use super::state::RowState;
@@ -29,7 +30,9 @@ pub struct UnpaidRows<'a> {
     /// Has the paid rows too.
     pub indexes_by_reference: OnceCell<HashMap<Reference, usize>>,
     /// The instructions that can have generated the references of the file.
-    pub source_ids: OnceCell<HashSet<Reference>>,
+    source_ids: OnceCell<HashSet<Reference>>,
+    /// By detail column: [`PaymentFile::is_running_number`].
+    running_numbers: Vec<bool>,
     /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
     columns: Vec<OnceCell<Vec<(u64, usize)>>>,
     hasher: RandomState,
@@ -74,9 +77,28 @@ impl<'a> UnpaidRows<'a> {
             row_indexes,
             indexes_by_reference: OnceCell::new(),
             source_ids: OnceCell::new(),
+            running_numbers: (0..file.get_detail_names().len())
+                .map(|column| file.is_running_number(column))
+                .collect(),
             columns: vec![OnceCell::new(); file.get_detail_names().len()],
             hasher: RandomState::new(),
         }
+    }
+
+    /// Whether the file has a reference that the instruction with `id` can have generated.
+    pub fn has_source(&self, id: Reference) -> bool {
+        let references = self
+            .file
+            .transfers
+            .iter()
+            .filter_map(|transfer| transfer.reference);
+        let list_ids = || references.filter_map(get_source_id).collect();
+        self.source_ids.get_or_init(list_ids).contains(&id)
+    }
+
+    /// Whether another value in the detail `column` means another payment.
+    pub fn can_distinguish_rows(&self, column: usize) -> bool {
+        !self.running_numbers[column] && !self.file.condition_columns.contains(&column)
     }
 
     /// Whether every run derives the same reference from the row, so that the chain alone shows that

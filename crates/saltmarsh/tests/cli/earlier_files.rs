@@ -266,7 +266,7 @@ fn remembers_every_version_of_a_file_without_results_or_state_directory() {
 }
 
 #[test]
-fn does_not_settle_an_equal_row_of_an_otherwise_different_file() {
+fn does_not_settle_an_equal_undated_row_of_an_otherwise_different_file() {
     let network = Network::start(1);
     let common_rows = "0,700,1,RENT,,|0,700,2,INV-1,,2020-01-01";
     pay_rows(
@@ -283,9 +283,9 @@ fn does_not_settle_an_equal_row_of_an_otherwise_different_file() {
     )
     .assert_result(8, "2 unconfirmed");
     for (path, expected_counts) in [
-        ("february.csv", [1, 2]),
-        ("february.csv", [1, 2]),
-        ("copy.csv", [0, 3]),
+        ("february.csv", [2, 1]),
+        ("february.csv", [2, 1]),
+        ("copy.csv", [1, 2]),
     ] {
         let counts = &pay_rows(&network, &format!("{path} --json"), &rows).parse_json(8)["rows"];
         assert_eq!(

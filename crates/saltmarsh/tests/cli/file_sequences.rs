@@ -1,11 +1,12 @@
 //! Random sequences of what users do to payment files. Every reported status must match the chain,
-//! and no payment may settle twice. `FILE_SEQUENCE_SEEDS=START..END` selects other seeds.
+//! no payment may settle twice, and no documented use may be refused.
+//! `FILE_SEQUENCE_SEEDS=START..END` selects other seeds.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -15,12 +16,14 @@ use saltmarsh_types::Transfer;
 use saltmarsh_types::testing::build_transfer;
 use tokio::runtime::Runtime;
 
+use crate::earlier_files::write_retry;
 use crate::old_journals::{encode_journal, format_signed_record};
 use crate::outbox::read_feed;
 use crate::sdk::load_participant;
 use crate::support::{INITIAL_BALANCE, Network, STATE_DIRECTORY, build_command};
 
 const STEP_COUNT: usize = 120;
+pub const MONTH: Duration = Duration::from_secs(30 * 86_400);
 const DIRECTORIES: [&str; 2] = ["a", "b"];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -381,7 +384,6 @@ impl Scenario {
         };
         file.write_input();
         assert!(matches!(self.run_file(&file), 0 | 3));
-        let modified_at = file.path.metadata().unwrap().modified().unwrap();
         if self.random.random() {
             file.path = self.allocate_path();
         }
@@ -390,10 +392,7 @@ impl Scenario {
             payment.month += 1;
         }
         file.write_input();
-        let input = fs::File::open(&file.path).unwrap();
-        input
-            .set_modified(modified_at + Duration::from_secs(1))
-            .unwrap();
+        set_modification_time(&file.path, SystemTime::now() + MONTH);
         self.run_file(&file);
     }
 
@@ -413,12 +412,111 @@ impl Scenario {
         self.run_file(&file);
     }
 
+    /// Fails if the run refuses `file`, or leaves a row unconfirmed.
+    #[track_caller]
+    fn assert_accepted(&mut self, file: &File) {
+        assert!(matches!(self.run_file(file), 0 | 3), "needless refusal");
+    }
+
+    fn allocate_payment(&mut self, is_funded: bool) -> Payment {
+        while self.allocate_number().is_multiple_of(7) == is_funded {}
+        Payment {
+            number: self.last_number,
+            month: 0,
+        }
+    }
+
+    /// Repeats a file after the changes that leave no doubt about its payments.
+    fn repeat_unambiguous_file(&mut self) {
+        let mut file = self.generate_file();
+        file.write_input();
+        if self.random.random() {
+            self.kill_run(&file);
+            file.write_input();
+        }
+        self.assert_accepted(&file);
+        let has_references = file.reference_kind != ReferenceKind::Absent;
+        let has_identity = file.has_dates || file.reference_kind == ReferenceKind::Uuid;
+        for _ in 0..4 {
+            let text = fs::read_to_string(&file.path).unwrap();
+            match self.random.random_range(0..6) {
+                0 => set_modification_time(&file.path, SystemTime::now() - MONTH),
+                1 => fs::write(&file.path, text.replace(',', ";")).unwrap(),
+                choice @ 2..=4 if has_references => {
+                    file.payments.push(self.allocate_payment(true));
+                    if choice > 2 && has_identity {
+                        file.payments.remove(0);
+                    }
+                    if choice > 3 && has_identity {
+                        file.path = self.allocate_path();
+                    }
+                    file.write_input();
+                }
+                _ => fs::write(&file.path, text).unwrap(),
+            }
+            self.assert_accepted(&file);
+        }
+    }
+
+    /// Retries a rejected row until it is paid, on either host, and then runs two files that have it.
+    fn retry_rejected_row(&mut self) {
+        let payment = self.allocate_payment(false);
+        let kinds = [
+            ReferenceKind::Absent,
+            ReferenceKind::Uuid,
+            ReferenceKind::Text,
+        ];
+        let mut file = File {
+            payments: vec![self.allocate_payment(true), payment],
+            reference_kind: *kinds.choose(&mut self.random).unwrap(),
+            ..self.generate_file()
+        };
+        file.write_input();
+        assert_eq!(self.run_file(&file), 3);
+        let (mut retry, mut copies_results) = (file.clone(), self.random.random());
+        for remaining_count in (0..self.random.random_range(1..4)).rev() {
+            let results = fs::read_to_string(retry.path.with_extension("results.csv")).unwrap();
+            (retry.path, retry.payments) = (self.allocate_path(), vec![payment]);
+            if remaining_count == 0 {
+                let payer = payment.build_transfer().payer;
+                self.network.get_json(&format!(
+                    "issue --account {payer} --amount {INITIAL_BALANCE}00 --config authority.toml"
+                ));
+                if file.reference_kind == ReferenceKind::Absent && self.random.random() {
+                    retry.host_name = "other-host";
+                    retry.path = self.network.get_path(&format!("c/{}.csv", payment.number));
+                    fs::create_dir_all(retry.path.with_file_name("")).unwrap();
+                }
+            }
+            if copies_results {
+                let lines = results.lines().filter(|line| !line.contains(",settled,"));
+                write_retry(
+                    &self.network,
+                    retry.path.to_str().unwrap(),
+                    &Vec::from_iter(lines).join("\n"),
+                );
+            } else {
+                retry.write_input();
+            }
+            assert_eq!(
+                self.run_file(&retry),
+                if remaining_count == 0 { 0 } else { 3 }
+            );
+            copies_results |= file.reference_kind == ReferenceKind::Uuid;
+        }
+        self.assert_accepted(&file);
+        file.payments[0] = self.allocate_payment(true);
+        file.path = self.allocate_path();
+        file.write_input();
+        self.run_file(&file);
+    }
+
     fn check_reports(&self) {
         self.network.get_json("transfer --from 0 --to 0 --amount 0");
         let mut entries = self
             .runtime
             .block_on(async { read_feed(&load_participant(&self.network, 0)).await });
-        entries.retain(|entry| entry.amount > 0);
+        entries.retain(|entry| entry.amount > 0 && entry.payee.0 == 700);
         let (mut positions, mut payments) = (HashMap::new(), HashMap::new());
         for report @ &Report {
             payment,
@@ -477,7 +575,7 @@ pub fn downgrade_journal(network: &Network, input_path: &Path) {
     let mut record: serde_json::Value = records.next().unwrap().unwrap();
     let instruction = record["instruction"].as_object_mut().unwrap();
     instruction.remove("records_batches").unwrap();
-    instruction.remove("compared_height");
+    instruction.remove("compared_until");
     let participant = load_participant(network, 0);
     let (network_id, id) = (
         participant.client().genesis().network_id(),
@@ -490,6 +588,10 @@ pub fn downgrade_journal(network: &Network, input_path: &Path) {
     let mut old_journal = encode_journal(&participant, &[], &format!("{record}\n"));
     old_journal[..IDENTITY_END].copy_from_slice(&journal[..IDENTITY_END]);
     fs::write(journal_path, old_journal).unwrap();
+}
+
+pub fn set_modification_time(path: &Path, time: SystemTime) {
+    fs::File::open(path).unwrap().set_modified(time).unwrap();
 }
 
 fn get_journal_path(input_path: &Path) -> PathBuf {
@@ -532,6 +634,16 @@ fn settles_no_equal_new_payroll_and_pays_no_copy_on_another_host() {
         for _ in 0..STEP_COUNT / 10 {
             scenario.repeat_payroll();
             scenario.copy_to_other_host();
+        }
+    });
+}
+
+#[test]
+fn refuses_no_documented_repetition_and_pays_no_retried_row_twice() {
+    run_scenarios(|scenario| {
+        for _ in 0..STEP_COUNT / 12 {
+            scenario.repeat_unambiguous_file();
+            scenario.retry_rejected_row();
         }
     });
 }

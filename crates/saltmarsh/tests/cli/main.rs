@@ -22,6 +22,7 @@ mod payment_files;
 mod payments;
 mod recovery;
 mod references;
+mod repeated_files;
 mod sdk;
 mod streams;
 mod support;

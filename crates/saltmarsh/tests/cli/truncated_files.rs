@@ -1,4 +1,4 @@
-//! Payment files that are cut off inside their last row.
+//! Payment files that are cut off.
 
 use std::fs;
 
@@ -22,4 +22,16 @@ fn a_correct_total_excuses_only_a_cut_amount() {
     }
     pay_file("payer,payee,amount_EUR,note\n0,25,9").assert_result(0, "");
     assert_eq!(network.get_balance(25), INITIAL_BALANCE + 900);
+}
+
+/// A complete file with one row has the same bytes, and must be paid.
+#[test]
+#[should_panic(expected = "a part of the file was paid")]
+fn refuses_a_file_that_is_cut_between_two_rows() {
+    let network = Network::start(1);
+    let text = "payer,payee,amount_EUR\n0,25,9.00\n0,26,1.00\n";
+    let end_offset = text.find("0,26").unwrap();
+    fs::write(network.get_path("payments.csv"), &text[..end_offset]).unwrap();
+    let output = network.run_command("transfer --file payments.csv");
+    assert_ne!(output.exit_code, 0, "a part of the file was paid");
 }

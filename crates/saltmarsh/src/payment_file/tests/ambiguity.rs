@@ -282,21 +282,76 @@ fn refuses_a_subtotal_of_the_payments_to_one_payee() {
 }
 
 #[test]
+fn refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word() {
+    let parse_rows = |rows: &str| {
+        let text = format!("payer,payee,amount_EUR,note,Hold\n0,100,1.00,,\n{rows}0,102,50.00,,\n");
+        parse_with_mapping(text, "columns.Hold = { pay = [''], skip = ['X'] }")
+    };
+    for rows in [
+        "0,101,4.00,Invoice 2,\n0,101,5.00,Invoice 3,X\n0,101,9.00,Total ACME,\n",
+        "0,101,9.00,Total ACME,\n0,101,4.00,Invoice 2,\n0,101,5.00,Invoice 3,X\n",
+        "0,101,9.00,Total Energies 1,\n0,101,9.00,Subtotal Total Energies,\n",
+        "0,101,4.00,Invoice 2,\n0,101,5.00,Invoice 3,\n0,101,9.00,Control sum ACME,\n",
+    ] {
+        let message = parse_rows(rows)
+            .err()
+            .unwrap_or_else(|| panic!("accepted {rows:?}"));
+        assert!(message.contains("a payment or the total"), "{message}");
+    }
+    let rows = "0,101,9.00,Deposit of order 7,\n0,101,9.00,Remaining sum of order 7,\n";
+    assert_eq!(parse_rows(rows).unwrap().transfers.len(), 4);
+}
+
+#[test]
 fn gives_each_section_the_date_of_its_own_title() {
     let [first, second] = ["Due 2020-01-01\n", "Due 2020-01-02\n"];
+    let [paid, skipped] = ["0,1,1.00,\n", "0,2,2.00,X\n"];
     for (lines, expected_days) in [
-        ([first, "0,1,1.00\n", second, "0,2,2.00\n"], [1, 2]),
-        (["0,1,1.00\n", first, "0,2,2.00\n", second], [1, 2]),
-        ([first, "0,1,1.00\n", "0,2,2.00\n", second], [2, 2]),
+        (&[first, paid, second, paid][..], [(1, 1), (2, 2)]),
+        (&[paid, first, paid, second], [(1, 1), (2, 2)]),
+        (&[paid, second, paid, first], [(2, 2), (1, 1)]),
+        (&[first, paid, paid, second], [(1, 2); 2]),
+        (&[first, paid, paid, second, skipped], [(1, 1); 2]),
+        (&[second, skipped, first, paid, paid], [(1, 1); 2]),
+        (&[second, first, paid, paid], [(1, 1); 2]),
     ] {
-        let text = format!("payer,payee,amount_EUR\n{}", lines.concat());
-        let file = parse_with_mapping(text, "titles.'Due *' = 'execution_date'").unwrap();
-        let days = file
-            .execution_times
+        let text = format!("payer,payee,amount_EUR,Hold\n{}", lines.concat());
+        let mapping =
+            "titles.'Due *' = 'execution_date'\ncolumns.Hold = { pay = [''], skip = ['X'] }";
+        let times = parse_with_mapping(text, mapping).unwrap().execution_times;
+        let get_day = |time_ms| time_ms / 86_400_000 - 18_261;
+        let days = times
             .iter()
-            .map(|time| time.earliest_ms / 86_400_000 - 18_261);
+            .map(|time| (get_day(time.earliest_ms), get_day(time.latest_ms)));
         assert_eq!(Vec::from_iter(days), expected_days, "{lines:?}");
     }
+}
+
+#[test]
+fn omits_column_sums_and_row_counts_from_the_label_of_a_total() {
+    let rows = "payer,payee,amount_EUR,VAT\n0,101,12.00,2.00\n0,102,24.00,4.00\n";
+    for (text, expected) in [
+        (format!("{rows}Sum,,36.00,6.00\n"), "Sum"),
+        (format!("{rows}Sum,,36.00,11.26\n"), "Sum 11.26"),
+        (format!("{rows}Sum (2 payments),,36.00,\n"), "Sum payments)"),
+        (
+            format!("Sum of 2 payments,,36.00,6.00\n{rows}"),
+            "Sum of payments",
+        ),
+    ] {
+        let file = parse_with_mapping(text, "titles.'Sum *' = 'total'\ncolumns.VAT = 'ignore'");
+        assert_eq!(file.unwrap().detail_titles, [expected]);
+    }
+}
+
+#[test]
+fn omits_the_row_count_from_a_footer_but_not_from_a_title_above_the_rows() {
+    let text = "Run 1\npayer,payee,amount_EUR\n0,101,12.00\nRecords: 1\n";
+    let file = parse_with_mapping(
+        text,
+        "titles = { 'Run *' = 'ignore', 'Records: *' = 'ignore' }",
+    );
+    assert_eq!(file.unwrap().detail_titles, ["Records:", "Run 1"]);
 }
 
 #[test]

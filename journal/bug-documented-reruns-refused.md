@@ -1,0 +1,34 @@
+# Documented repetitions of a payment file were refused
+
+**Found by** an independent review of the checks for [equal rows](bug-equal-row-taken-for-copy.md) and [copies](bug-copy-without-references-paid-twice.md), by a model.
+Those checks introduced it.
+
+**Symptom.** Uses for which release 0.3.0 exits with 0 exited with 1 or 8. After a kill and a new download, the results stayed `unknown` although all rows were paid.
+
+**Cause.** The checks refused whatever resembled a new payroll or a copy, and ignored evidence that decides.
+
+| Use | Evidence that now counts |
+|---|---|
+| A download after a kill | The results show an unfinished run. |
+| A restore from `tar` | The modification time is not later. |
+| A `touch` or a second save | It is within an hour of the payment, and a note or reference has a digit. |
+| Overlapping exports | The row has a UUID or a date, and equal details. |
+| An extension with another VAT sum or row count | The number equals its column's sum or the row count (`title_labels.rs`). |
+| An extension of a file of 0.3.0 with a total | Its titles match the stored digest with the earlier total and row count. |
+| An extension with invalid bytes | The journal has a checksum of each such row's raw bytes. |
+| The original file after its retries | The rejections form a chain, or the retry has only rows that this file had rejected. |
+| A retry of one of two equal rows | One instruction generated both references. |
+| A resumption after another host paid an equal amount | Few rows of either file recur. |
+| Another program's export with equal amounts | It is undated, in another directory, and has other columns and another note. |
+
+**Costs.** Each rule can be wrong. An equal undated payroll is `settled` and unpaid if it replaces an unfinished one, or if it has a digit and replaces one that was paid within the hour.
+A row that another host pays from an overlapping export while a file is unfinished is paid again. So is a file that is exported again to another directory with other columns and a changed note.
+
+**Failed attempt.** The hour alone settled a second payroll that had only the note `Salary` and was written right after the first.
+
+**Open.** These inputs have two meanings, so they still need an option. An extended copy with undated text references under another name has the bytes of the next payroll
+with a new employee. The chain lacks notes, so on a host without the earlier journal, another invoice with an equal amount looks like a repeated one, and an undated payroll like a corrected copy.
+
+**Tests.** `tests/cli/repeated_files.rs`, `refuses_no_documented_repetition_and_pays_no_retried_row_twice`, `settles_an_equal_row_with_a_uuid_or_a_date_in_any_file`,
+`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one`,
+`settles_an_extended_copy_with_undated_text_references_under_another_name`, `pays_another_invoice_with_an_equal_amount_on_a_host_without_the_first_journal`
