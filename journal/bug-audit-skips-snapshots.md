@@ -9,4 +9,7 @@
 **Fix.** The replay compares each snapshot that it passes with the certified state root or, before one exists, with its own. A snapshot at any other block is a finding. One that fails its checksums is not, because
 validators ignore it, and a backup can contain one that was being deleted.
 
-**Test.** `reports_a_snapshot_of_another_history_that_the_replay_does_not_need`. `reports_a_certified_state_root_that_the_replay_contradicts` now expects the snapshot's finding too.
+**Test.** `reports_a_snapshot_of_another_history_that_the_replay_does_not_need`.
+
+**A wrong first version** called a snapshot `corrupt` that matched the replay, if the certified root did not. One with either root is now intact
+(`reports_a_certified_state_root_that_the_replay_contradicts`).

@@ -336,8 +336,7 @@ fn reports_a_certified_state_root_that_the_replay_contradicts() {
     certify_block(&writer, block);
     drop(writer);
     assert_eq!(
-        // The snapshot of block 8 also lacks the certified root.
-        assert_findings(&workspace, "", &[("invalid", 8, 8), ("corrupt", 8, 8)])["state_root_count"],
+        assert_findings(&workspace, "", &[("invalid", 8, 8)])["state_root_count"],
         0
     );
 }

@@ -229,16 +229,23 @@ impl Replay<'_, '_> {
         for job in jobs {
             let snapshot = self.pin_snapshot(job.height());
             if let Some(certified_root) = self.find_certified_root(job.height())? {
-                if let Some(snapshot) = snapshot {
-                    self.check_snapshot(&snapshot, &certified_root);
-                }
+                let genesis = self.history.genesis;
+                let other_snapshot = snapshot.filter(|snapshot| {
+                    find_snapshot_error(genesis, snapshot, &certified_root).is_some()
+                });
                 ledger.set_state_root(job.block_digest(), certified_root);
                 self.send_task(Task::StateRoot {
                     job,
                     certified_root,
+                    other_snapshot: other_snapshot.map(|snapshot| (snapshot, genesis.clone())),
                 })?;
             } else if let Some(snapshot) = snapshot {
-                self.check_snapshot(&snapshot, &job.run().state_root());
+                let state_root = job.run().state_root();
+                if let Some(error) =
+                    find_snapshot_error(self.history.genesis, &snapshot, &state_root)
+                {
+                    self.add_finding(build_snapshot_finding(snapshot.height(), &error));
+                }
             }
         }
         Ok(())
@@ -248,25 +255,14 @@ impl Replay<'_, '_> {
         self.history.snapshots?.pin_snapshot(height)
     }
 
-    /// A restored validator starts from `snapshot`, unless it cannot read all of its files.
-    fn check_snapshot(&self, snapshot: &PinnedSnapshot, state_root: &Digest) {
-        if let Err(error) = load_snapshot(self.history.genesis, snapshot, state_root)
-            && !error.is::<StorageError>()
-        {
-            self.add_snapshot_finding(snapshot.height(), &error);
-        }
-    }
-
     /// Reports a snapshot at `height`, which is not that of a checkpoint.
     fn reject_snapshot(&self, height: Height) {
         if self.pin_snapshot(height).is_some() {
-            self.add_snapshot_finding(height, &"its block is not a checkpoint");
+            self.add_finding(build_snapshot_finding(
+                height,
+                &"its block is not a checkpoint",
+            ));
         }
-    }
-
-    fn add_snapshot_finding(&self, height: Height, error: &dyn Display) {
-        let description = format!("the snapshot in snapshots/: {error:#}");
-        self.add_finding(Finding::new(FindingKind::Corrupt, height, description));
     }
 
     fn send_task(&self, task: Task) -> Result<()> {
@@ -291,10 +287,25 @@ impl Replay<'_, '_> {
             .find_certified_root(height)?
             .and_then(|certified_root| {
                 load_snapshot(self.history.genesis, &snapshot, &certified_root)
-                    .inspect_err(|error| self.add_snapshot_finding(height, error))
+                    .inspect_err(|error| self.add_finding(build_snapshot_finding(height, error)))
                     .ok()
             }))
     }
+}
+
+/// A restored validator starts from `snapshot`, unless it cannot read all of its files.
+pub(super) fn find_snapshot_error(
+    genesis: &Arc<Genesis>,
+    snapshot: &PinnedSnapshot,
+    state_root: &Digest,
+) -> Option<anyhow::Error> {
+    let error = load_snapshot(genesis, snapshot, state_root).err();
+    error.filter(|error| !error.is::<StorageError>())
+}
+
+pub(super) fn build_snapshot_finding(height: Height, error: &dyn Display) -> Finding {
+    let description = format!("the snapshot in snapshots/: {error:#}");
+    Finding::new(FindingKind::Corrupt, height, description)
 }
 
 pub(super) fn load_snapshot(

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltmarsh_ledger::{Checkpoint, CheckpointJob, FinalizedState, InvalidBlock};
-use saltmarsh_types::{Digest, ExecutedBlock, Height, ValidatorSet};
+use saltmarsh_storage::PinnedSnapshot;
+use saltmarsh_types::{Digest, ExecutedBlock, Genesis, Height, ValidatorSet};
 
+use super::replay::{build_snapshot_finding, find_snapshot_error};
 use super::report::{Finding, FindingKind, Report, Totals};
 
 /// What the sequential replay did with a block.
@@ -27,6 +29,8 @@ pub enum Task {
     StateRoot {
         job: CheckpointJob,
         certified_root: Digest,
+        /// A stored snapshot that lacks `certified_root`. It is intact if it has the replayed root.
+        other_snapshot: Option<(PinnedSnapshot, Arc<Genesis>)>,
     },
 }
 
@@ -49,14 +53,21 @@ impl Task {
             Self::StateRoot {
                 job,
                 certified_root,
+                other_snapshot,
             } => {
                 let checkpoint = job.run();
                 let (height, replayed_root) = (checkpoint.height(), checkpoint.state_root());
+                let snapshot_error = other_snapshot.and_then(|(snapshot, genesis)| {
+                    find_snapshot_error(&genesis, &snapshot, &replayed_root)
+                });
                 let Results {
                     report,
                     last_checkpoint,
                     ..
                 } = &mut *results.lock();
+                if let Some(error) = snapshot_error {
+                    report.add_finding(build_snapshot_finding(height, &error));
+                }
                 if replayed_root == certified_root {
                     report.matched_checkpoints.insert(height);
                     if height == report.checkpoint_height {
