@@ -367,6 +367,61 @@ fn restart_with_data_loss_is_above_every_view_of_the_reversed_chain() {
     assert!(Some(plan.vote().view) > get_last_view(&cluster));
 }
 
+/// Returns the view of a restart in which every validator has restored `backup`, and has reported
+/// with its element of `clock_offsets_ms` added to the true time.
+fn plan_restart_view(
+    cluster: &Cluster,
+    backup: &MemoryFileSystem,
+    clock_offsets_ms: [i64; 4],
+) -> View {
+    let mut validators = [0, 1, 2, 3].map(|node| {
+        let (config, disk) = (cluster.get_engine_config(node).clone(), backup.deep_copy());
+        remove_wal(&disk);
+        let unix_ms = (cluster.get_true_unix_ms()).saturating_add_signed(clock_offsets_ms[node]);
+        StoppedValidator::open(config, Arc::new(disk), Now { unix_ms, ..NOW }).unwrap()
+    });
+    let reports = validators.each_ref().map(StoppedValidator::sign_report);
+    validators[0].build_plan(&reports).unwrap().vote().view
+}
+
+#[test]
+fn later_restart_with_data_loss_has_a_higher_view_from_any_backup() {
+    let mut cluster = Cluster::start_default(4);
+    let backups = [(); 2].map(|()| {
+        cluster.run_for(TIMEOUT);
+        cluster.copy_disk(0)
+    });
+    for [first, second] in [[0, 1], [1, 0]] {
+        assert!(
+            plan_restart_view(&cluster, &backups[first], [0; 4])
+                < plan_restart_view(&cluster, &backups[second], [1000; 4])
+        );
+    }
+}
+
+#[test]
+fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(TIMEOUT);
+    let backup = cluster.copy_disk(0);
+    for offset_ms in [3_600_000, -3_600_000] {
+        assert_eq!(
+            plan_restart_view(&cluster, &backup, [0, offset_ms, 0, 0]),
+            plan_restart_view(&cluster, &backup, [0; 4])
+        );
+    }
+}
+
+#[test]
+fn restart_without_data_loss_passes_the_given_view_of_an_earlier_one() {
+    let network = StoppedNetwork::with_transfer();
+    let (mut validator, earlier_view) = (network.open_validator(0), View(1 << 50));
+    validator.set_earlier_restart_view(Some(earlier_view));
+    let plan = validator.build_plan(&network.collect_reports()).unwrap();
+    assert!(plan.header().view > earlier_view);
+    validator.sign_plan(plan, false).unwrap();
+}
+
 /// Expected failure: the next epoch starts after the block's own view (E2), as on the reversed chain.
 #[test]
 #[should_panic(expected = "the chain continues in the views of the reversed one")]
@@ -378,5 +433,36 @@ fn restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views() {
     assert!(
         network.open_engine(1).validator.get_view().unwrap() >= votes[0].vote.view,
         "the chain continues in the views of the reversed one"
+    );
+}
+
+/// Expected failure: the reversed certificates verify, and no reachable peer has the restart block.
+#[test]
+#[should_panic(expected = "the validator adopted the reversed chain")]
+fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
+    let mut cluster = Cluster::start_default(7);
+    cluster.wait_for_height(TIMEOUT, &[5, 6], Height(3));
+    cluster.kill_node(6);
+    let backup = cluster.copy_disk(6);
+    remove_wal(&backup);
+    cluster.wait_for_height(TIMEOUT, &[5], Height(40));
+    (0..5).for_each(|node| cluster.kill_node(node));
+    let network = StoppedNetwork {
+        disks: (0..5).map(|_| backup.deep_copy()).collect(),
+        header: cluster.chain().get_block(Height(40)).header.clone(),
+        cluster,
+    };
+    let reports = [0, 1, 2, 3, 4].map(|node| network.open_validator(node).sign_report());
+    let votes = [0, 1, 2, 3, 4].map(|node| network.sign_restart(node, &reports, true).unwrap());
+    let restart = network.open_validator(0).finish_restart(&votes).unwrap();
+    assert!(restart.height < network.header.height);
+
+    let mut cluster = network.cluster;
+    cluster.start_node(6);
+    cluster.run_for(TIMEOUT);
+    let tip = cluster.get_services(6).unwrap().block_store.get_tip();
+    assert!(
+        tip.height < network.header.height,
+        "the validator adopted the reversed chain"
     );
 }

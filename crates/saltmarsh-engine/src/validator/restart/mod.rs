@@ -38,6 +38,7 @@ pub struct StoppedValidator {
     epoch_end: Option<Arc<Finalization>>,
     /// Present if the report cannot be complete.
     loss_time_ms: Option<u64>,
+    earlier_restart_view: Option<View>,
 }
 
 impl Validator {
@@ -89,10 +90,16 @@ impl StoppedValidator {
             epoch_end: epoch_end.into_option(),
             opened_at_ms: now.unix_ms,
             loss_time_ms: validator.find_loss_time(now)?,
+            earlier_restart_view: None,
             validator,
             own_index,
             voting_key,
         })
+    }
+
+    /// Makes later plans pass `view`, and every view that a reversed chain can have reached from it.
+    pub fn set_earlier_restart_view(&mut self, view: Option<View>) {
+        self.earlier_restart_view = view;
     }
 
     pub fn own_id(&self) -> ValidatorId {

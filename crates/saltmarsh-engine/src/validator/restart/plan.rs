@@ -133,13 +133,24 @@ impl StoppedValidator {
         let mut header = blocks.last().map_or(tip, |block| block.header.clone());
         let statuses = self.classify_reports(&reports);
         let mut counts = count_intact_members(self.validators(), &statuses);
-        let reversed_term_count = match counts.0 >= counts.1 && reversed_view.is_none() {
-            true => 0,
-            false => estimate_reversed_terms(reports.values().copied(), &header),
+        let may_lose_data = counts.0 < counts.1 || reversed_view.is_some();
+        let (layout, ledger) = (TermLayout::new(self.validators()), &self.validator.ledger);
+        let stop_time_ms = find_median_time_ms(reports.values().copied());
+        // A term needs a sync and a round trip, so a chain has at most one per millisecond.
+        let count_terms_since =
+            |start_ms| stop_time_ms.saturating_sub(start_ms).min(MAX_REVERSED_MS);
+        let clock_term = count_terms_since(ledger.genesis().fields().timestamp_ms);
+        let reported_term = layout.get_term(reported_view).0;
+        let mut last_term = match may_lose_data {
+            false => reported_term,
+            // This does not depend on the restored backup, so it grows from one restart to the next.
+            true if reported_term < clock_term => clock_term,
+            true => reported_term + count_terms_since(header.timestamp_ms),
         };
-        let layout = TermLayout::new(self.validators());
-        let view = get_restart_view(layout, reported_view, reversed_term_count);
-        let ledger = &self.validator.ledger;
+        if let Some(view) = self.earlier_restart_view {
+            last_term = last_term.max(layout.get_term(view).0 + clock_term);
+        }
+        let view = get_restart_view(layout, Term(last_term));
         if blocks.is_empty() || !header.is_epoch_boundary() {
             let block = ledger
                 .build_empty_block(&header.compute_digest(), view, header.timestamp_ms)
@@ -270,7 +281,7 @@ pub(in crate::validator) fn find_unfinished_vote(
         .filter(|record| matches!(record, Record::Certificate(_)))
         .map(|record| record.get_position().1)
         .fold(tip_view, View::max);
-    let min_view = get_restart_view(layout, certified_view, 0);
+    let min_view = get_restart_view(layout, layout.get_term(certified_view));
     records
         .filter_map(|record| match record {
             Record::Vote(message) => Some(message.signed.vote),
@@ -279,20 +290,16 @@ pub(in crate::validator) fn find_unfinished_vote(
         .find(|vote| vote.kind == VoteKind::Finalize && vote.view >= min_view)
 }
 
-/// Returns an upper bound of the terms of a chain that continued after `header` until the WALs were
-/// lost: one per millisecond. The restart view is then above every vote that a returning disk has.
-fn estimate_reversed_terms<'a>(reports: impl Iterator<Item = &'a Report>, header: &Header) -> u64 {
-    let lost_reports = reports.filter(|report| report.is_wal_lost);
-    let loss_time_ms = lost_reports.filter_map(|report| report.timestamp_ms).max();
-    let duration_ms = loss_time_ms
-        .unwrap_or(0)
-        .saturating_sub(header.timestamp_ms);
-    duration_ms.min(MAX_REVERSED_MS)
+/// Returns a time by which the chain had stopped: more than f validators were then stopped or lost.
+/// Among a quorum of `reports`, f wrong clocks cannot move it beyond the times of the right ones.
+fn find_median_time_ms<'a>(reports: impl Iterator<Item = &'a Report>) -> u64 {
+    let mut times_ms = Vec::from_iter(reports.filter_map(|report| report.timestamp_ms));
+    times_ms.sort_unstable();
+    times_ms.get(times_ms.len() / 2).copied().unwrap_or(0)
 }
 
-fn get_restart_view(layout: TermLayout, certified_view: View, reversed_term_count: u64) -> View {
-    let term = layout.get_term(certified_view).0 + TERM_GAP + reversed_term_count;
-    layout.get_first_view(Term(term))
+fn get_restart_view(layout: TermLayout, last_term: Term) -> View {
+    layout.get_first_view(Term(last_term.0 + TERM_GAP))
 }
 
 pub(super) fn index_blocks<'a>(

@@ -22,7 +22,7 @@ const TAG: Tag = b"SM3:AIDN";
 const DIRECTORY: &str = "identity";
 /// The operator creates this object to make validators adopt a location.
 const ACCEPTED_NAME: &str = "accepted";
-/// Precedes `HEIGHT.VIEW` of a restart block.
+/// Precedes `HEIGHT.VIEW.PARENT_VIEW` of a restart block.
 const RESTART_PREFIX: &str = "restart.";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,20 +48,37 @@ impl Identity {
     }
 }
 
-/// Makes the archive refuse every validator whose chain lacks the restart block of `header`.
-pub(super) fn record_restart(objects: &dyn ObjectStore, header: &Header) -> Result<()> {
+/// Makes the archive refuse every validator whose chain contradicts the restart block of `header`.
+pub(super) fn record_restart(
+    store: &BlockStore,
+    objects: &dyn ObjectStore,
+    header: &Header,
+) -> Result<()> {
+    let parent = store.get_header(header.height.previous())?.into_option();
+    let parent_view = parent.map_or(header.view, |parent| parent.view).0;
     let (height, view) = (header.height.0, header.view.0);
-    let name = format!("{RESTART_PREFIX}{height}.{view}");
+    let name = format!("{RESTART_PREFIX}{height}.{view}.{parent_view}");
     match objects.list_directory(DIRECTORY)?.contains_key(&name) {
         true => Ok(()),
         false => objects.write_object(&format!("{DIRECTORY}/{name}"), TAG[..].into()),
     }
 }
 
-/// Returns the height and the view in a name of [`record_restart`].
-fn parse_restart(name: &str) -> Option<(u64, u64)> {
-    let (height, view) = name.strip_prefix(RESTART_PREFIX)?.split_once('.')?;
-    height.parse().ok().zip(view.parse().ok())
+/// Returns the height, the view and the parent's view in a name of [`record_restart`].
+fn parse_restart(name: &str) -> Option<[u64; 3]> {
+    let fields = name.strip_prefix(RESTART_PREFIX)?.split('.');
+    let numbers: Option<Vec<u64>> = fields.map(|field| field.parse().ok()).collect();
+    numbers?.try_into().ok()
+}
+
+/// Returns the refusal of an archive in which `name` shows a chain that has reached `view`.
+pub(super) fn build_later_chain_error(name: &str, view: u64) -> StorageError {
+    let reason = format!(
+        "it has a later chain than this validator's, in view {view}. If a restart with data loss has \
+         reversed this validator's chain, replace its disk. If this persists on all validators, \
+         repeat the restart with --above-view {view}"
+    );
+    StorageError::archive(name, reason)
 }
 
 fn build_error() -> StorageError {
@@ -83,18 +100,18 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Fails if the archive names a restart block that this store's tip has passed in height but not in view.
+    /// Fails if the archive names a restart block that has skipped the view of this store's tip, or
+    /// that the tip has passed in height but not in view.
     fn list_identity_objects(&self, objects: &dyn ObjectStore) -> Result<BTreeMap<String, u64>> {
         let (names, tip) = (objects.list_directory(DIRECTORY)?, self.get_tip());
-        let mut restarts = names.keys().filter_map(|name| parse_restart(name));
-        match restarts.find(|&(height, view)| tip.height.0 >= height && tip.view.0 < view) {
+        let restarts = names.keys().filter_map(|name| parse_restart(name));
+        let later_views = restarts.filter_map(|[height, view, parent_view]| {
+            let is_past_parent = tip.height.0 >= height || tip.view.0 > parent_view;
+            (is_past_parent && tip.view.0 < view).then_some(view)
+        });
+        match later_views.max() {
             None => Ok(names),
-            Some((height, _)) => Err(StorageError::archive(
-                DIRECTORY,
-                format!(
-                    "it has a later chain than this validator's, which a restart at height {height} has reversed"
-                ),
-            )),
+            Some(view) => Err(build_later_chain_error(DIRECTORY, view)),
         }
     }
 

@@ -213,7 +213,7 @@ impl ArchiveWriter {
             return Ok(identity);
         }
         if let Some(header) = self.store.find_recent_restart()? {
-            record_restart(objects, &header)?;
+            record_restart(&self.store, objects, &header)?;
         }
         let listed_heights = self.list_archived_heights()?;
         self.withdraw_later_certificates(identity, &listed_heights)?;

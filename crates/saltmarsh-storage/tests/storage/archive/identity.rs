@@ -254,3 +254,48 @@ fn reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more() {
         assert!(result.unwrap_err().to_string().contains("later chain"));
     }
 }
+
+#[test]
+fn chain_of_an_earlier_restart_writes_nothing_even_below_the_later_restart_block() {
+    let objects = Arc::<TestObjects>::default();
+    let [reversed, current] =
+        [(); 2].map(|()| Fixture::open(MemoryFileSystem::new(), objects.clone()));
+    for store in [&reversed.store, &current.store] {
+        append_empty_blocks(store, 100, 100);
+    }
+    append_restart_block(&reversed.store, 5000);
+    append_empty_blocks(&reversed.store, 5001, 1100);
+    // The second restart is from a newer backup of the original chain.
+    append_empty_blocks(&current.store, 150, 1500);
+    append_restart_block(&current.store, 6000);
+    current.run_writer().unwrap();
+    let expected = objects.objects.lock().clone();
+    let result = reversed.run_writer();
+    assert!(*objects.objects.lock() == expected);
+    assert!(result.unwrap_err().to_string().contains("view 6000"));
+}
+
+#[test]
+fn restart_above_the_named_view_makes_a_refused_archive_usable() {
+    let objects = Arc::<TestObjects>::default();
+    let [first, second] = [9000, 5000].map(|view| {
+        let fixture = Fixture::open(MemoryFileSystem::new(), objects.clone());
+        append_empty_blocks(&fixture.store, 100, 100);
+        append_restart_block(&fixture.store, view);
+        fixture
+    });
+    first.run_writer().unwrap();
+    append_empty_blocks(&first.store, 9001, 1100);
+    first.run_writer().unwrap();
+    append_empty_blocks(&second.store, 5001, 1100);
+    let error = second.run_writer().unwrap_err().to_string();
+    assert!(error.contains("view 9000"), "{error}");
+    append_restart_block(&second.store, 20_000);
+    second.run_writer().unwrap();
+    let mut window = ArchiveWindow::open(objects, IndexWindow::from_height(Height(0))).unwrap();
+    assert_eq!(
+        window.get_header(Height(1023)).unwrap(),
+        second.store.get_header(Height(1023)).unwrap()
+    );
+    assert!(first.run_writer().is_err());
+}

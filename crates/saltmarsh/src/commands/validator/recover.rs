@@ -5,12 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use saltmarsh_engine::restart::{ReportStatus, RestartPlan, SignedReport, StoppedValidator};
 use saltmarsh_node::{NodeConfig, open_stopped_validator};
-use saltmarsh_types::{Digest, Encode, SignedVote};
+use saltmarsh_types::{Digest, Encode, SignedVote, View};
 
 use crate::files::{create_directory, decode_contents, decode_file, read_file, write_private_file};
 use crate::output::{format_timestamp, print_field};
 
 const MAX_VOTE_BYTES: usize = 64 << 10;
+/// Keeps a mistyped `--above-view` from exhausting the views.
+const MAX_EARLIER_VIEW: u64 = 1 << 56;
 
 #[derive(clap::Args)]
 pub struct ReportArguments {
@@ -20,6 +22,9 @@ pub struct ReportArguments {
     /// The size limit of each report. All reports are in memory at once
     #[arg(long, default_value_t = 256, value_name = "MIB")]
     max_report_mib: u16,
+    /// The view of an earlier restart, if it is higher than the one that `plan` prints without this option
+    #[arg(long, value_name = "VIEW", value_parser = clap::value_parser!(u64).range(..=MAX_EARLIER_VIEW))]
+    above_view: Option<u64>,
 }
 
 #[derive(clap::Subcommand)]
@@ -116,6 +121,7 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
             decode_contents(path, contents)
         })
         .collect::<Result<_>>()?;
+    validator.set_earlier_restart_view(arguments.above_view.map(View));
     let plan = validator.build_plan(&reports)?;
     for report in reports.iter().map(|signed| &signed.report) {
         let event = if report.is_wal_lost {

@@ -5,7 +5,7 @@ use saltmarsh_types::{
 };
 
 use super::upload::{Upload, ignore_archive_error};
-use crate::block_store::archive::identity::record_restart;
+use crate::block_store::archive::identity::{build_later_chain_error, record_restart};
 use crate::block_store::archive::window::{
     FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_directory, get_object_name,
 };
@@ -114,7 +114,7 @@ impl Upload {
             let is_intact = self.is_intact(finalization)?;
             // Another block would not show which chain is the current one.
             if is_intact && restart.leader_state.is_empty() {
-                record_restart(&*self.objects, &restart)?;
+                record_restart(&self.store, &*self.objects, &restart)?;
             }
             return Ok(is_intact);
         }
@@ -127,7 +127,7 @@ impl Upload {
             return Ok(false);
         }
         match is_later(header, &tip) {
-            true => Err(self.build_later_chain_error()),
+            true => Err(self.build_later_chain_error(header)),
             false => Ok(true),
         }
     }
@@ -165,15 +165,14 @@ impl Upload {
                 && self.store.get_block_digest(last_height)?
                     != Lookup::Available(child.compute_digest())
             {
-                return Err(self.build_later_chain_error());
+                return Err(self.build_later_chain_error(&header));
             }
         }
         Ok(())
     }
 
-    fn build_later_chain_error(&self) -> StorageError {
-        let reason = "it has blocks of a later chain than this validator's, which a restart with data loss may have reversed";
-        StorageError::archive(&get_directory(self.heights.start), reason)
+    fn build_later_chain_error(&self, header: &Header) -> StorageError {
+        build_later_chain_error(&get_directory(self.heights.start), header.view.0)
     }
 
     pub fn has_certificate_above(&self, height: Height) -> bool {
