@@ -9,7 +9,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use saltmarsh_types::{Genesis, Height};
@@ -26,6 +26,8 @@ use crate::{
 };
 
 const OPERATION: &str = "back up the history";
+/// Holds, by their tips' heights, the older backups with blocks that the archive did not supply.
+const RETAINED_DIRECTORY: &str = "retained";
 /// Fits the usual limit of 1,024 open files.
 const MAX_OPEN_SEGMENTS: usize = 256;
 
@@ -47,6 +49,9 @@ pub struct BackupSummary {
     pub heights: Vec<RangeInclusive<Height>>,
     /// Whether `heights` covers the chain, and no validator set or epoch finalization is missing.
     pub is_complete: bool,
+    /// The older backups within this one, relative to it. Each has a pruned block that the archive
+    /// did not supply, and that only the archived headers can link to the chain.
+    pub retained_paths: Vec<PathBuf>,
 }
 
 /// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
@@ -194,6 +199,20 @@ impl BackupWriter<'_> {
             .add_context("copy to", &path)
     }
 
+    /// Returns the older backups within the previous one.
+    fn list_retained_directories(&self) -> Result<Vec<PathBuf>> {
+        let Some(directory) = self.previous_directory else {
+            return Ok(Vec::new());
+        };
+        let path = directory.join(RETAINED_DIRECTORY);
+        match fs::read_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries
+                .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+                .add_context("list", &path),
+        }
+    }
+
     /// Adds what only the previous backup has, and checks the result.
     fn complete_history(
         &mut self,
@@ -210,7 +229,7 @@ impl BackupWriter<'_> {
         let store = BlockStore::open(file_system.clone(), genesis, config)?;
         store.prune_removed_segments()?;
         store.discard_transitions(0)?;
-        let open_source = |directory| {
+        let open_source = |directory: &Path| {
             BlockStore::open(
                 Arc::new(DiskFileSystem::open_read_only(directory)?),
                 genesis,
@@ -220,7 +239,7 @@ impl BackupWriter<'_> {
         let previous = self.previous_directory.map(open_source).transpose()?;
         if let Some((previous, previous_directory)) = previous.as_ref().zip(self.previous_directory)
         {
-            store.merge_history(previous, |path| {
+            store.merge_history(previous, archive.as_ref(), |path| {
                 let (previous_path, own_path) =
                     (previous_directory.join(path), self.directory.join(path));
                 // The validator may have been about to delete its own copy.
@@ -230,7 +249,24 @@ impl BackupWriter<'_> {
                 sync_path(&own_path.with_file_name("."))
             })?;
         }
-        store.confirm_history(previous.as_ref(), archive)?;
+        let retained_directories = self.list_retained_directories()?;
+        let retained_stores = (retained_directories.iter())
+            .map(|directory| open_source(directory))
+            .collect::<Result<Vec<_>>>()?;
+        let older_stores = Vec::from_iter(previous.iter().chain(&retained_stores));
+        store.confirm_history(&older_stores, archive)?;
+        let older_directories = (self.previous_directory.into_iter())
+            .chain(retained_directories.iter().map(PathBuf::as_path));
+        let mut retained_paths = Vec::new();
+        for (older, directory) in older_stores.into_iter().zip(older_directories) {
+            let path = Path::new(RETAINED_DIRECTORY).join(older.get_tip().height.to_string());
+            if store.has_unconfirmed_block(older) && !retained_paths.contains(&path) {
+                link_backup(directory, &self.directory.join(&path), &mut self.size)
+                    .add_context("retain", directory)?;
+                sync_path(&self.directory.join(RETAINED_DIRECTORY))?;
+                retained_paths.push(path);
+            }
+        }
         let original = open_source(self.data_directory)?;
         store.verify_history(&Vec::from_iter(previous.iter().chain([&original])))?;
         let (heights, tip_height) = (
@@ -243,6 +279,7 @@ impl BackupWriter<'_> {
             is_complete: heights == [Height(0)..=tip_height]
                 && store.list_missing_ranges().is_empty(),
             heights,
+            retained_paths,
         };
         let had_snapshots = !self.list_paths(snapshot_store::DIRECTORY)?.is_empty();
         let snapshots = SnapshotStore::open(file_system.clone(), *genesis.network_id())?;
@@ -306,6 +343,22 @@ fn copy_commit_files(source: &DiskFileSystem, destination_directory: &Path) -> R
         copied_bytes += bytes.len() as u64;
     }
     Ok(copied_bytes)
+}
+
+/// Durably links or copies the files in `source`, except the older backups, to the new `destination`.
+fn link_backup(source: &Path, destination: &Path, size: &mut BackupSize) -> io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    builder.recursive(true).mode(0o700).create(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (path, destination_path) = (entry.path(), destination.join(entry.file_name()));
+        if !path.is_dir() {
+            copy_file(fs::File::open(&path)?, &destination_path, Some(&path), size)?;
+        } else if entry.file_name() != RETAINED_DIRECTORY {
+            link_backup(&path, &destination_path, size)?;
+        }
+    }
+    fs::File::open(destination)?.sync_all()
 }
 
 fn copy_file(

@@ -2,7 +2,7 @@
 
 mod merge;
 
-use saltmarsh_types::{HEADER_BYTES, Height};
+use saltmarsh_types::{Encode, HEADER_BYTES, Height};
 
 use super::archive::get_window_heights;
 use super::lookup::{ReadResult, convert_to_lookup};
@@ -26,7 +26,7 @@ impl BlockStore {
     pub fn scrub(&self, max_bytes: u64) -> Result<ScrubProgress> {
         let durable_height = self.get_durable_height().0;
         let mut height = self.0.state.lock().chain.scrubbed_height;
-        let mut checked_bytes = 0;
+        let mut checked_bytes = self.scrub_pruned_epochs(max_bytes)?;
         while height < durable_height && checked_bytes < max_bytes {
             height += 1;
             checked_bytes += HEADER_BYTES as u64;
@@ -40,12 +40,50 @@ impl BlockStore {
             }
         }
         let is_pass_complete = height >= durable_height;
-        self.0.state.lock().chain.scrubbed_height = if is_pass_complete { 0 } else { height };
+        let state = &mut *self.0.state.lock();
+        state.chain.scrubbed_height = height;
+        if is_pass_complete {
+            (
+                state.chain.scrubbed_height,
+                state.archive.scrubbed_epoch_count,
+            ) = (0, 0);
+        }
         Ok(ScrubProgress {
             height: Height(height),
             checked_bytes,
             is_pass_complete,
         })
+    }
+
+    /// Checks the files of the next epochs that can have ended in a pruned window, where no header
+    /// leads to them. Returns their size, which is about `max_bytes` unless none is left.
+    fn scrub_pruned_epochs(&self, max_bytes: u64) -> Result<u64> {
+        let (last_range, mut epoch) = {
+            let archive = &self.0.state.lock().archive;
+            let last_range = archive.pruned_headers.last().cloned();
+            (last_range, archive.scrubbed_epoch_count)
+        };
+        let Some(last_range) = last_range else {
+            return Ok(0);
+        };
+        let child = convert_to_lookup(self.read_local_header(last_range.end))?.into_option();
+        let end_epoch = child.unwrap_or_else(|| self.get_tip()).epoch.0;
+        let mut checked_bytes = 0;
+        while epoch < end_epoch && checked_bytes < max_bytes {
+            checked_bytes += self.scrub_transition(epoch)?;
+            epoch += 1;
+        }
+        self.0.state.lock().archive.scrubbed_epoch_count = epoch;
+        Ok(checked_bytes)
+    }
+
+    /// Reads the last finalization of `epoch` and the next validator set, and returns their size.
+    fn scrub_transition(&self, epoch: u64) -> Result<u64> {
+        let finalization = convert_to_lookup(self.read_epoch_finalization(epoch))?.into_option();
+        let validators = convert_to_lookup(self.read_validator_set(epoch + 1))?.into_option();
+        let size_bytes = finalization.map_or(0, |finalization| finalization.to_bytes().len())
+            + validators.map_or(0, |validators| validators.to_bytes().len());
+        Ok(size_bytes as u64)
     }
 
     /// Reads everything that belongs to `height` from disk and returns the size of its record.
@@ -55,8 +93,7 @@ impl BlockStore {
             convert_to_lookup(self.read_subtree_root(level, height >> level))?;
         }
         if header.is_epoch_boundary() {
-            convert_to_lookup(self.read_epoch_finalization(header.epoch.0))?;
-            convert_to_lookup(self.read_validator_set(header.epoch.next().0))?;
+            self.scrub_transition(header.epoch.0)?;
         }
         if header.payload_size == 0 {
             Ok(0)

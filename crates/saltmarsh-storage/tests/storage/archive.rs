@@ -87,6 +87,8 @@ fn build_child_block(
     let header = Header {
         height,
         parent: parent_digest,
+        epoch: Epoch(parent.epoch.0 + u64::from(parent.is_epoch_boundary())),
+        validator_set: parent.next_validator_set,
         timestamp_ms: parent.timestamp_ms + BLOCK_INTERVAL_MS,
         payload_size: payload.len() as u32,
         payload_digest: hash_bytes(&payload),

@@ -63,6 +63,8 @@ pub(super) struct ArchiveState {
     catalogs: BTreeMap<u64, u64>,
     /// The heights of the pruned windows.
     pub pruned_headers: RangeSet<u64>,
+    /// The number of epochs whose files the current scrub pass has checked for the pruned windows.
+    pub scrubbed_epoch_count: u64,
     /// The number of slots of [`ArchiveFiles::outliers`] that pruned windows have reserved.
     outlier_count: u64,
     /// The intact slots of each of [`ArchiveFiles::index_files`].

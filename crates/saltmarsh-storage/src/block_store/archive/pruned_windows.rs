@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::sync::Arc;
 
 use saltmarsh_types::{Digest, Height, impl_struct_codec};
 
 use super::catalog::{Catalog, CatalogSummary, Outlier, get_catalog_path};
 use super::metadata::Metadata;
-use super::{ArchiveFiles, get_window_heights};
+use super::{ArchiveFiles, ObjectStore, get_window_heights};
 use crate::block_store::State;
 use crate::block_store::history::{WINDOW_LEVEL, get_slot_index};
 use crate::block_store::lookup::{ReadError, ReadResult, convert_to_lookup};
@@ -202,14 +203,16 @@ impl BlockStore {
     }
 
     /// Takes the headers and finalizations of pruned windows from `previous`, so that this store
-    /// can hold their payloads again. It is not atomic. `add_file` is that of [`Self::merge_history`].
+    /// can hold their payloads again. It is not atomic. The arguments are those of [`Self::merge_history`].
     pub(in crate::block_store) fn restore_pruned_windows(
         &self,
         previous: &Self,
+        archive: Option<&Arc<dyn ObjectStore>>,
         add_file: &mut impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
         let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
         let ranges = pruned_headers.into_iter();
+        let mut reader = archive.map(|objects| self.with_archive(objects.clone()));
         for start in ranges.flat_map(|range| range.step_by(IndexWindow::BLOCK_COUNT as usize)) {
             let heights = get_window_heights(start);
             if previous.is_header_pruned(Height(start)) {
@@ -223,6 +226,18 @@ impl BlockStore {
                 && let Lookup::Available(catalog) = convert_to_lookup(self.read_catalog(start))?
                 && catalog.summary.last_block_digest == last_digest
             {
+                let mut headers = Vec::new();
+                for height in heights.clone().map(Height) {
+                    let mut header = previous.get_header(height)?.into_option();
+                    if let (None, Some(source)) = (&header, &reader) {
+                        match source.get_header(height) {
+                            // Each further request could wait for its own timeout.
+                            Err(StorageError::Archive { .. }) => reader = None,
+                            lookup => header = lookup?.into_option(),
+                        }
+                    }
+                    headers.push(header);
+                }
                 let windows = &self.get_archive_files().windows;
                 windows.erase_slot(start / IndexWindow::BLOCK_COUNT)?;
                 self.record_corrupt_window(start);
@@ -230,9 +245,7 @@ impl BlockStore {
                 for path in previous.list_checkpoint_paths(heights.clone())? {
                     add_file(&path)?;
                 }
-                let headers =
-                    heights.map(|height| Ok(previous.get_header(Height(height))?.into_option()));
-                for run in headers.collect::<Result<Vec<_>>>()?.split(Option::is_none) {
+                for run in headers.split(Option::is_none) {
                     let headers = Vec::from_iter(run.iter().flatten().cloned());
                     self.backfill_headers_of_missing_payloads(&headers)?;
                 }

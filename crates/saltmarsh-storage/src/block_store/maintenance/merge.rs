@@ -19,9 +19,11 @@ const MAX_STEP_BLOCKS: usize = 4096;
 impl BlockStore {
     /// Makes each block of `previous` available in this store. `add_file` places a file of
     /// `previous` at the same relative path here; blocks whose segment ID is taken are copied.
+    /// `archive` supplies the headers of pruned windows that are damaged in `previous`.
     pub(crate) fn merge_history(
         &self,
         previous: &Self,
+        archive: Option<&Arc<dyn ObjectStore>>,
         mut add_file: impl FnMut(&str) -> Result<()>,
     ) -> Result<()> {
         let (tip_height, previous_height) = (self.get_tip().height, previous.get_tip().height);
@@ -30,7 +32,7 @@ impl BlockStore {
             OPERATION,
             "the previous backup reaches height {previous_height}, but the validator only {tip_height}; keep that backup, and repeat this one when the validator has caught up, or without it if a restart has reversed those blocks"
         );
-        self.restore_pruned_windows(previous, &mut add_file)?;
+        self.restore_pruned_windows(previous, archive, &mut add_file)?;
         let is_same_chain = self.confirm_block(previous, previous_height)?;
         if !is_same_chain && let Some(range) = self.list_gained_heights(previous).last() {
             let height = Height(range.end - 1);
@@ -49,39 +51,33 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Confirms the archived blocks, and fails unless each intact block of `previous` is then local
-    /// or in `archive`.
+    /// Confirms the archived blocks, and reads back those that one of `older_backups` has. Fails if
+    /// a block of those backups is neither local nor in a catalog.
     pub(crate) fn confirm_history(
         &self,
-        previous: Option<&Self>,
+        older_backups: &[&Self],
         archive: Option<Arc<dyn ObjectStore>>,
     ) -> Result<()> {
-        let previous_ranges = previous.map(Self::list_available_ranges);
-        let previous_heights = convert_ranges(previous_ranges.unwrap_or_default());
-        let has_archive = archive.is_some();
-        let find_dropped_height = || {
-            let stored_heights = convert_ranges(self.list_stored_ranges(has_archive));
-            let dropped_heights = subtract_ranges(&previous_heights, &stored_heights);
-            dropped_heights.first().map(|range| Height(range.start))
-        };
-        let height = find_dropped_height();
+        let ranges = (older_backups.iter()).flat_map(|backup| backup.list_available_ranges());
+        let older_heights = convert_ranges(ranges.collect());
+        let stored_heights = convert_ranges(self.list_stored_ranges(archive.is_some()));
+        let dropped_heights = subtract_ranges(&older_heights, &stored_heights);
+        let height = dropped_heights.first().map(|range| Height(range.start));
         check_argument!(
             height.is_none(),
             OPERATION,
             "{}",
             describe_unlinked_block(height.unwrap_or_default())
         );
-        if let Some(objects) = archive {
-            self.confirm_archived_blocks(objects, &previous_heights)?;
-        }
-        let height = find_dropped_height();
-        check_argument!(
-            height.is_none(),
-            OPERATION,
-            "block {} of the previous backup is pruned, and cannot be read from the archive; keep that backup, and repeat this one when the archive works, or without --previous",
-            height.unwrap_or_default()
-        );
-        Ok(())
+        archive.map_or(Ok(()), |objects| {
+            self.confirm_archived_blocks(objects, &older_heights)
+        })
+    }
+
+    /// Whether `older_backup` has a pruned block that [`Self::confirm_history`] could not read back.
+    pub(crate) fn has_unconfirmed_block(&self, older_backup: &Self) -> bool {
+        let older_heights = convert_ranges(older_backup.list_available_ranges());
+        !(&older_heights & &self.0.state.lock().archive.irreparable_heights).is_empty()
     }
 
     /// Reads everything that the store has, and copies what is damaged from `sources`.

@@ -166,6 +166,25 @@ impl DiskFixture {
         }
     }
 
+    /// Appends an empty block that ends epoch 0.
+    fn end_first_epoch(&mut self) {
+        let validators = self.genesis.validator_set();
+        let fields = ValidatorSetFields {
+            epoch: Epoch(1),
+            ..validators.fields().clone()
+        };
+        let next_validators = ValidatorSet::new(fields).unwrap();
+        let block = build_child_block(&self.store.get_tip(), &mut self.frontier, Vec::new());
+        let mut block = Arc::unwrap_or_clone(block);
+        block.header.next_validator_set = next_validators.digest();
+        block.digest = block.header.compute_digest();
+        let finalization = Arc::new(certify_header(validators, &block.header));
+        self.store.put_validator_set(next_validators);
+        self.store
+            .append_blocks(&[Arc::new(block)], Some(finalization))
+            .unwrap();
+    }
+
     fn append_window(&mut self) -> Vec<Arc<ExecutedBlock>> {
         let (mut parent, mut blocks) = (self.store.get_tip(), Vec::new());
         for height in (parent.height.0 + 1..).take(1024) {
@@ -181,7 +200,8 @@ impl DiskFixture {
             parent = block.header.clone();
             blocks.push(block);
         }
-        let finalization = Arc::new(certify_header(self.genesis.validator_set(), &parent));
+        let validators = self.store.get_validator_set(parent.epoch).unwrap();
+        let finalization = Arc::new(certify_header(&validators.into_option().unwrap(), &parent));
         self.store
             .append_blocks(&blocks, Some(finalization))
             .unwrap();

@@ -34,7 +34,13 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     };
     if !summary.is_complete {
         print_diagnostic!(
-            "warning: the backup lacks blocks that the validator has pruned or not yet downloaded, and that no readable archive has; pass the last backup as --previous, and back up more often than the validator prunes"
+            "warning: the backup lacks blocks or epoch files that are damaged, or that the validator has pruned or not yet downloaded, and that no readable archive has; pass the last backup as --previous, and back up more often than the validator prunes"
+        );
+    }
+    for path in &summary.retained_paths {
+        print_diagnostic!(
+            "warning: the archive did not supply some pruned blocks of an older backup, so that backup is kept in {}",
+            directory.join(path).display()
         );
     }
     print_line!(

@@ -239,6 +239,7 @@ fn backup_keeps_the_neighbors_of_a_damaged_header_in_a_pruned_window() {
     assert!(fixture.store.is_header_pruned(Height(1023)));
     let path = fixture.get_path("previous/blocks/headers");
     fs::write(&path, flip_bit(&fs::read(&path).unwrap(), 10_000)).unwrap();
+    *fixture.objects.first_failure.lock() = Some(0);
     let summary = fixture.try_backup("data", true, Some("previous")).unwrap();
     let is_local = |block: &&Arc<ExecutedBlock>| {
         summary
@@ -249,6 +250,15 @@ fn backup_keeps_the_neighbors_of_a_damaged_header_in_a_pruned_window() {
     // Block 2048 starts a window that the previous backup has only in part.
     assert_eq!(blocks[..2047].iter().filter(is_local).count(), 2046);
     assert!(!summary.is_complete);
+
+    // The archive supplies the header, to a backup after either of them.
+    *fixture.objects.first_failure.lock() = None;
+    fs::rename(fixture.get_path("next"), fixture.get_path("incomplete")).unwrap();
+    for name in ["previous", "incomplete"] {
+        let summary = fixture.try_backup("data", true, Some(name)).unwrap();
+        assert!(summary.is_complete, "{name}: {summary:?}");
+        fs::remove_dir_all(fixture.get_path("next")).unwrap();
+    }
 }
 
 #[test]
@@ -326,12 +336,59 @@ fn backup_drops_no_block_of_the_previous_one_whose_archived_copy_is_damaged() {
     // The previous backup has only the first block of the second window.
     let objects = &fixture.objects;
     objects.edit_objects("000000002047.metadata", |contents| flip_bit(contents, 100));
-    let error = fixture.try_backup("data", true, Some("previous"));
-    let error = error.unwrap_err().to_string();
-    assert!(
-        error.contains("block 1024 of the previous backup is pruned"),
-        "{error}"
-    );
+    let summary = fixture.try_backup("data", true, Some("previous")).unwrap();
+    assert!(!summary.is_complete);
+    fs::remove_dir_all(fixture.get_path("previous")).unwrap();
+    let retained = fixture.open_without_archive("next/retained/1024");
+    assert_eq!(retained.list_available_ranges(), [Height(0)..=Height(1024)]);
+}
+
+#[test]
+fn chained_backups_during_an_outage_keep_the_new_blocks_and_the_older_backup() {
+    let mut fixture = DiskFixture::create();
+    let mut blocks = fixture.append_window();
+    drop(fixture.back_up("0", None));
+    drop([(); 2].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    *fixture.objects.first_failure.lock() = Some(0);
+    for [previous_name, name] in [["0", "1"], ["1", "2"]] {
+        let tip = fixture.append_window().pop().unwrap();
+        let backup = fixture.back_up(name, Some(previous_name));
+        assert!(backup.get_block(tip.header.height).unwrap() == Lookup::Available(tip));
+        fs::remove_dir_all(fixture.get_path(previous_name)).unwrap();
+    }
+    let retained = fixture.open_without_archive("2/retained/1024");
+    blocks.retain(|block| {
+        retained.get_block(block.header.height).unwrap() != Lookup::Available(block.clone())
+    });
+    assert!(blocks.is_empty());
+    drop(retained);
+
+    *fixture.objects.first_failure.lock() = None;
+    let summary = fixture.try_backup("data", true, Some("2")).unwrap();
+    assert!(summary.is_complete && !fixture.get_path("next/retained").exists());
+}
+
+#[test]
+fn scrub_and_backup_read_the_epoch_files_of_a_pruned_window() {
+    for path in [
+        "data/finalizations/0000000000.epoch",
+        "data/validator-sets/0000000001.epoch",
+    ] {
+        let mut fixture = DiskFixture::create();
+        fixture.end_first_epoch();
+        drop([(); 3].map(|()| fixture.append_window()));
+        fixture.index_and_prune();
+        assert!(fixture.store.is_header_pruned(Height(1)));
+        while !fixture.store.scrub(1).unwrap().is_pass_complete {}
+        assert!(fixture.store.list_missing_ranges().is_empty());
+
+        let path = fixture.get_path(path);
+        fs::write(&path, flip_bit(&fs::read(&path).unwrap(), 100)).unwrap();
+        assert!(!fixture.try_backup("data", true, None).unwrap().is_complete);
+        while !fixture.store.scrub(1).unwrap().is_pass_complete {}
+        assert!(!fixture.store.list_missing_ranges().is_empty());
+    }
 }
 
 #[test]
