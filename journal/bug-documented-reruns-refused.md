@@ -15,7 +15,7 @@ Those checks introduced it.
 | Overlapping exports | The row has a UUID or a date, and equal details. |
 | An extension with another VAT sum or row count | The number equals its column's sum or the row count (`title_labels.rs`). |
 | An extension of a file of 0.3.0 with a total | Its titles match the stored digest with the earlier total and row count. |
-| An extension with invalid bytes | The journal has a checksum of each such row's raw bytes. |
+| An extension or a retry with invalid bytes | The journal has a checksum of each such row's raw bytes. |
 | The original file after its retries | The rejections form a chain, or the retry has only rows that this file had rejected. |
 | A retry of one of two equal rows | One instruction generated both references. |
 | A resumption after another host paid an equal amount | Few rows of either file recur. |
@@ -30,5 +30,5 @@ A row that another host pays from an overlapping export while a file is unfinish
 with a new employee. The chain lacks notes, so on a host without the earlier journal, another invoice with an equal amount looks like a repeated one, and an undated payroll like a corrected copy.
 
 **Tests.** `tests/cli/repeated_files.rs`, `refuses_no_documented_repetition_and_pays_no_retried_row_twice`, `settles_an_equal_row_with_a_uuid_or_a_date_in_any_file`,
-`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one`,
+`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one`, `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`,
 `settles_an_extended_copy_with_undated_text_references_under_another_name`, `pays_another_invoice_with_an_equal_amount_on_a_host_without_the_first_journal`

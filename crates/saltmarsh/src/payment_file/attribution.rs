@@ -297,8 +297,9 @@ impl Rows<'_> {
                 evidence[index].has_different_sender |= link == Link::Sent;
             } else {
                 evidence[index].similar_file = Some(earlier);
-                let is_equal =
-                    has_equal_titles.is_some() && file.has_equal_bytes(index, row.raw_checksum);
+                // Results lack invalid bytes as they lack titles, so a retry's sources decide on both.
+                let is_equal = has_equal_titles.is_some()
+                    && (earlier.omits_titles() || file.has_equal_bytes(index, row.raw_checksum));
                 if is_equal && is_own_retry {
                     evidence[index].equal_link = evidence[index].equal_link.max(link);
                 } else if is_equal {

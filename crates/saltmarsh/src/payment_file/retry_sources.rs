@@ -132,7 +132,9 @@ impl Rows<'_> {
                     claim => claim == Claim::Position(receipt.batch_id, receipt.index),
                 };
                 let mut result = FileMatch {
-                    has_equal_titles: *has_equal_titles,
+                    has_equal_titles: has_equal_titles.filter(|&is_equal| {
+                        !is_equal || file.has_equal_bytes(index, row.raw_checksum)
+                    }),
                     is_own_retry: earlier.is_version && is_possible,
                 };
                 sources[index] = match sources[index] {

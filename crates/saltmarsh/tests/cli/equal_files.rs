@@ -165,6 +165,17 @@ fn does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one() {
     assert_ne!(output.exit_code, 0, "an unpaid row is settled");
 }
 
+/// A `touch` leaves the same files, and must resume.
+#[test]
+#[should_panic(expected = "an unpaid row is settled")]
+fn does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour() {
+    let (network, row) = (Network::start(1), "0,700,1,EMP-1,Salary,");
+    pay_rows(&network, "payroll.csv", row).assert_result(0, "");
+    set_modification_time(&network.get_path("payroll.csv"), SystemTime::now());
+    let output = pay_rows(&network, "payroll.csv", row);
+    assert_ne!(output.exit_code, 0, "an unpaid row is settled");
+}
+
 /// The next payroll has the same bytes, and must be paid.
 #[test]
 #[should_panic(expected = "the copy was paid")]

@@ -99,6 +99,26 @@ fn extends_a_file_with_invalid_bytes() {
 }
 
 #[test]
+fn settles_a_retried_row_with_invalid_bytes_only_for_equal_bytes() {
+    let network = Network::start(1);
+    let pay_note = |path: &str, note: u8| {
+        let row = format!("{HEADER}\n0,700,100001,{UUID},");
+        fs::write(
+            network.get_path(path),
+            [row.as_bytes(), &[note], b",\n"].concat(),
+        )
+        .unwrap();
+        network.run_command(&format!("transfer --file {path}"))
+    };
+    pay_note("june.csv", 0xed).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "june", "retry.csv").assert_result(0, "");
+    pay_note("july.csv", 0xeb).assert_result(8, "1 unconfirmed");
+    pay_note("june.csv", 0xed).assert_result(0, "sent nothing");
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
 fn extends_a_file_of_release_0_3_0_with_a_total_only_under_equal_titles() {
     let network = Network::start(1);
     write_lines(
