@@ -86,9 +86,9 @@ impl IntoException for OutboxError {
                 ("UnresolvedError", "unresolved", None)
             }
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
-            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } | Self::UnorderedRejection { key } => {
-                ("UnresolvedError", "unresolved", Some(key))
-            }
+            Self::UnsignedRetry { key, .. }
+            | Self::OldBatch { key, .. }
+            | Self::UnorderedRejection { key } => ("UnresolvedError", "unresolved", Some(key)),
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),
