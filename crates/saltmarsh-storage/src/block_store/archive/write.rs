@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use saltmarsh_types::Height;
+use saltmarsh_types::{Epoch, Height};
 
 use self::upload::Upload;
 use super::identity::{Identity, record_restart};
@@ -217,11 +217,13 @@ impl ArchiveWriter {
         }
         let listed_heights = self.list_archived_heights()?;
         self.withdraw_later_certificates(identity, &listed_heights)?;
+        let transition_heights = self.store.list_pruned_transition_heights()?;
         let archive = &mut self.store.0.state.lock().archive;
         let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
         self.repair_steps
             .extend(list_windows(&absent_heights).map(|heights| (heights.start, 0)));
-        self.unlisted_heights = subtract_ranges(&archive.heights, &archive.pruned_headers);
+        self.unlisted_heights = &subtract_ranges(&archive.heights, &archive.pruned_headers)
+            | &extend_to_windows(&(&transition_heights & &listed_heights));
         Ok(*self.identity.insert(identity))
     }
 
@@ -495,6 +497,23 @@ impl BlockStore {
         Ok(account_files
             .chain(self.find_pruned_reference_file()?)
             .collect())
+    }
+
+    /// Returns the pruned heights at which an epoch ends. Only their certificates are still local.
+    fn list_pruned_transition_heights(&self) -> Result<RangeSet<u64>> {
+        let pruned_headers = self.0.state.lock().archive.pruned_headers.clone();
+        let end_height = pruned_headers.last().map_or(0, |range| range.end);
+        let mut heights = RangeSet::new();
+        for epoch in (0..self.get_tip().epoch.0).map(Epoch) {
+            if let Some(finalization) = self.get_epoch_finalization(epoch)?.into_option() {
+                let height = finalization.header.height.0;
+                if height >= end_height {
+                    break;
+                }
+                heights.insert(height..height + 1);
+            }
+        }
+        Ok(&heights & &pruned_headers)
     }
 
     fn are_payloads_stored(&self, heights: &Range<u64>) -> bool {

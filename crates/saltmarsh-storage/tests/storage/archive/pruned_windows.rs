@@ -240,6 +240,24 @@ impl DiskFixture {
     }
 }
 
+#[test]
+fn restarted_writer_repairs_the_certificates_of_an_epoch_in_a_pruned_window() {
+    let mut fixture = DiskFixture::create();
+    fixture.end_first_epoch();
+    drop([(); 3].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    assert!(fixture.store.is_header_pruned(Height(1)));
+    let objects = &fixture.objects;
+    let expected = objects.objects.lock().clone();
+    for suffix in ["-000000000001.finalization", "-000000000001.transition"] {
+        objects.edit_objects(suffix, |contents| flip_bit(contents, 100));
+        assert!(*objects.objects.lock() != expected);
+        fixture.index_and_prune();
+        objects.remove_objects("replaced/");
+        assert!(*objects.objects.lock() == expected, "{suffix}");
+    }
+}
+
 fn open_disk_store(path: &Path, genesis: &Genesis) -> BlockStore {
     BlockStore::open(
         Arc::new(DiskFileSystem::open(path).unwrap()),
