@@ -6,7 +6,7 @@
 
 **Cause.** The backup took the catalogs for evidence, and never read the archive.
 
-**Fix.** It counts a pruned block only if the archive lists its objects. It reads back each block of the older backup that it omits, and [keeps that backup](bug-chained-backup-fails-during-outage.md) if it cannot. During an
+**Fix.** It counts a pruned block only if the archive lists its objects. It reads back each block of the older backup that it omits, and fails if it cannot, except [during an outage](bug-chained-backup-fails-during-outage.md). During an
 outage of the archive, it warns of the gap.
 
 **Cost.** One listing per archived window. Reading every object was rejected: that is the whole history, each day. A flipped bit in an old object is therefore found only by an audit.

@@ -9,7 +9,7 @@ use saltmarsh_types::{Epoch, Height};
 use super::super::commit::{get_unit_range, subtract_ranges};
 use super::super::{BlockStore, Lookup, segment};
 use crate::error::check_argument;
-use crate::{ObjectStore, Result};
+use crate::{ObjectStore, Result, list_archived_windows};
 
 const OPERATION: &str = "back up the history";
 /// Bounds the memory of one backfill step.
@@ -52,7 +52,7 @@ impl BlockStore {
     }
 
     /// Confirms the archived blocks, and reads back those that one of `older_backups` has. Fails if
-    /// a block of those backups is neither local nor in a catalog.
+    /// a block of those backups is neither local nor in a catalog, or if a working archive lacks it.
     pub(crate) fn confirm_history(
         &self,
         older_backups: &[&Self],
@@ -69,9 +69,22 @@ impl BlockStore {
             "{}",
             describe_unlinked_block(height.unwrap_or_default())
         );
-        archive.map_or(Ok(()), |objects| {
-            self.confirm_archived_blocks(objects, &older_heights)
-        })
+        let Some(objects) = archive else {
+            return Ok(());
+        };
+        self.confirm_archived_blocks(objects.clone(), &older_heights)?;
+        let unconfirmed_heights = &older_heights & &self.0.state.lock().archive.irreparable_heights;
+        if let Some(range) = unconfirmed_heights.first() {
+            // An unmounted archive is empty.
+            let is_outage = list_archived_windows(&*objects).map_or(true, |list| list.is_empty());
+            check_argument!(
+                is_outage,
+                OPERATION,
+                "block {} of the previous backup is pruned, and cannot be read from the archive; keep that backup, and repeat this one when the archive is repaired, or without --previous",
+                range.start
+            );
+        }
+        Ok(())
     }
 
     /// Whether `older_backup` has a pruned block that [`Self::confirm_history`] could not read back.

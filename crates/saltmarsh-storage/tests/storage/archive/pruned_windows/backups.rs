@@ -336,11 +336,12 @@ fn backup_drops_no_block_of_the_previous_one_whose_archived_copy_is_damaged() {
     // The previous backup has only the first block of the second window.
     let objects = &fixture.objects;
     objects.edit_objects("000000002047.metadata", |contents| flip_bit(contents, 100));
-    let summary = fixture.try_backup("data", true, Some("previous")).unwrap();
-    assert!(!summary.is_complete);
-    fs::remove_dir_all(fixture.get_path("previous")).unwrap();
-    let retained = fixture.open_without_archive("next/retained/1024");
-    assert_eq!(retained.list_available_ranges(), [Height(0)..=Height(1024)]);
+    let error = fixture.try_backup("data", true, Some("previous"));
+    let error = error.unwrap_err().to_string();
+    assert!(
+        error.contains("block 1024 of the previous backup is pruned"),
+        "{error}"
+    );
 }
 
 #[test]
