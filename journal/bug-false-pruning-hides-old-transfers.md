@@ -10,6 +10,10 @@
 it has pruned itself, and uses the union. It fails unless f + 1 of those scans finish, or all for which the client has an endpoint and a token. The other reads from one validator are
 safe: the outbox's are checked by the count of the reference log, and a search by reference accepts only a settled transfer from one.
 
-**Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block.
+**An outage hid them too**, as an independent test of the outbox, by a model, found: f + 1 pruned scans sufficed while the only validator with the blocks was down, and the result was cached.
+If no scan is complete, all endpoints must now finish; see `an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer`. Transfers that all validators have pruned still refuse nothing,
+because a refusal would stop every new host of such a network.
+
+**Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block. If none has, it fails while one is down.
 
 **Test.** `a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_endpoints`.

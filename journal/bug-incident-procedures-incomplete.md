@@ -8,10 +8,8 @@
 | A stolen authority key | Its holder set a participant's key, paid and restored the key. The review read only the authority's feed. | Every participant reconciles its own feed, and sets its guard policy again. |
 | A forked chain | `cp -a data` failed on root's `lost+found`, which left the validator stopped with the other chain. | The copy omits it. |
 
-**Tokens.** The procedure alone left the tokens disclosed until their replacement. A client now keeps a token at the `api_url` with which
-its validator became a member. Nothing on the chain distinguishes the thief's update from the operator's, so a real change of address
-costs each client a `url` in its configuration; a connection error names the published one. Clients of 0.3.0 still follow it. The test is
-`client_without_url_sends_no_token_to_a_changed_api_url`, and `moves_a_validator_to_new_addresses` now sets the `url`.
+**Tokens.** The procedure alone left the tokens disclosed until their replacement. A client now sends no token to an address that the administration key alone
+has set; see [moved validators](bug-moved-validator.md). Clients of 0.3.0 still do. The test is `client_without_url_sends_no_token_to_a_changed_api_url`.
 
 **Limits.** No command lists the authority's operations.
 

@@ -60,8 +60,11 @@ Otherwise a faulty validator could lie and then pretend to stop. Expiry, owners 
 finalization, and then lie alone; see `validator_that_is_not_ready_is_omitted_only_if_two_others_agree`. It also waited for a silent
 endpoint in every round, which left no time to confirm a changing balance; see `later_read_does_not_wait_for_the_same_silent_endpoint`.
 
-**Not possible.** With two endpoints, of which one is silent or not ready, the client cannot tell an honest remaining one from a liar during a
-partition: no proof covers a current balance or the completeness of a feed. That read still fails.
+**Second version.** It let one of two endpoints answer alone while the other was stopped. An independent test of the client's trust, by a model, falsified
+a balance that way after [a move](bug-moved-validator.md). Two endpoints must now remain.
+
+**Not possible.** With two endpoints, of which one is down, the client cannot tell an honest remaining one from a liar: no proof covers a current
+balance, the completeness of a feed, or the absence of a move. That read fails.
 
 **Costs.** With exactly f + 1 endpoints, a false result now needs only f liars and a partition from the honest endpoint, for f ≥ 2;
 before, that read failed. A firewall that rejects connections looks like a stopped validator. An explicit `confirmation_count` restores

@@ -32,6 +32,15 @@ An independent test of the clients, by a model, suspected three more cases, and 
   A block's age now has bounds: by the present offset of block time and, if that exceeds `max_clock_skew_ms`, by the wall clock. Constant block time gives no upper bound.
 
 **Cost:** a host whose clock is wrong by more than that skew gets `UnorderedRejection` for other hosts' equal rejections within its error of the call. **Limit:** a rejection from a time at which
-block time was ahead, judged after block time is right again, can still be reported for a later call, which is then not sent.
+block time was ahead, judged after block time is right again, can still be reported for a later call, which is then not sent. If the validators were down until their clocks were right, the chain and the queue
+equal those of a later rejection with right clocks. So the only remedy is `UnorderedRejection` for every rejection by another host, which sends the call no more than now.
+Expected to fail: `a_rejection_from_a_time_when_block_time_was_ahead_is_not_the_result`.
+
+An independent test of the outbox, by a model, found two more:
+
+- A leader whose clock was 4 s ahead, within the skew, made a later rejection appear earlier, and the payment was paid. The wall clock now always bounds a block's age too. A rejection whose own
+  leader was behind still appears earlier by as much. Test: `a_leader_whose_clock_is_ahead_does_not_make_a_later_rejection_an_earlier_one`.
+- A resumed payment ended with `UnorderedRejection`, although its earlier batch settled. The row now names the rejection in spite of which it is sent, before the batch is signed, and
+  the lookup is repeated after the measurement of the clock. Such a retry waits for one write of the queue. Test: `a_resumed_payment_is_not_judged_by_a_rejection_in_spite_of_which_it_was_sent`.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

@@ -9,8 +9,9 @@ wrong one was paid.
 
 **Fix.** A name that two owners in the client's directory have is refused with `AmbiguousPayee`, which asks for the number.
 
-**Limit.** A client downloads later owners only for an account that it does not know, or for a payment file. Before that, the name
-confirms the one owner that it knows, which is the earlier one. A download for every check would need f + 1 validators for accounts
-of genesis too, which a client with one endpoint lacks.
+**First version.** A client downloaded later owners only for an unknown account, so until then the name confirmed the earlier one. A check by name now reads the later
+owners, at most once in 10 s. A client with fewer than f + 1 endpoints asks those that it has, and uses their answer only to refuse a name.
 
-**Test.** `name_of_two_owners_confirms_neither`.
+**Costs.** A check by name fails while the validators are unavailable; one by number does not. A name that became ambiguous in the last 10 s can still be confirmed.
+
+**Tests.** `name_of_two_owners_confirms_neither`, `name_of_a_later_owner_confirms_no_account_of_genesis`.

@@ -30,3 +30,8 @@ proof per 256 blocks. Blocks whose headers the validators have lost still share 
 Tests: `pays_a_payment_again_that_was_reversed_while_block_time_stood_still`, `keeps_exactly_the_imports_of_the_current_chain_while_block_time_is_constant`,
 `removes_an_imported_payment_that_was_reversed_below_one_of_the_current_chain`, `accepts_an_import_whose_earlier_headers_are_lost`,
 `an_outbox_that_outlives_a_reversal_lists_no_reversed_payment`.
+
+**A lost header** hid a reversal from an outbox with `accept_pruned_history`, as that review suspected. The record now keeps the height up to which it was accepted
+without a proof. A settled payment at or below it is reported only if its own block is proven, and otherwise its reference gets `HistoryPruned`. Removing such payments
+would pay those twice that were not reversed. **Costs:** that refusal also occurs without a reversal, and `list_settled_payments` still lists them, because it serves to refuse copies.
+Test: `reports_no_reversed_payment_as_settled_after_its_header_is_lost`.

@@ -7,6 +7,7 @@
 **Cause.** A row of the queue stayed until all its payments had results, and was deleted after the callers had them. That is harmless only for results that the chain has.
 
 **Fix.** A payment with a terminal error is removed from its row, and its caller gets the error once that is durable. Such an error now waits for one write of the queue.
-A copy of the queue from before the error still resumes the payment, because nothing else records the error.
+A copy of the queue from before the error still resumes the payment, because nothing else records the error. No fix is possible: those files equal the ones after a kill
+before the error, and the chain has no trace of an unsent payment, or of a reversed rejection. Resuming nothing would lose accepted payments.
 
-**Test.** `does_not_resume_a_payment_whose_caller_got_a_terminal_error`.
+**Tests.** `does_not_resume_a_payment_whose_caller_got_a_terminal_error`; expected to fail: `does_not_resume_a_restored_payment_whose_caller_got_a_terminal_error`.

@@ -11,8 +11,18 @@ execution was an ordinary error.
 **Fix.** `submit` searches the authority's feed for the reference, and refuses a transfer that equals a settled one. It fails on pruned
 history unless `--accept-pruned-history` is given. An execution that it cannot confirm or exclude gives exit code 4.
 
-**Limit.** Two equal proposals that are submitted concurrently, or by another program, both execute. Preventing that needs a guard in
-approved batches, and approvals are signed hours before the guard's height is known.
+**First version.** An independent test of the client's trust, by a model, found four holes. A single endpoint could omit the entry, so absence now needs f + 1 validators.
+With `--accept-pruned-history`, one false claim of pruning skipped blocks that another validator had, so each now searches its own history. A failure of the first
+read still exited with 1. And an unavailable archive blocked every new reference; the option now skips its blocks too, and the error names it.
 
-**Tests.** `second_proposal_does_not_repeat_a_transfer_with_a_reference`, and the exit code in
+**Concurrent proposals.** Both passed the search, and both executed. A guard cannot prevent that, because approvals are signed hours before its height is known. Since
+protocol version 4, the ledger's record of proposals also has each settled transfer with a reference, for at least an hour, and an equal proposal is
+rejected with `duplicate_reference`. The search covers the time before that. No format changed.
+
+**Costs.** A client with fewer than f + 1 endpoints needs `confirmation_count` to submit a transfer with a reference. Such a transfer takes two of the record's 16,384 entries.
+
+**Limits.** The ledger does not compare proposals of several transfers, which the program does not write, or the signed batches of an authority with one key.
+
+**Tests.** `second_proposal_does_not_repeat_a_transfer_with_a_reference`, `equal_proposals_with_a_reference_settle_once_since_version_4`,
+`crates/saltmarsh/tests/cli/authority.rs`, and the exit code in
 `quorum_administers_the_ledger_and_validators_replace_it_under_load`.

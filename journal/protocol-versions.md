@@ -52,7 +52,7 @@ Fifty validators could end 10,500 epochs a day.
 
 ## Version 4
 
-It has three rules, each for one defect: [a replaced authority](bug-proposal-after-set-keys.md), [a pending replacement](bug-scheme-change-reinstates-retired-keys.md)
+It has four rules, each for one defect: [concurrent proposals](bug-second-proposal-repeats-issuance.md), [a replaced authority](bug-proposal-after-set-keys.md), [a pending replacement](bug-scheme-change-reinstates-retired-keys.md)
 and [expired proposals](bug-authority-submit-misses-the-result.md). No format of a set, header or proof changed. The program, the Python SDK and
 `verify_proof.py` of release 0.3.0 paid, read and verified on a version 4 network. That release cannot audit it or propose changes to it.
 

@@ -15,7 +15,7 @@ use crate::dispatch::Dispatch;
 use crate::epoch::EpochTracker;
 use crate::finality::Finality;
 use crate::hedge::READ_HEDGE_LIMIT;
-use crate::owners::OwnerDirectory;
+use crate::owners::{OwnerDirectory, RecentOwners};
 use crate::{ClientOptions, ConfigError, read_genesis};
 
 /// A connection to a network. Clones share connections, validator health and verified
@@ -36,7 +36,7 @@ pub(crate) struct SharedState {
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
     /// Held while `owners` is being extended.
-    pub owner_update_lock: tokio::sync::Mutex<()>,
+    pub recent_owners: tokio::sync::Mutex<Option<RecentOwners>>,
     /// The highest height of any result returned so far.
     min_height: AtomicU64,
 }
@@ -50,7 +50,7 @@ impl Client {
             epoch_tracker: EpochTracker::default(),
             chain_time: ChainTime::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),
-            owner_update_lock: Default::default(),
+            recent_owners: Default::default(),
             genesis,
             options,
             read_hedge_limiter: Mutex::new(TokenBucket::new(READ_HEDGE_LIMIT)),
@@ -89,7 +89,9 @@ impl Client {
         }
     }
 
-    pub(crate) fn unpin_validator(&self) -> Self {
+    /// Returns a handle that reads from all validators again.
+    #[must_use]
+    pub fn unpin_validator(&self) -> Self {
         Self::from_shared_state(self.shared.clone())
     }
 

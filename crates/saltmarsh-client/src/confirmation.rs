@@ -105,11 +105,12 @@ impl Client {
         }
     }
 
-    /// Returns the result of `check_response` on which `confirmation_count` validators agree. After a
+    /// Returns the result of `check_response` on which the validators of `confirmation` agree. After a
     /// disagreement, it asks enough of them to outvote the faulty ones. The client must not be pinned.
     pub(crate) async fn read_confirmed<T: PartialEq, F>(
         &self,
         request: &Request,
+        confirmation: Confirmation,
         check_response: impl Fn(Response) -> F,
     ) -> Result<T, ClientError>
     where
@@ -118,7 +119,7 @@ impl Client {
         let get_demand = |results: &[T], required_count: usize| {
             Demand::Required(required_count.saturating_sub(find_most_frequent(results).0))
         };
-        let policy = ReadPolicy::from(Confirmation::Full);
+        let policy = ReadPolicy::from(confirmation);
         let (mut results, _) = self
             .collect_on_demand(request, policy, check_response, get_demand)
             .await?;

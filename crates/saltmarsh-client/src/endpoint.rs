@@ -49,8 +49,8 @@ struct LaneConnection {
 pub(crate) struct Endpoint {
     pub validator: ValidatorId,
     pub url: String,
-    /// A later `api_url` to which the token is not sent.
-    ignored_url: Mutex<Option<String>>,
+    /// Whether `url` is published, but must not get the token. Every request then fails unsent.
+    pub is_untrusted: bool,
     /// The address and the authorization header. A validator can publish an unusable URL.
     destination: Result<(Address, Option<HeaderValue>), String>,
     settings: Arc<ConnectionSettings>,
@@ -95,7 +95,7 @@ impl Endpoint {
         Self {
             validator,
             url: url.to_owned(),
-            ignored_url: Mutex::default(),
+            is_untrusted: false,
             destination: parse_destination(url, token),
             settings,
             observer,
@@ -107,16 +107,25 @@ impl Endpoint {
         }
     }
 
-    pub fn set_published_url(&self, url: &str) {
-        *self.ignored_url.lock() = (url != self.url).then(|| url.to_owned());
+    pub fn into_untrusted(self) -> Self {
+        let reason = "the validator has changed both its voting key and its api_url, as the thief of its administration key could; if its operator confirms this address, set it as the endpoint's `url`";
+        Self {
+            is_untrusted: true,
+            destination: Err(reason.into()),
+            ..self
+        }
     }
 
-    fn build_connect_error(&self, mut reason: String) -> TransportError {
-        if let Some(url) = &*self.ignored_url.lock() {
-            reason += &format!(
-                "; the validator's api_url is now {url:?}; if its operator confirms that, set it as the endpoint's url"
-            );
-        }
+    /// Returns the error of every request to an untrusted endpoint.
+    pub fn get_distrust_error(&self) -> Option<ClientError> {
+        let reason = self.destination.as_ref().err();
+        Some(ClientError::Transport {
+            validator: self.validator,
+            cause: self.build_connect_error(reason.filter(|_| self.is_untrusted)?.clone()),
+        })
+    }
+
+    fn build_connect_error(&self, reason: String) -> TransportError {
         let url = self.url.clone();
         TransportError::Connect { url, reason }
     }

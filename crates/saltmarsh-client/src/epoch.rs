@@ -4,7 +4,7 @@
 //! faulty members can outnumber the f + 1 of an earlier epoch, and withhold the transitions. So the
 //! client asks all its endpoints for their latest block. One honest answer reveals a later epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ enum PollMode {
 
 #[derive(Default)]
 struct Poll {
+    /// The endpoint at which each validator is asked.
+    asked: BTreeMap<ValidatorId, Arc<Endpoint>>,
     /// The validators that have proven their finalized height.
     answered: BTreeSet<ValidatorId>,
     /// Those that do not serve this client.
@@ -60,6 +62,25 @@ struct Poll {
 }
 
 impl Poll {
+    /// Returns whether `endpoint` is new to the poll. What a previous address answered then does not count.
+    fn register_endpoint(&mut self, endpoint: &Arc<Endpoint>) -> bool {
+        let validator = endpoint.validator;
+        match self.asked.insert(validator, endpoint.clone()) {
+            Some(previous) if Arc::ptr_eq(&previous, endpoint) => return false,
+            Some(_) => {
+                self.answered.remove(&validator);
+                self.refused.remove(&validator);
+                self.failed.remove(&validator);
+                self.outages = Outages::default();
+                for &answered in &self.answered {
+                    self.outages.record_answer(answered);
+                }
+            }
+            None => {}
+        }
+        true
+    }
+
     /// Whether all but `max_faulty` of `validators` have answered. If they include an honest majority,
     /// an honest one is among those, however much the true f exceeds `max_faulty`.
     fn covers_validators(&self, validators: &[ValidatorId], max_faulty: usize) -> bool {
@@ -168,6 +189,9 @@ impl Client {
         let client = self.unpin_validator();
         Box::pin(async move {
             if client.shared.options.confirmation_count.is_some() {
+                if client.shared.dispatch.pool.has_outdated_url() {
+                    client.poll_validators().await;
+                }
                 return Ok(());
             }
             let mut poll = Poll::default();
@@ -219,7 +243,7 @@ impl Client {
     async fn run_poll(&self, poll: &mut Poll, mode: PollMode) -> Result<(), ClientError> {
         let pool = &self.shared.dispatch.pool;
         let grace_deadline = Instant::now() + GRACE_PERIOD;
-        let (mut attempts, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut attempts = FuturesUnordered::new();
         let start_attempt = |endpoint: Arc<Endpoint>, delay: Option<Duration>| async move {
             if let Some(delay) = delay {
                 tokio::time::sleep(delay).await;
@@ -230,7 +254,7 @@ impl Client {
             let has_grace_elapsed = Instant::now() >= grace_deadline;
             pool.adopt_urls(|validator| has_grace_elapsed || poll.failed.contains(&validator));
             for endpoint in pool.list_endpoints().iter() {
-                if asked.insert((endpoint.validator, endpoint.url.clone())) {
+                if poll.register_endpoint(endpoint) {
                     attempts.push(start_attempt(endpoint.clone(), None));
                 }
             }
@@ -238,6 +262,13 @@ impl Client {
                 || (mode == PollMode::BestEffort && (has_grace_elapsed || attempts.is_empty()))
             {
                 pool.adopt_urls(|_| true);
+                let has_moved_validator = poll.asked.values().any(|endpoint| {
+                    pool.find_endpoint(endpoint.validator).is_some()
+                        && !pool.contains_endpoint(endpoint)
+                });
+                if mode == PollMode::Strict && has_moved_validator {
+                    continue;
+                }
                 return Ok(());
             }
             if attempts.is_empty() || (has_grace_elapsed && poll.is_refused(self)) {
@@ -256,6 +287,9 @@ impl Client {
                 () = poll.outages.wait_for_change() => continue,
                 () = tokio::time::sleep_until(grace_deadline), if !has_grace_elapsed => continue,
             };
+            if !Arc::ptr_eq(&poll.asked[&endpoint.validator], &endpoint) {
+                continue;
+            }
             let error = match result {
                 Ok(height) => {
                     poll.answered.insert(endpoint.validator);

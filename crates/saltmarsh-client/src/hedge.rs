@@ -251,6 +251,7 @@ impl Client {
                 self.confirm_epoch(get_remaining_time()).await?;
             }
             let epoch = self.validator_set().epoch();
+            let has_outdated_url = dispatch.pool.has_outdated_url();
             let mut race = Race {
                 retry: RetryState::new(dispatch, policy.preferred),
                 confirming: self.list_voters(policy.confirmation),
@@ -282,7 +283,8 @@ impl Client {
             if is_statement && !needs_confirmation {
                 self.confirm_epoch(timeout).await?;
             }
-            if !(needs_confirmation || is_statement) || self.validator_set().epoch() == epoch {
+            let is_current = self.validator_set().epoch() == epoch && !has_outdated_url;
+            if !(needs_confirmation || is_statement) || is_current {
                 return result.map(|()| (race.results, required_count));
             }
         }

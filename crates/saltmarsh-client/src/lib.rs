@@ -39,6 +39,7 @@ mod state;
 mod statement;
 mod submit;
 mod task;
+mod token_address;
 
 pub use chain_time::generate_batch_id;
 pub use client::Client;

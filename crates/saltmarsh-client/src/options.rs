@@ -49,7 +49,8 @@ impl Default for ClientOptions {
 #[derive(Clone, Default)]
 pub struct EndpointOptions {
     pub validator: ValidatorId,
-    /// By default, the validator's `api_url`: the current one, or with a token its first one.
+    /// By default, the validator's `api_url`: the current one. A token follows a new one only
+    /// while the validator has its first voting key.
     pub url: Option<String>,
     /// The bearer token. It is sent to this validator only, and only over TLS or to loopback.
     pub token: Option<String>,

@@ -1,7 +1,8 @@
 //! Which endpoints a read can do without, if the client lists too few to spare any.
 //!
 //! A stopped validator is one of the f faulty ones, so fewer of the others can lie. An unreachable one
-//! may be honest and cut off, so a read omits at most one, and only if two others remain. See
+//! may be honest and cut off, so a read omits at most one. Two always remain, because a validator that
+//! has moved looks stopped while another one withholds that transition. See
 //! `journal/bug-one-validator-falsifies-reads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use crate::endpoint::Endpoint;
 use crate::{Client, Request};
 
+const MIN_REMAINING_COUNT: usize = 2;
 /// An endpoint that does not answer within this time is unreachable.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -69,7 +71,9 @@ impl Outages {
     pub fn start_check(&mut self, client: &Client, voter_count: usize, endpoint: Arc<Endpoint>) {
         let validator = endpoint.validator;
         if client.shared.options.confirmation_count.is_none()
-            && (2..=2 * client.validator_set().max_faulty()).contains(&voter_count)
+            && (MIN_REMAINING_COUNT + 1..=2 * client.validator_set().max_faulty())
+                .contains(&voter_count)
+            && !endpoint.is_untrusted
             && !self.answered.contains(&validator)
             && self.checking.insert(validator)
         {
@@ -113,8 +117,8 @@ impl Outages {
         };
         let stopped_count = count_outages(Outage::Stopped).min(max_faulty);
         let running_count = voters.len() - stopped_count;
-        let can_omit_unreachable = running_count > 2 && stopped_count < max_faulty;
+        let can_omit_unreachable = stopped_count < max_faulty;
         let unreachable_count = count_outages(Outage::Unreachable).min(can_omit_unreachable.into());
-        (running_count - unreachable_count).max(1)
+        (running_count - unreachable_count).max(voters.len().clamp(1, MIN_REMAINING_COUNT))
     }
 }

@@ -3,13 +3,26 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use saltmarsh_api::{OwnerRange, OwnersQuery, OwnersResponse, paths};
 use saltmarsh_types::{AccountId, Genesis, ParticipantId};
+use tokio::time::Instant;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::confirmation::Confirmation;
 use crate::reads::MAX_BULK_RESPONSE_BYTES;
 use crate::{Client, ClientError, Request, Response};
+
+/// How long a name counts as unique after a read of all owners.
+const RECENT_OWNERS_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The owners of all accounts at one time. Fewer than `confirmation_count` validators may have stated
+/// the later ones, so they can only refuse a name.
+pub(crate) struct RecentOwners {
+    directory: OwnerDirectory,
+    requested_at: Instant,
+}
 
 /// The participant that owns an account.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -126,14 +139,31 @@ impl Client {
         self.shared.owners.read().get_owner(account).cloned()
     }
 
-    /// See [`OwnerDirectory::confirm_payee`]. Only an account that is new to the client needs a request.
+    /// See [`OwnerDirectory::confirm_payee`]. An account that is new to the client needs a request, and
+    /// so does a name once in 10 s, because a later participant can have it too.
     pub async fn confirm_payee(
         &self,
         account: AccountId,
         expected: &str,
     ) -> Result<(), ClientError> {
         self.load_owners(Some(account)).await?;
-        self.shared.owners.read().confirm_payee(account, expected)
+        self.shared.owners.read().confirm_payee(account, expected)?;
+        if is_number(expected) {
+            return Ok(());
+        }
+        let mut recent = self.shared.recent_owners.lock().await;
+        let recent = match &mut *recent {
+            Some(recent) if recent.requested_at.elapsed() < RECENT_OWNERS_LIFETIME => recent,
+            recent => {
+                let directory = match recent {
+                    Some(recent) => recent.directory.clone(),
+                    None => self.shared.owners.read().clone(),
+                };
+                let read = Box::pin(self.read_owners(directory, Confirmation::Configured));
+                recent.insert(read.await?)
+            }
+        };
+        recent.directory.confirm_payee(account, expected)
     }
 
     /// Returns the owners of all current accounts.
@@ -151,29 +181,47 @@ impl Client {
         }
         // The box keeps the future small for the frequent, cached calls.
         Box::pin(async {
-            let _update = self.shared.owner_update_lock.lock().await;
+            let mut recent = self.shared.recent_owners.lock().await;
             if is_cached() {
                 return Ok(());
             }
-            let account_count = self.unpin_validator().get_supply().await?.account_count;
-            while count_accounts() < account_count {
-                let ranges = self
-                    .unpin_validator()
-                    .download_owners(count_accounts(), account_count)
-                    .await?;
-                let mut owners = self.shared.owners.write();
-                for range in ranges {
-                    owners.append_range(range.account_count, range.owner, &range.name);
-                }
-            }
+            let directory = self.shared.owners.read().clone();
+            let owners = self.read_owners(directory, Confirmation::Full).await?;
+            *self.shared.owners.write() = owners.directory.clone();
+            *recent = Some(owners);
             Ok(())
         })
         .await
     }
 
-    /// Returns the first page of the accounts `start..end` on which `confirmation_count` validators
+    /// Extends `directory` to all current accounts.
+    async fn read_owners(
+        &self,
+        mut directory: OwnerDirectory,
+        confirmation: Confirmation,
+    ) -> Result<RecentOwners, ClientError> {
+        let (client, requested_at) = (self.unpin_validator(), Instant::now());
+        let end = client.get_supply().await?.account_count;
+        while directory.count_accounts() < end {
+            let start = directory.count_accounts();
+            for range in client.download_owners(start, end, confirmation).await? {
+                directory.append_range(range.account_count, range.owner, &range.name);
+            }
+        }
+        Ok(RecentOwners {
+            directory,
+            requested_at,
+        })
+    }
+
+    /// Returns the first page of the accounts `start..end` on which the validators of `confirmation`
     /// agree.
-    async fn download_owners(&self, start: u32, end: u32) -> Result<Vec<OwnerRange>, ClientError> {
+    async fn download_owners(
+        &self,
+        start: u32,
+        end: u32,
+        confirmation: Confirmation,
+    ) -> Result<Vec<OwnerRange>, ClientError> {
         let query = OwnersQuery {
             first_account: AccountId(start),
             last_account: Some(AccountId(end - 1)),
@@ -194,7 +242,8 @@ impl Client {
                 ))),
             }
         };
-        self.read_confirmed(&request, check_response).await
+        self.read_confirmed(&request, confirmation, check_response)
+            .await
     }
 }
 

@@ -9,6 +9,7 @@ use saltmarsh_types::{ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionSettings;
 use crate::endpoint::{Endpoint, parse_destination};
+use crate::token_address::TokenAddress;
 use crate::{ClientError, ClientOptions, ConfigError, EndpointOptions, Observer};
 
 pub(crate) struct Pool {
@@ -19,6 +20,8 @@ pub(crate) struct Pool {
     endpoints: RwLock<Arc<[Arc<Endpoint>]>>,
     /// Those at newly published URLs, until [`Self::adopt_urls`]. It is locked before `endpoints`.
     replacements: Mutex<BTreeMap<ValidatorId, Arc<Endpoint>>>,
+    /// Of the endpoints with a token and without a `url`. It is locked after `replacements`.
+    token_addresses: Mutex<BTreeMap<ValidatorId, TokenAddress>>,
     /// The configured validators without a token, if others have one.
     inaccessible: BTreeSet<ValidatorId>,
 }
@@ -36,6 +39,7 @@ impl Pool {
         let pool = Self {
             inaccessible,
             replacements: Mutex::default(),
+            token_addresses: Mutex::default(),
             configured: options.endpoints.clone(),
             settings: Arc::new(ConnectionSettings::new(options.ca_certificates.as_deref())?),
             observer: options.observer.clone(),
@@ -52,36 +56,44 @@ impl Pool {
         Ok(pool)
     }
 
-    /// Adopts the members of `validators`. Those that remain keep their endpoint, with its URL.
-    /// A token stays at the URL with which its validator became a member, because a thief of that
-    /// validator's administration key can publish any other.
+    /// Adopts the members of `validators`, and must get the set of every epoch. Those that remain keep
+    /// their endpoint until [`Self::adopt_urls`].
     pub fn set_validators(&self, validators: &ValidatorSet) {
         let mut replacements = self.replacements.lock();
         replacements.clear();
-        let mut build_endpoint = |validator, url: &str, token: Option<&str>| {
-            let (settings, observer) = (self.settings.clone(), self.observer.clone());
-            let create_endpoint =
-                || Arc::new(Endpoint::new(validator, url, token, settings, observer));
+        let mut build_endpoint = |validator, url: &str, token: Option<&str>, is_untrusted| {
+            let create_endpoint = || {
+                let (settings, observer) = (self.settings.clone(), self.observer.clone());
+                let endpoint = Endpoint::new(validator, url, token, settings, observer);
+                Arc::new(match is_untrusted {
+                    true => endpoint.into_untrusted(),
+                    false => endpoint,
+                })
+            };
             let Some(endpoint) = self.find_endpoint(validator) else {
                 return create_endpoint();
             };
-            if token.is_some() {
-                endpoint.set_published_url(url);
-            } else if endpoint.url != url {
+            if endpoint.url != url || endpoint.is_untrusted != is_untrusted {
                 replacements.insert(validator, create_endpoint());
             }
             endpoint
         };
-        let mut endpoints = Vec::new();
+        let (mut endpoints, mut token_addresses) = (Vec::new(), self.token_addresses.lock());
         for options in &self.configured {
-            let published_url = validators
-                .find_member(options.validator)
-                .map(|member| &member.api_url);
-            if let Some(url) = options.url.as_ref().or(published_url) {
+            let (validator, token) = (options.validator, options.token.as_deref());
+            if let Some(url) = &options.url {
+                endpoints.push(build_endpoint(validator, url, token, false));
+            } else if let Some(member) = validators.find_member(validator) {
+                let is_untrusted = token.is_some()
+                    && !token_addresses
+                        .entry(validator)
+                        .or_insert_with(|| TokenAddress::new(member))
+                        .accept_member(member);
                 endpoints.push(build_endpoint(
-                    options.validator,
-                    url,
-                    options.token.as_deref(),
+                    validator,
+                    &member.api_url,
+                    token,
+                    is_untrusted,
                 ));
             }
         }
@@ -90,7 +102,7 @@ impl Pool {
                 validators
                     .members()
                     .iter()
-                    .map(|member| build_endpoint(member.id, &member.api_url, None)),
+                    .map(|member| build_endpoint(member.id, &member.api_url, None, false)),
             );
         }
         endpoints.sort_by_key(|endpoint| endpoint.validator);
@@ -118,6 +130,18 @@ impl Pool {
         !self.replacements.lock().is_empty()
     }
 
+    /// Whether `endpoint` is still that of its validator.
+    pub fn contains_endpoint(&self, endpoint: &Arc<Endpoint>) -> bool {
+        self.find_endpoint(endpoint.validator)
+            .is_some_and(|current| Arc::ptr_eq(&current, endpoint))
+    }
+
+    /// Whether the latest known epoch has not replaced the address of `endpoint`.
+    pub fn has_current_url(&self, endpoint: &Arc<Endpoint>) -> bool {
+        let replacements = self.replacements.lock();
+        !replacements.contains_key(&endpoint.validator) && self.contains_endpoint(endpoint)
+    }
+
     /// Whether the configuration suggests that `validator` serves this client.
     pub fn has_access(&self, validator: ValidatorId) -> bool {
         !self.inaccessible.contains(&validator)
@@ -135,14 +159,23 @@ impl Pool {
         Some(endpoints[index].clone())
     }
 
-    /// Without a `last_error` of the operation itself, names the latest failed health check.
+    /// Without a `last_error` of the operation itself, names the latest failed health check. If
+    /// validators are missing, it names an untrusted endpoint, which needs a change of the configuration.
     pub fn build_timeout_error(
         &self,
         timeout: Duration,
         last_error: Option<ClientError>,
     ) -> ClientError {
-        let last_error = last_error.or_else(|| {
-            let endpoints = self.list_endpoints();
+        let endpoints = self.list_endpoints();
+        let distrust_error = match last_error {
+            None | Some(ClientError::Transport { .. } | ClientError::UnknownEpoch { .. }) => {
+                endpoints
+                    .iter()
+                    .find_map(|endpoint| endpoint.get_distrust_error())
+            }
+            Some(_) => None,
+        };
+        let last_error = distrust_error.or(last_error).or_else(|| {
             let failures = endpoints
                 .iter()
                 .filter_map(|endpoint| endpoint.get_health_failure());

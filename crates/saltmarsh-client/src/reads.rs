@@ -17,6 +17,7 @@ use saltmarsh_types::{
 };
 use serde::de::DeserializeOwned;
 
+use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Request, Response};
 
@@ -119,7 +120,11 @@ impl Client {
             })
         };
         self.unpin_validator()
-            .read_confirmed(&Request::new(paths::AUTHORITY, &[], query), parse_body)
+            .read_confirmed(
+                &Request::new(paths::AUTHORITY, &[], query),
+                Confirmation::Full,
+                parse_body,
+            )
             .await
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
     Authority, AuthorityError, Authorization, Batch, BatchId, DecodeError, Digest, Encode,
@@ -10,6 +11,21 @@ use saltmarsh_types::{
 
 /// Bounds the record to 1 MB. Exceeding it starts a new revision, which needs no earlier entry.
 const MAX_EXECUTED_PROPOSALS: usize = 16_384;
+
+const TRANSFER_TAG: &[u8; 8] = b"SM4:ATRF";
+/// How long even a full record keeps a settled transfer. It exceeds the time from a submitter's search
+/// for the reference to the execution of its batch.
+const MIN_TRANSFER_RETENTION_MS: u64 = 3_600_000;
+
+/// Returns the key under which the record has `batch` once it has settled, if it is a proposal of one
+/// transfer with a reference.
+pub(crate) fn compute_transfer_key(batch: &Batch, version: ProtocolVersion) -> Option<Digest> {
+    let (Some(_), [transfer]) = (batch.authorization(), batch.transfers()) else {
+        return None;
+    };
+    (version >= ProtocolVersion::V4 && transfer.reference.is_some())
+        .then(|| hash_parts(&[TRANSFER_TAG, &batch.content().to_bytes()]))
+}
 
 #[derive(Clone, Copy)]
 struct ExecutedProposal {
@@ -28,6 +44,7 @@ pub struct AuthorityState {
     authority: Authority,
     revision: u64,
     /// By proposal digest. It includes every executed, unexpired proposal of `revision`.
+    /// Settled transfers have a second entry, by [`compute_transfer_key`].
     executed_proposals: BTreeMap<Digest, ExecutedProposal>,
 }
 
@@ -93,6 +110,19 @@ impl AuthorityState {
     pub(crate) fn replace_authority(&mut self, authority: Authority, version: ProtocolVersion) {
         self.authority = authority;
         self.revision += u64::from(version >= ProtocolVersion::V3);
+    }
+
+    pub(crate) fn record_transfer(
+        &mut self,
+        key: Digest,
+        batch_id: BatchId,
+        parent_timestamp_ms: u64,
+    ) {
+        let entry = ExecutedProposal {
+            valid_until_ms: parent_timestamp_ms.saturating_add(MIN_TRANSFER_RETENTION_MS),
+            batch_id,
+        };
+        self.executed_proposals.insert(key, entry);
     }
 
     /// Records the proposals in `batches`, and removes those that expired before `parent_timestamp_ms`.

@@ -95,6 +95,14 @@ fn replace_final_status(replacement: &BatchStatus) -> Record {
 
 /// Replays the ledger after `change`, as if a quorum had certified the altered blocks.
 fn replay_altered_blocks(change: impl FnOnce(&mut [&mut Block])) -> Report {
+    replay_with_version(None, change)
+}
+
+/// `protocol_version` replaces that of the genesis.
+fn replay_with_version(
+    protocol_version: Option<u16>,
+    change: impl FnOnce(&mut [&mut Block]),
+) -> Report {
     let mut file = LEDGER_FILE;
     <(Vec<Vec<u8>>, Vec<u8>)>::deserialize(&mut file).unwrap();
     let mut blocks = Vec::new();
@@ -109,7 +117,8 @@ fn replay_altered_blocks(change: impl FnOnce(&mut [&mut Block])) -> Report {
             .filter(|block| !block.batches.is_empty())
             .collect::<Vec<_>>(),
     );
-    let genesis = load_genesis(&get_data_directory()).unwrap();
+    let mut genesis = load_genesis(&get_data_directory()).unwrap();
+    genesis.protocol_version = protocol_version.or(genesis.protocol_version);
     let (mut ledger, mut report) = (Ledger::new(&genesis, Queries::default()), Report::default());
     for block in blocks {
         ledger.append_block(block, &mut report).unwrap();
@@ -423,6 +432,43 @@ fn reports_a_transfer_that_ignores_a_suspension_or_a_guard_policy() {
             is_effective,
             "{report}"
         );
+    }
+}
+
+#[test]
+fn reports_a_proposed_transfer_that_settles_twice_since_version_4() {
+    use saltmarsh_witness::format::batch::{DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, Transfer};
+    for (version, second_outcome, is_valid) in [
+        (3, SETTLED, true),
+        (4, SETTLED, false),
+        (4, DUPLICATE_REFERENCE, true),
+    ] {
+        let report = replay_with_version(Some(version), |blocks| {
+            for (number, outcome) in [(0, SETTLED), (1, second_outcome)] {
+                let authorization = Reader::decode_all(&[0; 81], Authorization::decode).unwrap();
+                let batch = Batch {
+                    key: BatchKey {
+                        participant: AUTHORITY_PARTICIPANT,
+                        batch_id: [number; 16],
+                    },
+                    digest: [0; 32],
+                    transfers: vec![Transfer {
+                        payer: ISSUANCE_ACCOUNT,
+                        payee: 0,
+                        amount: 0,
+                        reference: Some([7; 16]),
+                    }],
+                    operation: None,
+                    guard: None,
+                    proposal: Some(([number; 32], authorization)),
+                    signature: Vec::new(),
+                };
+                blocks[0].batches.push((batch, vec![outcome]));
+            }
+        });
+        let violations = report.list_violations(Promise::Execution);
+        let differs = |text: &String| text.contains("differ from the model");
+        assert_eq!(violations.iter().any(differs), !is_valid, "{report}");
     }
 }
 

@@ -35,6 +35,16 @@ Exit codes:
   7  `saltmarsh find`: no final transfer has the reference
   8  `saltmarsh transfer --file`: earlier payments have the text references of some rows";
 
+/// The context of a failed read, before which a proposal of the authority may have executed.
+#[derive(Debug)]
+pub struct UnknownExecution;
+
+impl std::fmt::Display for UnknownExecution {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("cannot find out whether the proposal has executed; submitting the same files again is safe, and a new proposal is not")
+    }
+}
+
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let has_settled = error.is::<OutputIncomplete>();
     if error.is::<OutputClosed>() && !has_settled {
@@ -43,6 +53,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     print_diagnostic!("error: {error:#}");
     if has_settled {
         return OUTPUT_INCOMPLETE.into();
+    }
+    if error.is::<UnknownExecution>() {
+        return UNRESOLVED.into();
     }
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),

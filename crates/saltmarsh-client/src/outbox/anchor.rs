@@ -69,6 +69,8 @@ pub(super) struct KnownAnchors {
     pub proven: BTreeSet<Anchor>,
     /// When that proof was requested.
     pub proven_at: Option<Instant>,
+    /// The highest anchor that was accepted without its header. Blocks up to it may be reversed.
+    pub unproven_height: Height,
 }
 
 impl KnownAnchors {
@@ -91,6 +93,8 @@ pub(super) struct Comparison {
     pub ambiguous: BTreeSet<Anchor>,
     /// The height of the highest anchor whose digest the chain has.
     pub matched_height: Height,
+    /// The height of the highest anchor whose lost header ended the comparison.
+    pub lost_height: Height,
 }
 
 impl Comparison {
@@ -124,7 +128,10 @@ impl Comparison {
                 {
                     break;
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.lost_height = self.lost_height.max(chunk[0].height);
+                    return Err(error);
+                }
             }
         }
         Ok(())

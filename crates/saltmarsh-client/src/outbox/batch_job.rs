@@ -3,12 +3,12 @@
 //! Every attempt looks its references up and signs anew. That is safe while an earlier attempt can
 //! still execute, because the chain lets only one of them use a reference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::{ErrorCode, Execution};
-use saltmarsh_types::{BatchContent, BatchKey, Guard, Height, Outcome, ProtocolVersion};
+use saltmarsh_types::{BatchContent, BatchKey, Guard, Height, Outcome, ProtocolVersion, Reference};
 use tokio::time::{Instant, sleep};
 
 use super::anchor::{Anchor, read_latest_height};
@@ -256,16 +256,33 @@ impl BatchJob {
         let references = self.instructions.iter().map(|item| item.payment.reference);
         let mut lookup = follower.find_payments(references.collect()).await?;
         let mut results = Vec::with_capacity(self.instructions.len());
+        let (had_block_clock, mut last_rejections) = (self.block_clock.is_some(), HashMap::new());
         for (index, payments) in std::mem::take(&mut lookup.results).into_iter().enumerate() {
+            if follower.has_unproven_settlement(&lookup, &payments).await? {
+                let error = self.unresolved_error.clone();
+                results.push(Some(Err(
+                    error.map_or(OutboxError::HistoryPruned, Into::into)
+                )));
+                continue;
+            }
             let last_height = payments.iter().map(PaymentReceipt::height).max();
+            let payment = self.instructions[index].payment;
+            let equal_payments = payments.iter().filter(|found| found.payment == payment);
+            let last_equal = equal_payments.max_by_key(|found| found.height()).copied();
             let result = self
                 .select_result(self.instructions[index], payments)
                 .await?;
             if result.is_none() {
                 // The chain permits another attempt only if the guard covers the rejections.
                 min_height = min_height.max(last_height.unwrap_or_default());
+                last_rejections.extend(last_equal.map(|found| (payment.reference, found)));
             }
             results.push(result);
+        }
+        if self.block_clock.is_some() != had_block_clock {
+            // The measurement waited for new blocks, which can have the results.
+            let target = SyncTarget::Height(client.min_height());
+            return follower.synchronize_history(target).await.map(|()| None);
         }
         let mut results = results.into_iter();
         self.instructions
@@ -301,7 +318,35 @@ impl BatchJob {
             let error = error.map_or(OutboxError::HistoryPruned, Into::into);
             pending.finish_payment(instruction.payment.reference, Err(error));
         }
+        self.store_earlier_rejections(&last_rejections).await?;
         Ok(Some(lookup.guard).filter(|_| !self.instructions.is_empty()))
+    }
+
+    /// Stores that the payments are sent in spite of `rejections`. Otherwise a process that resumes one
+    /// could take a rejection for its result, while this batch pays it.
+    async fn store_earlier_rejections(
+        &self,
+        rejections: &HashMap<Reference, PaymentReceipt>,
+    ) -> Result<(), OutboxError> {
+        let (pending, mut has_changed) = (&self.sender.pending, false);
+        for instruction in &self.instructions {
+            let reference = instruction.payment.reference;
+            let Some(rejection) = rejections.get(&reference) else {
+                continue;
+            };
+            let blocks = pending.get_origin(reference)?.known_blocks;
+            let is_reversed = blocks
+                .anchor
+                .is_some_and(|anchor| self.checked_anchors.get(&anchor) == Some(&false));
+            if is_reversed || blocks.excludes_result(rejection) {
+                pending.set_known_blocks(reference, KnownBlocks::from_result(rejection));
+                has_changed = true;
+            }
+        }
+        match has_changed {
+            true => pending.wait_for_storage().await,
+            false => Ok(()),
+        }
     }
 
     /// Returns whether a batch of release 0.2.0 had any of the references, which then need a new lookup.

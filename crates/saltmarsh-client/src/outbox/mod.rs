@@ -275,6 +275,11 @@ impl Outbox {
             .next()
         {
             let lookup = follower.find_payments(chunk.to_vec()).await?;
+            for payments in &lookup.results {
+                if follower.has_unproven_settlement(&lookup, payments).await? {
+                    return Err(OutboxError::HistoryPruned);
+                }
+            }
             match follower.is_sufficient(&lookup, height) {
                 true => results.extend(
                     lookup

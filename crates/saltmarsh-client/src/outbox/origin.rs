@@ -52,8 +52,8 @@ pub(super) struct KnownBlocks {
     pub height: Height,
     /// Every block that the client had verified has at most this time.
     pub max_timestamp_ms: u64,
-    /// The highest block whose digest was known. If the chain lacks it, later blocks can have any
-    /// height and time.
+    /// The highest block whose digest was known, or a rejection's. If the chain lacks it, later blocks
+    /// can have any height and time.
     pub anchor: Option<Anchor>,
 }
 
@@ -75,6 +75,14 @@ impl KnownBlocks {
             height,
             max_timestamp_ms: u64::MAX,
             anchor: None,
+        }
+    }
+
+    pub fn from_result(result: &PaymentReceipt) -> Self {
+        Self {
+            height: result.height(),
+            max_timestamp_ms: result.receipt.timestamp_ms,
+            anchor: Some(result.into()),
         }
     }
 
@@ -166,7 +174,6 @@ pub(super) struct BlockClock {
     lead_ms: i64,
     /// Whether block time stands still, as it does after the validators' clocks were set back.
     is_constant: bool,
-    max_skew_ms: u64,
 }
 
 impl BlockClock {
@@ -194,7 +201,6 @@ impl BlockClock {
         Ok(Self {
             lead_ms,
             is_constant,
-            max_skew_ms: client.genesis().parameters().max_clock_skew_ms,
         })
     }
 
@@ -203,15 +209,87 @@ impl BlockClock {
     fn compute_age_ms(&self, timestamp_ms: u64, now: &LocalTime) -> RangeInclusive<u64> {
         let block_time_ms = now.uptime_ms.saturating_sub_signed(self.lead_ms);
         let age_ms = block_time_ms.saturating_sub(timestamp_ms);
-        let other_age_ms = match block_time_ms.abs_diff(now.unix_ms) > self.max_skew_ms {
-            true => now.unix_ms.saturating_sub(timestamp_ms),
-            false => age_ms,
-        };
+        let other_age_ms = now.unix_ms.saturating_sub(timestamp_ms);
         let max_age_ms = if self.is_constant {
             u64::MAX
         } else {
             age_ms.max(other_age_ms)
         };
         age_ms.min(other_age_ms)..=max_age_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_api::Cursor;
+    use saltmarsh_types::{AccountId, BatchKey, Outcome, ParticipantId};
+
+    use super::*;
+    use crate::outbox::Payment;
+    use crate::{TransferReceipt, generate_batch_id, parse_reference};
+
+    /// Judges a rejection for a call that is 3 s old, while block time is `lead_ms` ahead.
+    fn judge_rejection(
+        rejection_age_ms: u64,
+        lead_ms: u64,
+    ) -> Result<Option<PaymentReceipt>, OutboxError> {
+        let now = LocalTime::now();
+        let origin = Origin {
+            time: LocalTime {
+                unix_ms: now.unix_ms - 3000,
+                uptime_ms: now.uptime_ms - 3000,
+                ..now
+            },
+            ..Origin::default()
+        };
+        let clock = BlockClock {
+            lead_ms: now
+                .uptime_ms
+                .wrapping_sub(now.unix_ms + lead_ms)
+                .cast_signed(),
+            is_constant: false,
+        };
+        let rejection = PaymentReceipt {
+            payment: Payment {
+                reference: parse_reference("INV-1"),
+                payer: AccountId(0),
+                payee: AccountId(1),
+                amount: 1,
+            },
+            receipt: TransferReceipt {
+                batch_key: BatchKey {
+                    id: generate_batch_id(),
+                    participant: ParticipantId(0),
+                },
+                index: 0,
+                cursor: Cursor::from_height(Height(5)),
+                timestamp_ms: now.unix_ms - rejection_age_ms,
+                outcome: Outcome::InsufficientFunds,
+            },
+            is_repeated: true,
+        };
+        origin.find_later_rejection(&[rejection], &clock)
+    }
+
+    #[test]
+    fn a_leader_whose_clock_is_ahead_does_not_make_a_later_rejection_an_earlier_one() {
+        let result = judge_rejection(1500, 4000);
+        assert!(
+            matches!(result, Err(OutboxError::UnorderedRejection { .. })),
+            "{result:?}"
+        );
+        assert_eq!(judge_rejection(6000, 4000), Ok(None));
+    }
+
+    /// The rejection was made 60 s ago, while block time was 59 s ahead. A rejection of 1 s ago with
+    /// right clocks has the same block.
+    #[test]
+    #[should_panic(expected = "an earlier rejection is the result")]
+    fn a_rejection_from_a_time_when_block_time_was_ahead_is_not_the_result() {
+        let result = judge_rejection(1000, 0);
+        assert!(
+            !matches!(result, Ok(Some(_))),
+            "an earlier rejection is the result"
+        );
     }
 }

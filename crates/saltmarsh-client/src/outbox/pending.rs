@@ -53,8 +53,8 @@ struct PendingEntry {
     waiters: Vec<oneshot::Sender<PaymentResult>>,
     /// The last entry that releases a row's ID deletes the row.
     row_id: Option<Arc<i64>>,
-    /// The blocks are those of its first call, so that its batches are later, and the time that of
-    /// its latest one.
+    /// The blocks are those of its first call, or of a rejection in spite of which it was sent, so that
+    /// its batches are later. The time is that of its latest call.
     origin: Origin,
     is_resumed: bool,
     is_reported_pending: bool,
@@ -339,6 +339,18 @@ impl PendingSet {
     pub fn get_origin(&self, reference: Reference) -> Result<Origin, OutboxError> {
         let state = self.state.lock();
         Ok(state.as_ref().ok_or(OutboxError::Closed)?.entries[&reference][0].origin)
+    }
+
+    /// Stores `known_blocks` in the origin of the running payment with `reference`.
+    pub fn set_known_blocks(&self, reference: Reference, known_blocks: KnownBlocks) {
+        let mut state = self.state.lock();
+        let entries = state
+            .as_mut()
+            .and_then(|state| state.entries.get_mut(&reference));
+        if let Some(entry) = entries.and_then(|entries| entries.first_mut()) {
+            entry.origin.known_blocks = known_blocks;
+            self.replace_row(entry);
+        }
     }
 
     pub fn is_durable(&self) -> bool {

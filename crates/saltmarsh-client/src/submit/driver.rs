@@ -114,7 +114,10 @@ impl<'a> SubmissionDriver<'a> {
             tokio::select! {
                 biased;
                 Some(completion) = attempts.next() => {
-                    let Ok((id, result)) = completion else { continue };
+                    let Ok((id, endpoint, result)) = completion else { continue };
+                    if let Some(endpoint) = endpoint {
+                        self.reports.record_source(endpoint);
+                    }
                     abort_handles.remove(&id);
                     if let Some(execution) = self.handle_result(id, result) {
                         return Ok(execution);
@@ -129,8 +132,10 @@ impl<'a> SubmissionDriver<'a> {
                     Action::Submit(id) | Action::Copy(id) => {
                         self.unrefused_count += 1;
                         let is_copy = action == Action::Copy(id);
-                        let (attempt, handle) =
-                            abortable(async move { (id, target.run_attempt(id, is_copy).await) });
+                        let (attempt, handle) = abortable(async move {
+                            let endpoint = target.client.shared.dispatch.pool.find_endpoint(id.validator);
+                            (id, endpoint, target.run_attempt(id, is_copy).await)
+                        });
                         attempts.push(attempt);
                         abort_handles.insert(id, handle);
                     }

@@ -1,12 +1,14 @@
 //! The unproven statements that end a submission without an execution, once enough validators agree.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use saltmarsh_api::ErrorCode;
 use saltmarsh_types::ValidatorId;
 
 use super::Target;
 use crate::confirmation::{Confirmation, is_removed};
+use crate::endpoint::Endpoint;
 use crate::hedge::{find_most_common, is_validator_specific};
 use crate::{ClientError, SubmitError};
 
@@ -14,6 +16,8 @@ use crate::{ClientError, SubmitError};
 pub(super) struct Reports {
     /// Only the first statement of each validator counts.
     reporters: BTreeSet<ValidatorId>,
+    /// The endpoint that made each statement. A validator's previous address confirms nothing.
+    sources: BTreeMap<ValidatorId, Arc<Endpoint>>,
     expiry_reporters: Vec<ValidatorId>,
     /// The validators that report the batch itself as invalid.
     invalidity_reporters: Vec<ValidatorId>,
@@ -22,6 +26,13 @@ pub(super) struct Reports {
 }
 
 impl Reports {
+    /// It precedes the recording of what `endpoint` has answered.
+    pub fn record_source(&mut self, endpoint: Arc<Endpoint>) {
+        if !self.reporters.contains(&endpoint.validator) {
+            self.sources.insert(endpoint.validator, endpoint);
+        }
+    }
+
     pub fn record_expiry(&mut self, validator: ValidatorId) {
         if self.reporters.insert(validator) {
             self.expiry_reporters.push(validator);
@@ -71,10 +82,15 @@ impl Reports {
             client.list_confirming_validators(),
             client.get_confirmation_count(),
         );
+        let has_current_url = |id: &ValidatorId| {
+            let pool = &client.shared.dispatch.pool;
+            let source = self.sources.get(id);
+            source.is_some_and(|endpoint| pool.has_current_url(endpoint))
+        };
         let count_members = |reporters: &[ValidatorId]| {
             reporters
                 .iter()
-                .filter(|id| validators.contains(id))
+                .filter(|id| validators.contains(id) && has_current_url(id))
                 .count()
         };
         let expiry_count = count_members(&self.expiry_reporters);
@@ -97,7 +113,7 @@ impl Reports {
                 .any(|error| error.code() == Some(ErrorCode::HistoryPruned));
         // A validator that refuses the token does not look for an earlier execution.
         let mut voters = client.list_voters(Confirmation::Configured);
-        voters.retain(|id| self.invalidity_reporters.contains(id));
+        voters.retain(|id| self.invalidity_reporters.contains(id) && has_current_url(id));
         let is_unexecuted = target.is_first_submission
             || voters.len() >= client.get_required_count(Confirmation::Configured);
         let is_refused = target.batch.is_some() && !is_accepted && !is_old && is_unexecuted;

@@ -8,6 +8,7 @@ mod feed;
 mod ingress;
 mod lying;
 mod mock;
+mod moves;
 mod outages;
 mod overload;
 mod reads;

@@ -53,7 +53,7 @@ async fn assert_reads(client: &Client) {
 
 #[tokio::test]
 async fn reads_while_one_of_few_endpoints_is_stopped() {
-    for (validator_count, endpoint_count) in [(4, 2), (7, 2), (7, 3)] {
+    for (validator_count, endpoint_count) in [(7, 3), (10, 3)] {
         let fixture = start_with_payment(validator_count).await;
         let mut options = build_options(&fixture, endpoint_count);
         let warm_client = create_client(&fixture, options.clone());
@@ -110,10 +110,11 @@ async fn one_validator_cannot_falsify_a_balance_while_another_is_unavailable() {
         read_balance(2, false, 0),
         read_balance(3, false, 0),
         read_balance(3, true, 0),
-        read_balance(2, true, 2)
+        read_balance(2, true, 2),
+        read_balance(2, true, 0)
     );
     assert!(
-        matches!(results, (Err(_), Err(_), Err(_), Err(_))),
+        matches!(results, (Err(_), Err(_), Err(_), Err(_), Err(_))),
         "{results:?}"
     );
 }
@@ -134,11 +135,11 @@ async fn validator_that_is_not_ready_is_omitted_only_if_two_others_agree() {
 
 #[tokio::test]
 async fn validator_that_lies_and_then_stops_confirms_nothing() {
-    let fixture = start_with_payment(4).await;
+    let fixture = start_with_payment(7).await;
     fixture.network.set_behavior([0], Behavior::FalseState);
     let options = ClientOptions {
         observer: Some(fixture.recorder.clone()),
-        ..build_options(&fixture, 2)
+        ..build_options(&fixture, 3)
     };
     let client = create_client(&fixture, options);
     let mut read = std::pin::pin!(client.get_account(PAYEE));
@@ -150,8 +151,8 @@ async fn validator_that_lies_and_then_stops_confirms_nothing() {
 
 #[tokio::test]
 async fn absence_of_a_payment_needs_f_plus_one_validators_despite_a_stopped_one() {
-    let fixture = start_with_payment(4).await;
-    let mut options = build_options(&fixture, 2);
+    let fixture = start_with_payment(7).await;
+    let mut options = build_options(&fixture, 3);
     options.read_timeout = Duration::from_secs(1);
     let _socket = close_first_endpoint(&mut options);
     let client = create_client(&fixture, options);

@@ -136,3 +136,27 @@ async fn rejects_a_valid_proof_that_is_certified_below_min_height() {
         proof.finalization.header.height
     );
 }
+
+#[tokio::test]
+async fn name_of_a_later_owner_confirms_no_account_of_genesis() {
+    let fixture = Fixture::start(4).await;
+    fixture
+        .network
+        .set_behavior(0..4, Behavior::DuplicateOwnerName);
+    let genesis = fixture.client.genesis();
+    for endpoint_count in [1, 4] {
+        let options = ClientOptions {
+            endpoints: fixture.network.list_endpoints()[..endpoint_count].to_vec(),
+            read_timeout: std::time::Duration::from_secs(60),
+            ..ClientOptions::default()
+        };
+        let client = Client::new(genesis.clone(), options).unwrap();
+        let name = &genesis.fields().participants[0].name;
+        let result = client.confirm_payee(AccountId(0), name).await;
+        assert!(
+            matches!(result, Err(ClientError::AmbiguousPayee { .. })),
+            "{result:?}"
+        );
+        client.confirm_payee(AccountId(0), "0").await.unwrap();
+    }
+}

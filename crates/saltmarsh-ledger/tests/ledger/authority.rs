@@ -477,3 +477,46 @@ fn guard_policy_of_a_replaced_key_does_not_block_the_next_authority() {
         [Settled]
     );
 }
+
+#[test]
+fn equal_proposals_with_a_reference_settle_once_since_version_4() {
+    use saltmarsh_types::Outcome::{DuplicateReference, InsufficientFunds};
+    for (protocol_version, repeated) in [
+        (ProtocolVersion::V3, Settled),
+        (ProtocolVersion::V4, DuplicateReference),
+    ] {
+        let (mut fixture, keys) = start_quorum(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let approve_transfer = |fixture: &Fixture, payer, payee, amount| {
+            let content = BatchContent::Transfers(vec![saltmarsh_types::Transfer {
+                reference: Some("4f8e1c1e-6a52-4d0b-9a57-0c2f6f1b7a11".parse().unwrap()),
+                ..build_transfer(payer, payee, amount)
+            }]);
+            keys.approve_batch(fixture.allocate_id(), build_context(fixture), &content)
+        };
+        let batches = [5, 5, 6].map(|amount| approve_transfer(&fixture, ISSUANCE, 0, amount));
+        let outcomes = fixture.finalize_batches(&batches);
+        assert_eq!(outcomes, [Settled, repeated, Settled]);
+        let batches = [
+            approve_transfer(&fixture, ISSUANCE, 0, 5),
+            approve_transfer(&fixture, 0, ISSUANCE, 1 << 62),
+            approve_transfer(&fixture, ISSUANCE, 0, 1 << 62),
+            approve_transfer(&fixture, 0, ISSUANCE, 1 << 62),
+            approve_issuance(&fixture, &keys),
+            approve_issuance(&fixture, &keys),
+        ];
+        assert_eq!(
+            fixture.finalize_batches(&batches),
+            [
+                repeated,
+                InsufficientFunds,
+                Settled,
+                Settled,
+                Settled,
+                Settled
+            ]
+        );
+    }
+}

@@ -13,18 +13,23 @@ use super::registry::Registry;
 use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
 use crate::format::batch::{
-    Batch, BatchKey, ISSUANCE_ACCOUNT, OUTCOME_NAMES, Outcome, PARTICIPANT_SUSPENDED, SETTLED,
-    Transfer,
+    Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, OUTCOME_NAMES, Outcome,
+    PARTICIPANT_SUSPENDED, SETTLED, Transfer,
 };
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
 use crate::format::merkle::{Accumulator, hash_leaf};
 use crate::format::operation::Operation;
-use crate::format::validators::Genesis;
+use crate::format::validators::{Genesis, ValidatorSet};
 use crate::format::{Digest, hash_parts};
 
 /// Blocks that are decoded in parallel.
 const CHUNK_BLOCK_COUNT: u64 = 64;
+
+/// Returns the epoch of `set`, if it has protocol version 4 or a later one.
+fn find_version_4_epoch(set: &ValidatorSet) -> Option<u64> {
+    (set.protocol.as_ref()?.version >= 4).then_some(set.epoch)
+}
 
 /// The replayed chain, without its transfers.
 pub struct Ledger<'a> {
@@ -40,6 +45,9 @@ pub struct Ledger<'a> {
     pub queries: Queries,
     accounts: Accounts,
     executed_proposals: HashSet<Digest>,
+    /// Those with a reference that settled as a proposal's only one, since `first_version_4_epoch`.
+    proposed_transfers: HashSet<Transfer>,
+    first_version_4_epoch: Option<u64>,
     /// By signer.
     reference_logs: HashMap<u32, ReferenceLog>,
     /// The first epoch with protocol version 3, in which the logs start.
@@ -60,6 +68,8 @@ impl<'a> Ledger<'a> {
             queries,
             accounts: Accounts::new(genesis),
             executed_proposals: HashSet::new(),
+            proposed_transfers: HashSet::new(),
+            first_version_4_epoch: find_version_4_epoch(&genesis.build_validator_set()),
             reference_logs: HashMap::new(),
             first_logged_epoch: 0,
             history: Accumulator::default(),
@@ -80,6 +90,7 @@ impl<'a> Ledger<'a> {
                 self.first_logged_epoch = set.epoch + 1;
             }
             set = Reader::decode_all(transition, |reader| set.verify_transition(reader))?;
+            self.first_version_4_epoch = self.first_version_4_epoch.or(find_version_4_epoch(&set));
         }
         let tip = Reader::decode_all(&finalization, |reader| set.verify_finalization(reader))?;
         for first_height in (0..=tip.height).step_by(CHUNK_BLOCK_COUNT as usize) {
@@ -214,6 +225,15 @@ impl<'a> Ledger<'a> {
 
     fn execute_transfer(&mut self, header: &Header, batch: &Batch, transfer: &Transfer) -> Outcome {
         let signer = batch.key.participant;
+        let settles_once = batch.proposal.is_some()
+            && batch.transfers.len() == 1
+            && transfer.reference.is_some()
+            && self
+                .first_version_4_epoch
+                .is_some_and(|epoch| header.epoch >= epoch);
+        if settles_once && self.proposed_transfers.contains(transfer) {
+            return DUPLICATE_REFERENCE;
+        }
         let log = self.reference_logs.entry(signer).or_default();
         if header.epoch >= self.first_logged_epoch
             && let Err(rejection) = log
@@ -228,7 +248,11 @@ impl<'a> Ledger<'a> {
         {
             return PARTICIPANT_SUSPENDED;
         }
-        self.accounts.execute_transfer(signer, transfer)
+        let outcome = self.accounts.execute_transfer(signer, transfer);
+        if settles_once && outcome == SETTLED {
+            self.proposed_transfers.insert(*transfer);
+        }
+        outcome
     }
 
     fn execute_operation(

@@ -103,7 +103,7 @@ impl fmt::Debug for BatchKey {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Transfer {
     pub payer: u32,
     pub payee: u32,

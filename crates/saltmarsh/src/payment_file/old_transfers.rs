@@ -103,8 +103,8 @@ impl OldTransfers {
 
 type Entries = BTreeMap<Cursor, OldTransfer>;
 
-/// Returns the participant's transfers without a reference in `heights`, unless all validators that
-/// answer have pruned them.
+/// Returns the participant's transfers without a reference in `heights`, unless all validators
+/// have pruned them.
 async fn read_entries(
     participant: &Participant,
     heights: RangeInclusive<Height>,
@@ -185,10 +185,15 @@ async fn read_entries(
             }
         }
     }
-    match finished_count >= usable_count.clamp(1, confirmation_count) {
-        true => Ok(entries),
-        false => Err(last_error.into()),
+    if finished_count < usable_count.clamp(1, confirmation_count) {
+        return Err(last_error.into());
     }
+    if complete_count == 0 && finished_count < usable_count {
+        return Err(anyhow::Error::from(last_error).context(
+            "a validator that does not answer may be the only one that has the transfers from before protocol version 3; run again when it answers, or omit its endpoint",
+        ));
+    }
+    Ok(entries)
 }
 
 impl Rows<'_> {

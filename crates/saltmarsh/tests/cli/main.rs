@@ -3,6 +3,7 @@
 mod administration;
 mod api_limits;
 mod archive;
+mod authority;
 mod compatibility;
 mod data_directory;
 mod disk_loss;

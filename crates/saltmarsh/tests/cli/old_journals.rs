@@ -588,3 +588,42 @@ async fn a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_e
         .assert_result(1, "Run `saltmarsh import-journals` on this host");
     assert_paid_amount(&network, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer() {
+    let mut network = Network::generate(4, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
+    execute_batch(&network, &batch).await;
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let first_height = Height(report["height"].as_u64().unwrap());
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let text = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let mut sections = text.split("[[endpoint]]");
+    let mut config = sections.next().unwrap().to_owned();
+    for (index, section) in sections.enumerate() {
+        let url = genesis.validator_set().members()[index].api_url.clone();
+        let proxy_url = start_proxy(move |request: Request<Incoming>| {
+            let (url, uri) = (url.clone(), request.uri().to_string());
+            async move {
+                anyhow::ensure!(index > 0);
+                // The outbox's scan succeeds, as with a complete record.
+                match uri.contains("include_rejected") {
+                    true => forward_request(url, request, false).await,
+                    false => serve_pruned_history(url, request, first_height).await,
+                }
+            }
+        });
+        config += &format!("[[endpoint]]{section}url = {:?}\n", proxy_url.await);
+    }
+    fs::write(network.get_path("proxy.toml"), config).unwrap();
+    let text = format_file("EndToEndId", &[(0, "A")]);
+    fs::write(network.get_path("copy.csv"), text).unwrap();
+    network
+        .run_command("transfer --file copy.csv --config proxy.toml")
+        .assert_result(1, "may be the only one that has");
+    network
+        .run_command("transfer --file copy.csv")
+        .assert_result(1, "Run `saltmarsh import-journals` on this host");
+    assert_paid_amount(&network, 3);
+}

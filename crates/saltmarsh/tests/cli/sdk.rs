@@ -282,7 +282,7 @@ async fn new_client_ignores_the_wrong_api_url_of_a_past_epoch() {
 }
 
 /// The holder of a validator's administration key can change its `api_url` alone.
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn client_without_url_sends_no_token_to_a_changed_api_url() {
     let network = Network::start(1);
     let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
@@ -299,10 +299,9 @@ async fn client_without_url_sends_no_token_to_a_changed_api_url() {
     .await;
     update_validator(&network, &client, &proxy_url).await;
 
-    let client = Client::from_config(&file).unwrap();
-    client.sync_transitions().await.unwrap();
-    assert_eq!(client.validator_set().members()[0].api_url, proxy_url);
-    client.get_account(PAYEE).await.unwrap();
+    network
+        .run_command("balance 300 --timeout-s 5")
+        .assert_result(1, &proxy_url);
     assert_eq!(
         authorized_uris.try_recv().ok(),
         None,

@@ -112,10 +112,6 @@ impl Network {
         self.export_validators(0);
     }
 
-    pub fn get_api_url(&self, index: usize) -> String {
-        self.ports.list_endpoints()[index].get_api_url()
-    }
-
     /// Returns the arguments that announce the ports reserved for validator `index`.
     pub fn format_addresses(&self, index: usize) -> String {
         let endpoints = &self.ports.list_endpoints()[index];

@@ -193,11 +193,6 @@ fn moves_a_validator_to_new_addresses() {
     .save(&config_file)
     .unwrap();
     network.cluster.restart_validator(1).unwrap();
-    // A token does not follow a changed address.
-    let client_file = network.workspace.get_path("client.toml");
-    let mut file = saltmarsh_api::files::ClientFile::read(&client_file).unwrap();
-    file.endpoints[1].url = Some(network.get_api_url(4));
-    file.write(&client_file).unwrap();
     network.wait_until_voting(1, 1);
     network.cluster.kill_validator(3);
     network.prove_new_transfer("proof.bin");

@@ -8,10 +8,10 @@ use saltmarsh_types::{BatchKey, Height, Reference};
 use tokio::time::Instant;
 
 use super::Follower;
-use crate::outbox::OutboxError;
 use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_latest_height};
 use crate::outbox::history::Lookup;
 use crate::outbox::record::Rollback;
+use crate::outbox::{OutboxError, PaymentReceipt};
 use crate::{ClientError, FeedOptions};
 
 /// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
@@ -100,6 +100,8 @@ impl Follower {
                 if !self.accepts_pruned_history {
                     return Err(OutboxError::HistoryPruned);
                 }
+                let mut known = self.history.anchors.lock();
+                known.unproven_height = known.unproven_height.max(comparison.lost_height);
             }
             result => result?,
         }
@@ -175,7 +177,27 @@ impl Follower {
         Ok(transfers)
     }
 
-    /// Returns whether the validators prove that their chain has `anchor`, which has a digest.
+    /// Returns whether one of `payments`, which are from `lookup`, is settled in a block that may be
+    /// reversed, because the validators have lost its header.
+    pub async fn has_unproven_settlement(
+        &self,
+        lookup: &Lookup,
+        payments: &[PaymentReceipt],
+    ) -> Result<bool, OutboxError> {
+        let known_height = self.history.anchors.lock().unproven_height;
+        let unproven_height = known_height.max(lookup.metadata.unproven_height);
+        for found in payments {
+            if found.receipt.outcome.is_settled()
+                && found.height() <= unproven_height
+                && !Box::pin(self.has_block(found.into())).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the validators prove that their chain has `anchor`.
     pub async fn has_block(&self, anchor: Anchor) -> Result<bool, OutboxError> {
         let mut comparison = Comparison::default();
         match comparison.add_anchors(&self.client, vec![anchor]).await {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use saltmarsh_types::codec::write_list;
-use saltmarsh_types::{Decode, DecodeError, Encode, Reader};
+use saltmarsh_types::{Decode, DecodeError, Encode, Height, Reader};
 
 use crate::outbox::anchor::{Anchor, KnownAnchors};
 
@@ -19,11 +19,14 @@ pub(in crate::outbox) struct Metadata {
     pub(super) ancestors: BTreeSet<Anchor>,
     /// Of the files of imported payments that were added.
     pub import_ids: BTreeSet<u64>,
+    /// See [`KnownAnchors::unproven_height`].
+    pub unproven_height: Height,
 }
 
 impl Metadata {
     /// Keeps every tip that `known` has not proven, so that no write conceals a reversed block.
     pub fn add_anchors(&mut self, known: &KnownAnchors) {
+        self.unproven_height = self.unproven_height.max(known.unproven_height);
         self.ancestors.extend(self.tips.intersection(&known.proven));
         self.tips = &(&self.tips - &known.proven) | &known.tips;
         let top_height = self.ancestors.last().map_or(0, |anchor| anchor.height.0);
@@ -49,6 +52,7 @@ impl Encode for Metadata {
         write_set(output, &self.tips);
         write_set(output, &self.ancestors);
         write_set(output, &self.import_ids);
+        self.unproven_height.encode(output);
     }
 }
 
@@ -60,6 +64,7 @@ impl Decode for Metadata {
             tips: read_set(reader)?,
             ancestors: read_set(reader)?,
             import_ids: read_set(reader)?,
+            unproven_height: reader.read()?,
         })
     }
 }

@@ -87,6 +87,26 @@ impl Ledger {
         state.finalize_last_block();
     }
 
+    /// Ends the epoch with an update that sets `api_url`, and the keys of `key_generation`.
+    pub fn move_validator(&self, validator: ValidatorId, api_url: &str, key_generation: u32) {
+        use saltmarsh_types::testing::{derive_validator_keys, find_validator_keys};
+        use saltmarsh_types::{
+            DescriptorContext, DescriptorFields, ValidatorChange, ValidatorDescriptor,
+        };
+        let mut state = self.state.write();
+        let current = state.chain.validators();
+        let member = current.find_member(validator).unwrap();
+        let keys = derive_validator_keys(current.scheme(), validator, key_generation);
+        let fields = DescriptorFields::new(&member.name, &member.peer_address, api_url, &keys);
+        let context = DescriptorContext::for_update(current, member);
+        let change = ValidatorChange::sign_update(
+            ValidatorDescriptor::sign(context, fields, &keys),
+            &find_validator_keys(member).administration_key,
+        );
+        state.chain.append_validator_change(&change);
+        state.finalize_last_block();
+    }
+
     pub fn change_members(&self, removed: &[ValidatorId], added_count: u32) {
         let mut state = self.state.write();
         let change = build_membership_change(state.chain.validators(), removed, added_count, None);

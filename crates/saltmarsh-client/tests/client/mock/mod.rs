@@ -77,6 +77,8 @@ pub enum Behavior {
     FalseStatement,
     /// Reports another owner for the accounts that were opened after genesis.
     FalseOwner,
+    /// Gives the owner of those accounts the name of participant 0.
+    DuplicateOwnerName,
     /// Names a batch for every proposal of the authority, although none has executed.
     FalseProposalBatch(saltmarsh_types::BatchId),
     /// Pretends that the chain ends at height 1, with a false owner and an empty feed, and refuses batches.
@@ -146,24 +148,34 @@ impl MockNetwork {
         parameters: Parameters,
         member_count: usize,
     ) -> Self {
-        let keys = TestNetwork::new(&TestConfig {
+        let mut keys = TestNetwork::new(&TestConfig {
             parameters,
             validator_count: member_count as u32,
             ..TestConfig::default()
         });
+        let mut listeners = Vec::new();
+        for _ in round_trips {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            listeners.push((listener, url));
+        }
+        let mut fields = keys.genesis.fields().clone();
+        for (member, (_, url)) in fields.validators.iter_mut().zip(&listeners) {
+            member.api_url.clone_from(url);
+        }
+        keys.genesis = saltmarsh_types::Genesis::new(fields).unwrap();
         let ledger = Arc::new(Ledger::new(&keys.genesis, timing));
         let mut tasks = JoinSet::new();
         tasks.spawn(ledger.clone().produce_blocks());
         let (mut validators, connection_counter) = (Vec::new(), Arc::new(()));
-        for &round_trip in round_trips {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (&round_trip, (listener, url)) in round_trips.iter().zip(listeners) {
             let validator = Arc::new(MockValidator {
                 index: validators.len(),
                 attachments: Mutex::default(),
                 ledger: ledger.clone(),
                 behavior: Mutex::new(Behavior::Honest),
                 round_trip,
-                url: format!("http://{}", listener.local_addr().unwrap()),
+                url,
                 authorizations: Mutex::default(),
             });
             let router = routes::build_router(validator.clone());

@@ -449,14 +449,22 @@ async fn list_owners(validator: Validator, query: Query<OwnersQuery>) -> Json<Ow
         Behavior::FalseOwner | Behavior::HideLaterBlocks
     );
     let owner = ParticipantId(98 + u32::from(is_false));
+    let state = validator.ledger.state();
+    let name = match validator.get_behavior() {
+        Behavior::DuplicateOwnerName => {
+            let genesis = state.chain.transitions.genesis().fields();
+            genesis.participants[0].name.clone()
+        }
+        _ => format!("Bank {owner}"),
+    };
     Json(OwnersResponse {
         ranges: vec![OwnerRange {
             first_account: query.first_account,
             account_count: query.last_account.unwrap().0 + 1 - query.first_account.0,
             owner,
-            name: format!("Bank {owner}"),
+            name,
         }],
-        finalized_height: validator.ledger.state().get_height(),
+        finalized_height: state.get_height(),
     })
 }
 

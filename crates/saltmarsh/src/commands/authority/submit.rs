@@ -13,6 +13,7 @@ use super::proposal::{Proposal, ProposedAction};
 use super::repetition::find_equal_transfer;
 use crate::commands::governance::read_approvals;
 use crate::connection::ConnectionArguments;
+use crate::exit::UnknownExecution;
 use crate::output::OutputArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,7 +25,7 @@ pub struct Arguments {
     /// The files of `saltmarsh authority approve`
     #[arg(required = true)]
     approvals: Vec<PathBuf>,
-    /// Submit although pruned blocks may have a transfer with the same reference
+    /// Submit although pruned blocks, or those in an unavailable archive, may have a transfer with the same reference
     #[arg(long)]
     accept_pruned_history: bool,
     #[command(flatten)]
@@ -37,7 +38,7 @@ pub async fn submit_proposal(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
     let proposal = Proposal::read_file(&arguments.proposal, client.genesis())?;
     let digest = proposal.compute_digest();
-    let current = client.get_authority(None).await?;
+    let current = client.get_authority(None).await.context(UnknownExecution)?;
     let executed_id = match find_earlier_execution(&client, &proposal, &arguments).await? {
         Some(id) => id,
         None => {
@@ -107,7 +108,10 @@ fn mark_unresolved(error: anyhow::Error, id: BatchId) -> anyhow::Error {
 /// Returns the batch that executed the proposal with `digest`. A proof does not distinguish
 /// proposals with equal content, so `confirmation_count` validators must name that batch.
 async fn find_executed_id(client: &Client, digest: Digest) -> Result<Option<BatchId>> {
-    let response = client.get_authority(Some(digest)).await?;
+    let response = client
+        .get_authority(Some(digest))
+        .await
+        .context(UnknownExecution)?;
     let Some(claimed_id) = response.proposal_batch_id else {
         return Ok(None);
     };

@@ -185,3 +185,30 @@ async fn does_not_resume_a_payment_whose_caller_got_a_terminal_error() {
         payments[1..]
     );
 }
+
+/// The restored files equal those after a kill before the error, from which the payment must be resumed.
+#[tokio::test]
+#[should_panic(expected = "a payment was resumed after its terminal error")]
+async fn does_not_resume_a_restored_payment_whose_caller_got_a_terminal_error() {
+    let mut network = start_network(1, ProtocolVersion::V3);
+    let timestamp_ms = saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000;
+    write_old_record(&network, BatchId::new(timestamp_ms, [0; 10]), 1);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    network.cluster.pause_validator(0);
+    let payments = [build_payment(0)];
+    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
+    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
+    network.cluster.resume_validator(0);
+    let result = futures.remove(0).await;
+    assert!(
+        matches!(result, Err(OutboxError::OldBatch { .. })),
+        "{result:?}"
+    );
+    outbox.close().await.unwrap();
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    assert!(
+        outbox.take_resumed_payments().is_empty(),
+        "a payment was resumed after its terminal error"
+    );
+}

@@ -314,7 +314,7 @@ async fn does_not_repeat_a_payment_that_is_pruned_before_its_acknowledgement_arr
 }
 
 /// Returns the number that follows `prefix` in the query.
-fn parse_query_height(request: &Request<Incoming>, prefix: &str) -> Option<Height> {
+pub fn parse_query_height(request: &Request<Incoming>, prefix: &str) -> Option<Height> {
     let (_, value) = request.uri().query()?.split_once(prefix)?;
     let mut numbers = value.split(|character: char| !character.is_ascii_digit());
     numbers.next()?.parse().ok().map(Height)
@@ -499,4 +499,52 @@ async fn accepts_an_import_whose_earlier_headers_are_lost() {
     let references = Vec::from_iter(payments.iter().map(|paid| paid.payment.reference));
     let expected = Vec::from_iter(payments.into_iter().map(Some));
     assert_eq!(outbox.find_payments(&references).await, Ok(expected));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_no_reversed_payment_as_settled_after_its_header_is_lost() {
+    use super::reversals::{DATA_DIRECTORY, add_blocks, copy_directory, wait_for_height};
+    let mut network = start_network(1, ProtocolVersion::V3);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let outbox = open_outbox(&network, "host").await;
+    pay_numbers(&outbox, 0..1).await;
+    outbox.close().await.unwrap();
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let lost_height = Height(report["height"].as_u64().unwrap());
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, lost_height);
+    add_blocks(&network, 3).await;
+    // Both chains then count one payment.
+    network.get_json(&format_transfer(1));
+    let lose_headers = move |validator_url, request: Request<Incoming>| async move {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let is_lost =
+            |claim: &_| matches!(*claim, ClaimRequest::Block { height } if height <= lost_height);
+        let path_height = head.uri.path().strip_prefix("/v1/proofs/blocks/");
+        let bundle = serde_json::from_slice::<BundleRequest>(&body);
+        if bundle.is_ok_and(|bundle| bundle.claims.iter().any(is_lost))
+            || path_height.is_some_and(|text| text.parse::<Height>().unwrap() <= lost_height)
+        {
+            return build_pruned_response();
+        }
+        let request = Request::from_parts(head, Full::new(body));
+        forward_request(validator_url, request, false).await
+    };
+    // The second outbox reads the record that the first has anchored in the new chain.
+    for number in [2, 3] {
+        let options = OutboxOptions {
+            accept_pruned_history: true,
+            ..build_options(network.get_path("host"))
+        };
+        let participant = connect_through_handler(&network, 1, lose_headers).await;
+        let outbox = Outbox::open(participant, options).await.unwrap();
+        let reversed = build_payment(0);
+        let result = outbox.send_payment(reversed).await;
+        assert_eq!(result, Err(OutboxError::HistoryPruned));
+        let result = outbox.find_payments(&[reversed.reference]).await;
+        assert_eq!(result, Err(OutboxError::HistoryPruned));
+        pay_numbers(&outbox, number..number + 1).await;
+        outbox.close().await.unwrap();
+    }
 }

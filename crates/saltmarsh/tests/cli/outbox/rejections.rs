@@ -372,3 +372,23 @@ async fn a_payment_is_sent_after_a_rejection_in_its_record_while_block_time_is_c
     store_in_outage(&mut network, &[build_excessive_payment()]).await;
     assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
 }
+
+/// The batch of the first outbox could still execute, so "not sent" would be wrong.
+#[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn a_resumed_payment_is_not_judged_by_a_rejection_in_spite_of_which_it_was_sent() {
+    let mut network = Network::generate(1, |_| {});
+    start_with_constant_block_time(&mut network);
+    reject_payment(&network, "other", build_excessive_payment()).await;
+    fund_payer(&network);
+    network.cluster.pause_validator(0);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.set_signer(derive_key(Scheme::falcon512(), "unknown"));
+    let payments = [build_excessive_payment()];
+    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
+    network.cluster.resume_validator(0);
+    let result = futures.remove(0).await;
+    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
+    outbox.close().await.unwrap();
+    assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
+}

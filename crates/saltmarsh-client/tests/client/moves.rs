@@ -1,0 +1,131 @@
+//! A client with tokens and without `url`, after a validator has changed its `api_url`.
+
+use std::time::Duration;
+
+use saltmarsh_client::*;
+
+use crate::mock::Behavior;
+use crate::support::{Fixture, PAYEE, wait_until};
+
+const MOVED: ValidatorId = ValidatorId(1);
+/// The indexes of the mocks at the successive addresses of [`MOVED`].
+const PREVIOUS_INDEX: usize = 1;
+const CURRENT_INDEX: usize = 4;
+
+/// Validator 0 and the previous address are nearer than the others.
+async fn start_network() -> Fixture {
+    let round_trips_ms = [0, 0, 60, 60, 60];
+    // A validator's updates must be this many blocks apart.
+    let parameters = types::Parameters {
+        checkpoint_interval_blocks: 2,
+        checkpoint_delay_blocks: 1,
+        ..Default::default()
+    };
+    let fixture = Fixture::start_with_members(&round_trips_ms, parameters, 4, |options| {
+        options.endpoints.truncate(4)
+    })
+    .await;
+    fixture.settle_amounts(&[5]).await;
+    fixture
+}
+
+/// Returns the published URL.
+fn publish_address(fixture: &Fixture, index: usize, key_generation: u32) -> String {
+    let url = fixture.network.list_endpoints()[index].url.clone().unwrap();
+    let ledger = &fixture.network.ledger;
+    ledger.move_validator(MOVED, &url, key_generation);
+    url
+}
+
+/// Returns a client that knows the current epoch.
+async fn connect_client(fixture: &Fixture, endpoint_count: usize, timeout_s: u64) -> Client {
+    let mut endpoints = fixture.network.list_endpoints()[..endpoint_count].to_vec();
+    for endpoint in &mut endpoints {
+        endpoint.token = Some("secret".into());
+        endpoint.url.take_if(|_| endpoint.validator == MOVED);
+    }
+    let options = ClientOptions {
+        endpoints,
+        read_timeout: Duration::from_secs(timeout_s),
+        submit_timeout: Duration::from_secs(timeout_s),
+        ..ClientOptions::default()
+    };
+    let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
+    client.sync_transitions().await.unwrap();
+    client
+}
+
+fn has_received_token(fixture: &Fixture, index: usize) -> bool {
+    let authorizations = fixture.network.validators[index].authorizations.lock();
+    authorizations.contains("Bearer secret")
+}
+
+#[tokio::test]
+async fn token_follows_an_address_that_the_first_voting_key_has_signed() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 0);
+    let client = connect_client(&fixture, 2, 60).await;
+    assert_eq!(client.get_account(PAYEE).await.unwrap().balance, 5);
+    assert!(has_received_token(&fixture, CURRENT_INDEX));
+}
+
+#[tokio::test]
+async fn endpoint_without_a_token_follows_a_move_with_other_keys() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 1);
+    fixture.settle_amounts(&[1]).await;
+    let mut endpoints = fixture.network.list_endpoints()[..2].to_vec();
+    endpoints[PREVIOUS_INDEX].url = None;
+    let options = ClientOptions {
+        endpoints,
+        read_timeout: Duration::from_secs(60),
+        ..ClientOptions::default()
+    };
+    let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
+    let previous = [PREVIOUS_INDEX];
+    fixture.network.set_behavior(previous, Behavior::Reset);
+    assert_eq!(client.get_account(PAYEE).await.unwrap().balance, 6);
+}
+
+/// The thief of an administration key can first replace the voting key, and then the address.
+#[tokio::test]
+async fn validator_that_moves_with_other_keys_gets_no_token_and_is_not_omitted() {
+    let fixture = start_network().await;
+    publish_address(&fixture, PREVIOUS_INDEX, 1);
+    fixture.settle_amounts(&[0]).await;
+    let url = publish_address(&fixture, CURRENT_INDEX, 1);
+    let client = connect_client(&fixture, 2, 5).await;
+    let liars = [0, PREVIOUS_INDEX];
+    fixture.network.set_behavior(liars, Behavior::FalseState);
+    let error = client.get_account(PAYEE).await.unwrap_err().to_string();
+    assert!(error.contains(&url) && error.contains("`url`"), "{error}");
+    assert!(!has_received_token(&fixture, CURRENT_INDEX));
+}
+
+#[tokio::test]
+async fn previous_address_confirms_no_balance_and_no_expiry() {
+    for key_generation in [0, 1] {
+        let fixture = start_network().await;
+        let clients = [
+            connect_client(&fixture, 4, 60).await,
+            connect_client(&fixture, 4, 60).await,
+        ];
+        for client in &clients {
+            client.get_account(PAYEE).await.unwrap();
+            client.connect_all().await;
+        }
+        assert!(has_received_token(&fixture, PREVIOUS_INDEX));
+        publish_address(&fixture, CURRENT_INDEX, key_generation);
+        let (batch, execution) = fixture.settle_amounts(&[1]).await;
+        let liars = [0, PREVIOUS_INDEX];
+        fixture.network.set_behavior(liars, Behavior::FalseState);
+        assert_eq!(clients[0].get_account(PAYEE).await.unwrap().balance, 6);
+
+        let ledger = &fixture.network.ledger;
+        ledger.set_time(batch.key().id.timestamp_ms() + 86_400_000);
+        let height = ledger.state().get_height();
+        wait_until(|| ledger.state().get_height() > height).await;
+        fixture.network.set_behavior(liars, Behavior::FalseExpiry);
+        assert_eq!(clients[1].wait_for_batch(batch.key()).await, Ok(execution));
+    }
+}
