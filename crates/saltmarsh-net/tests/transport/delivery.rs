@@ -171,7 +171,8 @@ fn corrupted_record_closes_connection_without_delivery() {
     proxy
         .should_corrupt
         .store(true, std::sync::atomic::Ordering::SeqCst);
-    network.get_lane(0, BATCH).send(PeerId(1), b"transfer");
+    let message = [0; crate::support::MIN_CORRUPTED_CHUNK_BYTES];
+    network.get_lane(0, BATCH).send(PeerId(1), &message);
     network.wait_until(|network| network.has_disconnected(1, BATCH, 0));
     assert!(network.get_messages(1, BATCH, 0).is_empty());
 }

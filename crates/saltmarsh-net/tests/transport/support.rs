@@ -217,11 +217,14 @@ pub fn disable_silence_timeout(config: &mut TransportConfig) {
     config.silence_timeout = Duration::from_secs(3600);
 }
 
+/// Excludes the control frames of a new connection, which can follow the completion of the mesh.
+pub const MIN_CORRUPTED_CHUNK_BYTES: usize = 512;
+
 #[derive(Default)]
 pub struct Proxy {
     /// While set, a connection that carries data or closes stops forwarding permanently.
     pub is_partitioned: AtomicBool,
-    /// Inverts the last byte of the next forwarded chunk.
+    /// Inverts the middle byte of the next chunk of at least [`MIN_CORRUPTED_CHUNK_BYTES`].
     pub should_corrupt: AtomicBool,
 }
 
@@ -255,8 +258,8 @@ impl Proxy {
             if self.is_partitioned.load(SeqCst) {
                 return thread::sleep(TIMEOUT);
             }
-            if count > 0 && self.should_corrupt.swap(false, SeqCst) {
-                buffer[count - 1] ^= 0xff;
+            if count >= MIN_CORRUPTED_CHUNK_BYTES && self.should_corrupt.swap(false, SeqCst) {
+                buffer[count / 2] ^= 0xff;
             }
             if count == 0 || output.write_all(&buffer[..count]).is_err() {
                 return drop(output.shutdown(Shutdown::Both));
