@@ -15,6 +15,7 @@ Found by a review of the history, by a model. Each strict form now runs beside t
 | 1.5 times the bytes of an outage | **Fails:** 2.50 for `request-flood`, 1.54 for `slow-censor`. |
 | `consecutive-failures` for 120 s, seeds 1 to 3 | **Fails** with seed 3: p99 2,156 ms, gap 5,775 ms. |
 | 30 more participants in the genesis | **Fails:** p99 1,643 ms for `silent-leader`, gap 4,110 ms for `consecutive-failures`, 2.13 SDK requests per batch. `oversized-block` passed, and is omitted for its 146 s of CPU time. |
+| `censor-largest` with a genesis of protocol version 4, where faulty validators lead for 99% of the time | **Fails:** p99 1,859 ms |
 | A fair leader that proposes every 100 ms | **Fails:** 97 validators suspect it. |
 | A verdict after 500 ms at T = 1,200 ms; 15 verdicts after five padded blocks, and after 800 + 700 ms | **Fail:** 0, 0 and 1 verdicts. |
 | A peer without debt gets 60,000 bytes of the read burst | **Fails:** it gets a quarter of the 200,000. |
@@ -51,4 +52,9 @@ needs a higher one: voters cannot tell a narrow link from a slow censor.
 | Growth by at most one full block | 0, 2 and 1 in 120 s | 8,000 single transfers/s: p99 1,238 ms instead of 943 |
 | A target of 2T/5 instead of T/2 | 5 and 1 in 60 s | |
 
-**Late votes** had no new attempt. [No threshold is sound](attack-simulation.md), and consensus cannot see its own send queues.
+**The censor with 20 colluders.** An expected service rate of C/4 instead of C/6 lowered its p99 from 2,489 to 1,386 ms with seed 0. But the overload on narrow links then failed
+4 and 6 honest terms instead of 1 and 3, and the smallest payload window cannot carry that rate. It was not kept.
+
+**Late votes.** [No threshold is sound](attack-simulation.md), and consensus cannot see its own send queues. One attempt replaced the limit on the payload: each validator moves its shard
+subscriptions away from late voters, which relieves a congested one and gives faulty ones nothing. `oversized-block` for 62 s then had a p99 of 682 ms and a maximum of 954, against
+658 and 791 with the limit, and 767 and 1,498 with neither. Only seed 0 was measured, and earlier rules failed on other seeds, so it was not kept.

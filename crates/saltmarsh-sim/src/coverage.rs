@@ -40,6 +40,8 @@ pub(crate) enum CodePath {
     UndetectedRollback,
     EpochChange,
     EpochChangeWhileLost,
+    UpgradeToLatestProtocol,
+    EpochChangeUnderLatestProtocol,
     SeveralEpochsBehind,
     RepeatedBoundaryProposal,
     SettledTransfer,

@@ -32,6 +32,17 @@ fn promises_hold_and_every_fault_and_path_occurs() {
 }
 
 #[test]
+fn promises_hold_from_a_genesis_of_the_latest_protocol_version() {
+    let options = RunOptions {
+        has_latest_protocol: true,
+        ..RunOptions::default()
+    };
+    let report = run_campaign(4000..4300, options);
+    let seed_count = report.coverage["path/epoch_change_under_latest_protocol"];
+    assert!(seed_count >= 20, "{report}");
+}
+
+#[test]
 fn promises_hold_with_any_number_of_lost_disks() {
     let options = RunOptions {
         has_unlimited_disk_loss: true,

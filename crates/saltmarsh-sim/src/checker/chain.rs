@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use saltmarsh_types::testing::LedgerModel;
 use saltmarsh_types::{
-    Batch, BatchKey, Epoch, ExecutedBlock, Genesis, Header, Height, ParticipantId, ValidatorSet,
+    Batch, BatchKey, Epoch, ExecutedBlock, Genesis, Header, Height, ParticipantId, ProtocolVersion,
+    ValidatorSet,
 };
 
 use crate::coverage::CodePath;
@@ -174,6 +175,11 @@ impl ChainModel {
         let next = current.derive_next_set(&block.batches, header.height);
         let next = next.expect("invalid block: a final validator change applies");
         if next != *current {
+            if current.protocol_version() == ProtocolVersion::LATEST {
+                coverage.record_event(CodePath::EpochChangeUnderLatestProtocol);
+            } else if next.protocol_version() == ProtocolVersion::LATEST {
+                coverage.record_event(CodePath::UpgradeToLatestProtocol);
+            }
             self.epochs.push((next, header.height));
         }
         assert!(

@@ -39,6 +39,9 @@ pub struct RunOptions {
     /// Lose any number of disks in every seed, not in one of 16. Many seeds then check only safety
     #[arg(long = "unlimited-disk-loss")]
     pub has_unlimited_disk_loss: bool,
+    /// Start with the latest protocol version, not with version 1 or 3
+    #[arg(long = "latest-protocol")]
+    pub has_latest_protocol: bool,
     /// Print every event
     #[arg(long = "trace")]
     pub is_trace_enabled: bool,

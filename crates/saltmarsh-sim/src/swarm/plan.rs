@@ -117,7 +117,9 @@ impl Plan {
             term_duration_ms: choose_value(random, [100, 400, 1000, 4000]),
             ..Parameters::default()
         };
-        if random.random_ratio(1, 6) {
+        if options.has_latest_protocol {
+            config.genesis.protocol_version = ProtocolVersion::LATEST;
+        } else if random.random_ratio(1, 6) {
             config.genesis.protocol_version = ProtocolVersion::V1;
             // Version 1 has none of the later parameters.
             let defaults = Parameters::default();

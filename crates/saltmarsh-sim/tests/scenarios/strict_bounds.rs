@@ -79,22 +79,51 @@ fn consecutive_failures_that_stop_finality_for_2_s_stay_within_the_bounds() {
     );
 }
 
-#[test]
-#[should_panic(expected = "exceeds")]
-fn consecutive_failures_stay_within_the_bounds_in_short_runs() {
-    assert_within_bounds([1, 2, 3].map(|seed| {
-        format!("consecutive-failures --transfers-per-s 200 --duration-s 120 --seed {seed}")
-    }));
+fn assert_consecutive_failures_within_bounds(seed: u64) {
+    assert_within_bounds([format!(
+        "consecutive-failures --transfers-per-s 200 --duration-s 120 --seed {seed}"
+    )]);
 }
 
 #[test]
+fn isolated_failures_stay_within_the_bounds_in_short_runs() {
+    for seed in [1, 2] {
+        assert_consecutive_failures_within_bounds(seed);
+    }
+}
+
+/// Six faulty validators lead in a row.
+#[test]
+#[should_panic(expected = "exceeds")]
+fn consecutive_failures_stay_within_the_bounds_in_short_runs() {
+    assert_consecutive_failures_within_bounds(3);
+}
+
+/// Four faulty validators lead in a row.
+#[test]
 #[should_panic(expected = "exceeds")]
 fn bounds_do_not_depend_on_the_order_of_the_leaders() {
-    let commands = [
-        "silent-leader --transfers-per-s 500 --duration-s 120",
-        "consecutive-failures --transfers-per-s 200 --duration-s 360",
-    ];
-    assert_within_bounds(commands.map(|command| format!("{command} --idle-participants 30")));
+    assert_within_bounds([
+        "consecutive-failures --transfers-per-s 200 --duration-s 360 --idle-participants 30".into(),
+    ]);
+}
+
+/// Four faulty validators lead in a row.
+#[test]
+#[should_panic(expected = "p99_ms")]
+fn silent_leaders_stay_within_the_bounds_in_another_order() {
+    assert_within_bounds([
+        "silent-leader --transfers-per-s 500 --duration-s 120 --idle-participants 30".into(),
+    ]);
+}
+
+/// With this genesis, faulty validators lead for nearly the whole run.
+#[test]
+#[should_panic(expected = "p99_ms")]
+fn censor_of_the_largest_participant_stays_within_the_bounds_under_the_latest_protocol() {
+    assert_within_bounds([
+        "censor-largest --transfers-per-s 500 --duration-s 120 --latest-protocol".into(),
+    ]);
 }
 
 #[test]
