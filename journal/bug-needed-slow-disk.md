@@ -21,8 +21,42 @@ Faulty validators alone cannot raise that delay above an honest one's.
 
 **Cost.** While an honest validator is repeatedly late, faulty ones can raise T after two short terms, by false claims. Each of their failed terms then takes longer.
 
-**Open.** With syncs of 1 s, a batch still took up to 14 s. Faulty validators that stay connected, claim no delay and withhold their votes hide the slow one from this rule.
-Its claim alone cannot be told from a false one. Lossy links, which cause no late steps, also raise T only after twelve terms.
-
 **Tests.** `timeout_follows_one_slow_disk_that_the_quorum_needs` and `after_two_failed_terms_the_timeout_follows_the_quorum_but_not_f_peers`.
-The expected failure `finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_votes` shows the remaining limit.
+
+## A step of several syncs reset T
+
+With syncs of 1 s, a batch still took up to 14 s. One step of the slow validator took 4 s. It then counted as disconnected, no quorum was left, and T fell to the parameter,
+which failed two more terms. T now keeps its value while fewer than q validators count. The highest latency fell from 13.9 to 9.9 s with 7 validators, and from 14.1 to 10.3 s with 13.
+The test is `transfers_are_final_within_10_s_although_a_needed_slow_disk_pauses_for_several_syncs`.
+
+## Faulty validators hid the slow one
+
+They stayed connected, claimed no delay and withheld their votes. A block that is complete but not final for `view_timeout_ms` is evidence: whatever its leader did, every prompt and honest
+validator could decode it and vote. A live peer without that vote and without a high delay no longer counts toward the quorum, and is suspected at once as a leader.
+Terms without a finalization also count as short ones.
+
+The longest gap in finality with syncs of 1 s, over 48 simulated runs with 4, 7 and 13 validators:
+
+| The faulty validators | Before, s | After, s |
+|---|---|---|
+| Send no votes | 15.6 to 37.9 | 3.4 to 9.5 |
+| Exchange no signatures | 28.0 to 60.0 | 5.2 to 11.0 |
+| Only nullify | 14.0 to 29.0 | 6.2 to 12.2 |
+
+**Failed attempts.** Exempting every peer that returned from an absence let silent faulty validators count again, with gaps of up to 18.5 s. Suspecting the leader once nullifiers and
+withholding peers exceed f changed nothing.
+
+**Open.** The last two rows exceed 10 s, as `finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify` shows. By reading, faulty validators that vote just too late
+still hide the slow one. Lossy links, which cause no late steps, raise T only after twelve terms.
+
+**Test.** `finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_votes`.
+
+## The raise protected a censor
+
+Found by an independent test of the first fix, by a model. One slow disk that no quorum needed, and f false claims, kept T at 4 s. The service clock then ran 24 times slower, and
+a faulty leader withheld a transfer for 11 s instead of 1 s.
+
+The raise now ends when blocks have become final within `view_timeout_ms` for 3 s. While it lasts, it slows the service clock only in proportion to T, at most 6.7 times with the defaults.
+That cost one more failed honest term in 2 of 18 simulated runs with a needed slow disk.
+
+**Tests.** `timeout_stops_following_a_slow_disk_that_no_quorum_needs` and `censor_is_suspected_within_2_s_while_the_timeout_follows_a_needed_slow_disk`.

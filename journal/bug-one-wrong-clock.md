@@ -19,16 +19,24 @@
 **Fix.** L5 does not count peers that are not live. Nor does it count those whose votes are overdue, but that lowers the time by at most 4/5 of the skew.
 Without that bound, one late honest voter and one false clock would freeze block time.
 
-**Rejected.** A slow validator could vote for a timestamp that f + 1 others have accepted. But then f faulty validators and one fast clock could move block time
-forward for good. With four validators, a voter cannot tell these two cases apart. A clock that is behind by more than about twice the skew therefore still counts toward f: either
-it refuses the blocks, or new batches wait until block time reaches them.
+That left a clock that is behind by over twice the skew: it refused the blocks, or new batches waited until block time reached them.
 
-With more validators, no fix can keep both V2 and the validity of batches. The needed voter accepts no timestamp above its clock and the skew, and a batch with a correct ID time is
-valid in no such block. Nor can it rely on its peers as V2 requires: it sees q − 1 of them agree, and f of those may be faulty, which leaves only f honest clocks where V2 needs f + 1.
-Following q − 1 peers from five validators on would remove this limit, and tolerate one fast clock fewer. That changes a voting rule, and was not built.
+**Second fix.** A validator votes and proposes by the later of its clock and the time that q − 1 peers, and at least f + 2, advertise. Those include a correct clock
+despite f faulty validators and one wrong clock, so the bound on block time stands. Messages and the validity of final blocks are unchanged.
+Validators still advertise their own clocks, so monitoring names the wrong one, and leaders still lower their time for a needed validator, which may run release 0.3.0.
 
-**Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`.
-The expected failure `transfers_become_final_while_a_needed_clock_is_far_behind` shows the remaining limit.
+**Result.** Seven real validators, four of them of release 0.3.0, with two not voting and a needed clock 30 s behind: 37 terms ended in 30 s and batches took up to 20 s before the fix; afterwards none ended, and 0.2 s.
+
+**Cost.** From five validators on, moving block time forward takes q − 1 validators that are faulty or fast, instead of q. With f of them down, block time still follows a slow clock.
+
+**Rejected.** Following f + 1 peers would let f faulty validators and one fast clock move block time forward for good.
+
+**No fix exists for four validators** if the faulty one lies. Let A and B advertise the time t, and let C's clock and D's advertisement show t − 10 minutes. If A and B are correct, C is slow
+and D is faulty and does not vote, a batch with an ID of time t needs C's vote for a timestamp near t. If C and D are correct, D's votes are delayed, A is fast and B is faulty, that vote
+finalizes a block that expires every correct batch. C receives the same messages in both cases.
+
+**Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`, and `timestamp_beyond_the_skew_gets_a_vote_once_q_minus_1_and_f_plus_2_peers_advertise_that_time`.
+The expected failure `transfers_become_final_while_one_of_four_validators_confirms_a_needed_slow_clock` shows the remaining limit.
 
 ## A leader whose clock is behind
 

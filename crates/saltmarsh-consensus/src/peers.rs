@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::cmp::Reverse;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use saltmarsh_types::{SignedVote, ValidatorIndex, ValidatorSet, View};
+use saltmarsh_types::{Bitmap, SignedVote, ValidatorIndex, ValidatorSet, View};
 
 use crate::{Status, Term};
 
@@ -19,6 +20,8 @@ const READMISSION_INTERVAL: Duration = Duration::from_secs(2);
 const OFFENSE_RETENTION: Duration = Duration::from_secs(600);
 /// A round trip is clearly longer than another if it exceeds it by this much.
 const DISTANCE_MARGIN_MS: u16 = 10;
+/// A peer that has not advertised `can_lead` for this long was absent. It is three status intervals or more.
+const MIN_ABSENCE: Duration = Duration::from_secs(3);
 /// Monitoring verifies at most one vote of each peer in this time.
 const VOTE_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -35,6 +38,10 @@ struct Peer {
     /// The latest advertisement for this epoch on the current connection.
     status: Option<Status>,
     status_received_at: Duration,
+    /// When it last advertised `can_lead`.
+    live_at: Option<Duration>,
+    /// Since when it has done so without an interruption.
+    live_since: Duration,
     /// The term in which it was last sent the lottery state on the current connection.
     lottery_state_term: Option<Term>,
     round_trip: Option<Duration>,
@@ -79,9 +86,27 @@ impl PeerTable {
         peer: ValidatorIndex,
         status: Status,
     ) -> Option<Status> {
+        let was_absent = self.is_absent(now, peer);
         let peer = &mut self.peers[peer.as_usize()];
+        if status.can_lead {
+            peer.live_at = Some(now);
+            if was_absent || !peer.status.is_some_and(|previous| previous.can_lead) {
+                peer.live_since = now;
+            }
+        }
         peer.status_received_at = now;
         peer.status.replace(status)
+    }
+
+    pub fn is_absent(&self, now: Duration, peer: ValidatorIndex) -> bool {
+        let live_at = self.peers[peer.as_usize()].live_at;
+        live_at.is_none_or(|time| now >= time + MIN_ABSENCE)
+    }
+
+    /// Whether `peer` has advertised `can_lead` without an interruption throughout `period`.
+    pub fn was_live_throughout(&self, peer: ValidatorIndex, period: &Range<Duration>) -> bool {
+        let peer = &self.peers[peer.as_usize()];
+        peer.live_since <= period.start && peer.live_at >= Some(period.end)
     }
 
     /// Returns the previous value.
@@ -171,18 +196,23 @@ impl PeerTable {
     }
 
     /// Returns the lowest delay that a quorum of validators with a message since `earliest_time` does
-    /// not exceed (L7). While all honest validators are among those, it is at most an honest one's.
-    pub fn compute_quorum_delay(&self, own_delay_ms: u16, earliest_time: Duration) -> Duration {
-        let peers = self.peers.iter();
-        let recent_peers = peers.filter(|peer| peer.status_received_at >= earliest_time);
+    /// not exceed (L7), except `excluded_peers`. While all honest
+    /// validators are among those, it is at most an honest one's.
+    pub fn compute_quorum_delay(
+        &self,
+        own_delay_ms: u16,
+        earliest_time: Duration,
+        excluded_peers: &Bitmap,
+    ) -> Option<Duration> {
+        let counted_statuses = self.list_statuses().filter(|&(peer, _)| {
+            self.peers[peer.as_usize()].status_received_at >= earliest_time
+                && !excluded_peers.contains(peer)
+        });
         let mut delays_ms = vec![own_delay_ms];
-        delays_ms.extend(recent_peers.filter_map(|peer| Some(peer.status?.delay_ms)));
+        delays_ms.extend(counted_statuses.map(|(_, status)| status.delay_ms));
         delays_ms.sort_unstable();
-        Duration::from_millis(
-            delays_ms
-                .get(self.quorum - 1)
-                .map_or(0, |&delay_ms| delay_ms.into()),
-        )
+        let delay_ms = *delays_ms.get(self.quorum - 1)?;
+        Some(Duration::from_millis(delay_ms.into()))
     }
 
     /// Whether a quorum has advertised its round trip, which takes some seconds after a start.
@@ -235,6 +265,15 @@ impl PeerTable {
             self.select_for_quorum(times.map(|(_, time_ms)| Reverse(time_ms)))?
                 .0,
         )
+    }
+
+    /// Returns the latest Unix time that q - 1 peers, and at least f + 2, have advertised (V2).
+    /// Faulty peers and one wrong clock cannot raise it above the reading of a correct clock.
+    pub fn get_attested_time_ms(&self) -> Option<u64> {
+        let peer_count = (self.quorum - 1).max(self.validators.max_faulty() + 2);
+        let mut times_s = Vec::from_iter(self.list_statuses().map(|(_, status)| status.unix_s));
+        let index = times_s.len().checked_sub(peer_count)?;
+        Some(u64::from(*times_s.select_nth_unstable(index).1) * 1000)
     }
 
     /// Returns a Unix time that the clocks of q - 1 peers, which advertise whole seconds, have not passed.

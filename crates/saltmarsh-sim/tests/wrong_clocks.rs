@@ -68,6 +68,8 @@ fn settle_transfer_of_block_time(cluster: &mut Cluster, node: NodeIndex) {
 #[test]
 fn idle_leader_cannot_hold_block_time_back_until_new_batches_expire() {
     let (mut cluster, leader) = start_cluster_with_slow_leader();
+    // Otherwise the leader would follow its peers' clocks.
+    falsify_clock(&mut cluster, (leader + 1) % 4, leader, 600);
     let ttl_ms = cluster.test_network().genesis.parameters().batch_ttl_ms;
     for _ in 0..70 {
         cluster.run_for(Duration::from_secs(1));
@@ -146,20 +148,68 @@ fn leaders_adapt_to_a_slow_clock_whose_vote_is_needed() {
     }
 }
 
-/// Expected failure: leaders lower block time by at most 4/5 of `max_clock_skew_ms` for overdue votes.
-#[test]
-#[should_panic(expected = "a slow clock delays finality")]
-fn transfers_become_final_while_a_needed_clock_is_far_behind() {
-    let mut cluster = start_cluster_with_needed_clock(-30_000, true);
-    for index in 0..10 {
+/// Makes `sender` advertise a clock to `recipient` that is behind by `lag_s`.
+fn falsify_clock(cluster: &mut Cluster, sender: NodeIndex, recipient: NodeIndex, lag_s: u32) {
+    cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+        Some(Message { mut status, body })
+            if (envelope.sender, envelope.recipient) == (sender, recipient) =>
+        {
+            status.unix_s -= lag_s;
+            FilterAction::Replace(Payload::from_message(Message { status, body }))
+        }
+        _ => FilterAction::Deliver,
+    });
+}
+
+/// The first f nodes do not vote, so a quorum needs node f, whose clock is behind by `lag_s`.
+/// If `is_clock_falsified`, they advertise the same wrong time to that node.
+fn settle_transfers_with_needed_slow_clock(
+    validator_count: usize,
+    lag_s: u32,
+    is_clock_falsified: bool,
+) {
+    let slow_node = (validator_count - 1) / 3;
+    let mut cluster = Cluster::start_default(validator_count);
+    cluster.set_clock_offset(slow_node, -1000 * i64::from(lag_s));
+    cluster.run_for(Duration::from_secs(20));
+    cluster.add_filter(move |envelope| match envelope.payload.get_vote() {
+        Some(_) if envelope.sender < slow_node => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    for sender in (0..slow_node).filter(|_| is_clock_falsified) {
+        falsify_clock(&mut cluster, sender, slow_node, lag_s);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    for index in 0..60 {
         let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
-        cluster.submit_batch(3, &batch).unwrap().unwrap();
+        cluster
+            .submit_batch(slow_node + 1, &batch)
+            .unwrap()
+            .unwrap();
         let is_final = cluster.run_until(Duration::from_secs(5), |cluster| {
             cluster.chain().find_batch(&batch.key()).is_some()
         });
         assert!(
             is_final,
-            "a slow clock delays finality of batch {index} by over 5 s"
+            "a slow clock delays finality of batch {index} by over 5 s: validator_count {validator_count}, lag_s {lag_s}"
         );
     }
+}
+
+#[test]
+fn transfers_become_final_while_a_needed_clock_is_far_behind() {
+    for lag_s in [30, 3600] {
+        settle_transfers_with_needed_slow_clock(4, lag_s, false);
+        settle_transfers_with_needed_slow_clock(7, lag_s, false);
+        for validator_count in [5, 6, 7, 10] {
+            settle_transfers_with_needed_slow_clock(validator_count, lag_s, true);
+        }
+    }
+}
+
+/// Expected failure: the slow node cannot tell this from a correct clock, a fast one and a faulty peer.
+#[test]
+#[should_panic(expected = "a slow clock delays finality")]
+fn transfers_become_final_while_one_of_four_validators_confirms_a_needed_slow_clock() {
+    settle_transfers_with_needed_slow_clock(4, 30, true);
 }

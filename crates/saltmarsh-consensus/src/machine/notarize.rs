@@ -175,7 +175,9 @@ impl Consensus {
             return digest == parent_digest;
         }
         let max_clock_skew_ms = self.config.validators.parameters().max_clock_skew_ms;
-        let latest_timestamp_ms = self.clock.unix_ms().saturating_add(max_clock_skew_ms);
+        let latest_timestamp_ms = self
+            .get_corrected_time_ms()
+            .saturating_add(max_clock_skew_ms);
         (header.epoch, header.view) == (self.epoch(), view)
             && header.parent == parent_digest
             && header.height == parent.height.next()

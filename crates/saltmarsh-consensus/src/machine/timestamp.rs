@@ -6,6 +6,12 @@ use super::Consensus;
 use super::elect::SHORT_TERMS_BEFORE_ROTATION;
 
 impl Consensus {
+    /// Returns this validator's clock, or the time that its peers attest if that is later (V2, L5).
+    pub(super) fn get_corrected_time_ms(&self) -> u64 {
+        let attested_ms = self.peers.get_attested_time_ms().unwrap_or_default();
+        self.clock.unix_ms().max(attested_ms)
+    }
+
     /// Returns the time that a quorum of voters accepts, whatever their clocks show (L5).
     pub(super) fn select_timestamp_ms(&self, parent: &Header) -> u64 {
         // Wrong clocks may be why the terms fail. The service rule can object to an old timestamp, so
@@ -17,7 +23,7 @@ impl Consensus {
         {
             return parent.timestamp_ms;
         }
-        let own_ms = self.clock.unix_ms();
+        let own_ms = self.get_corrected_time_ms();
         let skew_ms = self.config.validators.parameters().max_clock_skew_ms;
         let get_accepted_ms = |is_counted: &dyn Fn(ValidatorIndex, u64) -> bool| {
             let time_ms = self

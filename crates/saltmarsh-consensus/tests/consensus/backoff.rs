@@ -114,3 +114,22 @@ fn twelve_failed_terms_raise_the_timeout_despite_timely_messages_until_blocks_ar
     timeouts_ms.dedup();
     assert_eq!(timeouts_ms, [4000, 3037, 2025, 1350, 900, 600]);
 }
+
+#[test]
+fn return_of_a_peer_undoes_the_raises_once_and_restarts_the_count_of_failed_terms() {
+    let mut fixture = Fixture::start_leader(31, 0);
+    let peer = fixture.peers[0];
+    for (first_term, expected_ms) in [(1, 600), (19, 4000)] {
+        let timeouts_ms = Vec::from_iter((first_term..first_term + 18).map(|term| {
+            fixture.deliver_quorum(build_nullify_vote(term));
+            get_timeout_ms(&fixture)
+        }));
+        assert_eq!([timeouts_ms[10], timeouts_ms[17]], [600, 4000]);
+        let mut absent_status = fixture.peer_status;
+        absent_status.can_lead = false;
+        fixture.deliver_message(peer, absent_status, Body::Status);
+        fixture.advance_time(Duration::from_secs(3));
+        fixture.deliver_body(peer, Body::Status);
+        assert_eq!(get_timeout_ms(&fixture), expected_ms);
+    }
+}

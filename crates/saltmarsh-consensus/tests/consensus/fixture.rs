@@ -42,13 +42,23 @@ pub fn build_nullify_vote(term: u64) -> Vote {
     Vote::nullify(Epoch(0), get_view(term, 0))
 }
 
+/// A value of `unix_s` that stands for the clock of the validator under test at the delivery.
+const SYNCHRONIZED_CLOCK: u32 = u32::MAX;
+
+fn fill_in_clock(mut message: Message, now: Now) -> Message {
+    if message.status.unix_s == SYNCHRONIZED_CLOCK {
+        message.status.unix_s = (now.unix_ms / 1000) as u32;
+    }
+    message
+}
+
 /// Returns the status of a live peer that has entered `term` after a term of one block.
 pub fn build_status(term: u64) -> Status {
     Status {
         view: get_view(term, 0),
         complete_view: get_view(term - 1, 0),
         nullified_from: get_view(term, 0),
-        unix_s: u32::MAX,
+        unix_s: SYNCHRONIZED_CLOCK,
         can_lead: true,
         ..Status::default()
     }
@@ -193,8 +203,11 @@ impl Fixture {
             for (&peer, &status) in &self.latest_statuses {
                 if self.are_peers_responsive && peers[peer.as_usize()].is_connected {
                     for body in responses.iter().cloned() {
-                        self.consensus
-                            .handle_message(self.now, peer, Message { status, body });
+                        self.consensus.handle_message(
+                            self.now,
+                            peer,
+                            fill_in_clock(Message { status, body }, self.now),
+                        );
                     }
                 }
             }
@@ -377,7 +390,8 @@ impl Fixture {
     pub fn deliver_message(&mut self, sender: ValidatorIndex, status: Status, body: Body) {
         let message = Message::from_bytes(Message { status, body }.to_bytes()).unwrap();
         self.latest_statuses.insert(sender, status);
-        self.consensus.handle_message(self.now, sender, message);
+        self.consensus
+            .handle_message(self.now, sender, fill_in_clock(message, self.now));
         self.run_step();
     }
 

@@ -200,6 +200,24 @@ fn timestamp_beyond_the_skew_gets_a_vote_only_if_it_equals_the_parents() {
 }
 
 #[test]
+fn timestamp_beyond_the_skew_gets_a_vote_once_q_minus_1_and_f_plus_2_peers_advertise_that_time() {
+    for (validator_count, expected_peer_count) in [(4, 3), (5, 3), (7, 4), (10, 6)] {
+        let mut fixture = Fixture::start_leader(validator_count, 0);
+        let skew_ms = fixture.validators().parameters().max_clock_skew_ms;
+        let future_s = (fixture.now.unix_ms / 1000) as u32 + 3600;
+        let mut block = fixture.build_first_block(PAYLOAD);
+        block.header.timestamp_ms = u64::from(future_s) * 1000 + skew_ms;
+        fixture.deliver_proposal(&block);
+        for peer in fixture.peers.clone().into_iter().take(expected_peer_count) {
+            fixture.peer_status.unix_s = future_s;
+            assert_eq!(fixture.own_votes, [], "{validator_count} validators");
+            fixture.deliver_body(peer, Body::Status);
+        }
+        assert_eq!(fixture.own_votes, [block.get_notarize_vote()]);
+    }
+}
+
+#[test]
 fn leader_keeps_its_view_when_its_predecessor_withholds_the_proposal() {
     let mut fixture = Fixture::start_leader(4, 2);
     let parent = fixture.build_first_block(PAYLOAD);

@@ -10,7 +10,7 @@ use super::message::{MAX_OFFER_COUNT, MESSAGE_BYTES, OFFER_BYTES};
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct RelayLimits {
-    /// T, as consensus has currently raised it.
+    /// T, as consensus has currently raised it for the service rule.
     pub timeout: Duration,
     /// The parameter, from which all limits derive. A raised T only slows the [service clock](super::clock).
     pub base_timeout: Duration,

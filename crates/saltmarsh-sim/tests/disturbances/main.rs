@@ -1,11 +1,13 @@
 //! Honest validators on slow disks, busy hosts and poor networks.
 
+mod raised_timeout;
+
 use std::time::Duration;
 
 use clap::Parser;
 use rayon::prelude::*;
 use saltmarsh_sim::{
-    Cluster, ClusterConfig, FilterAction, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
+    Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
 };
 use saltmarsh_types::Height;
 
@@ -65,27 +67,17 @@ fn timeout_follows_one_slow_disk_that_the_quorum_needs() {
     }
 }
 
-/// Expected failure: nodes 0 and 1 advertise no delay, so the quorum does not seem to need node 2.
 #[test]
-#[should_panic(expected = "a slow disk stops finality")]
-fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_votes() {
-    let mut cluster = Cluster::start_default(7);
-    cluster.run_for(Duration::from_secs(5));
-    cluster.add_filter(|envelope| match envelope.payload.get_vote() {
-        Some(_) if envelope.sender < 2 => FilterAction::Drop,
-        _ => FilterAction::Deliver,
-    });
-    let load = HostLoad {
-        disk_sync: Some(Duration::from_secs(1)),
-        ..HostLoad::default()
-    };
-    cluster.set_host_load(2, load);
-    for _ in 0..20 {
-        let height = cluster.chain().get_height();
-        let has_advanced = cluster.run_until(Duration::from_secs(10), |cluster| {
-            cluster.chain().get_height() > height
-        });
-        assert!(has_advanced, "a slow disk stops finality for over 10 s");
+fn transfers_are_final_within_10_s_although_a_needed_slow_disk_pauses_for_several_syncs() {
+    for seed in 0..3 {
+        let report = run_scenario(&format!(
+            "crash --validators 7 --onset-s 0 --transfers-per-s 10 --batch-size 1 --seed {seed} \
+             --disk-sync-ms 1000 --disturb-leader --disturbance-start-s 5 --duration-s 60"
+        ));
+        assert!(
+            report.load.max < Duration::from_secs(10),
+            "{seed}: {report}"
+        );
     }
 }
 

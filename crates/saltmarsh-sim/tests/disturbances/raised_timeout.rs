@@ -1,0 +1,198 @@
+//! How T rises and falls while faulty validators withhold votes or advertise false delays (L7).
+
+use std::time::Duration;
+
+use saltmarsh_consensus::{Body, FailureCause, Message};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, HostLoad, NodeIndex, Payload};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Height, Parameters, View, VoteKind};
+
+/// The nodes below `faulty_count` advertise `delay_ms`, and exchange no signatures of `withheld_kinds`.
+fn withhold_votes(
+    cluster: &mut Cluster,
+    faulty_count: usize,
+    withheld_kinds: &'static [VoteKind],
+    delay_ms: u16,
+) {
+    cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+        Some(Message {
+            mut status,
+            mut body,
+        }) if envelope.sender.min(envelope.recipient) < faulty_count => {
+            if envelope.sender < faulty_count {
+                status.delay_ms = delay_ms;
+            }
+            let kind = envelope.payload.get_signed_vote_kind();
+            if kind.is_some_and(|kind| withheld_kinds.contains(&kind)) {
+                body = Body::Status;
+            }
+            FilterAction::Replace(Payload::from_message(Message { status, body }))
+        }
+        _ => FilterAction::Deliver,
+    });
+}
+
+/// Calls `install_faults` with f, and makes node f take 1 s per sync. Returns the longest of 20 gaps in finality.
+fn measure_gap_with_needed_slow_disk(
+    config: ClusterConfig,
+    install_faults: impl FnOnce(&mut Cluster, usize),
+) -> Duration {
+    let faulty_count = (config.genesis.validator_count as usize - 1) / 3;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(5));
+    install_faults(&mut cluster, faulty_count);
+    let load = HostLoad {
+        disk_sync: Some(Duration::from_secs(1)),
+        ..HostLoad::default()
+    };
+    cluster.set_host_load(faulty_count, load);
+    let gaps = (0..20).map(|_| {
+        let (start_time, height) = (cluster.get_time(), cluster.chain().get_height());
+        cluster.wait_until(Duration::from_secs(100), |cluster| {
+            cluster.chain().get_height() > height
+        });
+        cluster.get_time() - start_time
+    });
+    gaps.max().unwrap()
+}
+
+/// The nodes below `faulty_count` stay connected, advertise no delay and send no votes.
+fn drop_votes(cluster: &mut Cluster, faulty_count: usize) {
+    cluster.add_filter(move |envelope| match envelope.payload.get_vote() {
+        Some(_) if envelope.sender < faulty_count => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+}
+
+fn list_configs_of_seven_nodes() -> impl Iterator<Item = ClusterConfig> {
+    (0..8).map(|seed| {
+        let mut config = ClusterConfig::new(7);
+        (config.seed, config.genesis.network_name) = (seed, seed.to_string());
+        config
+    })
+}
+
+#[test]
+fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_votes() {
+    for config in list_configs_of_seven_nodes().chain([ClusterConfig::new(7)]) {
+        let gap = measure_gap_with_needed_slow_disk(config, drop_votes);
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
+}
+
+/// Expected failure: terms fail before T grows, and each one that fails afterwards takes up to 5 s.
+#[test]
+#[should_panic(expected = "a slow disk stops finality")]
+fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify() {
+    let mut config = ClusterConfig::new(7);
+    (config.seed, config.genesis.network_name) = (7, "7".into());
+    let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
+        withhold_votes(
+            cluster,
+            faulty_count,
+            &[VoteKind::Notarize, VoteKind::Finalize],
+            0,
+        );
+    });
+    assert!(
+        gap < Duration::from_secs(10),
+        "a slow disk stops finality for {gap:?}"
+    );
+}
+
+fn get_timeout_ms(cluster: &Cluster, node: NodeIndex) -> u128 {
+    let timeouts = cluster.get_consensus(node).unwrap().get_timeouts();
+    timeouts.view_timeout.as_millis()
+}
+
+/// Nodes 0 and 1 send only nullify votes, so T grows while node 2 is paused.
+#[test]
+fn timeout_that_faulty_validators_raised_during_an_outage_ends_with_it() {
+    for (seed, config) in list_configs_of_seven_nodes().enumerate() {
+        let mut cluster = Cluster::new(config);
+        cluster.start_all_nodes();
+        cluster.run_for(Duration::from_secs(5));
+        let delay_ms = [0, 9000][seed % 2];
+        withhold_votes(
+            &mut cluster,
+            2,
+            &[VoteKind::Notarize, VoteKind::Finalize],
+            delay_ms,
+        );
+        cluster.pause_node(2);
+        cluster.run_for(Duration::from_secs(100));
+        assert_eq!(get_timeout_ms(&cluster, 3), 4000, "seed {seed}");
+        let height = cluster.chain().get_height();
+        cluster.resume_node(2);
+        cluster.run_for(Duration::from_secs(1));
+        for node in 2..7 {
+            assert_eq!(
+                get_timeout_ms(&cluster, node),
+                600,
+                "seed {seed}, node {node}"
+            );
+        }
+        cluster.wait_for_height(Duration::from_secs(5), &[2, 3], Height(height.0 + 2));
+    }
+}
+
+/// Starts 7 nodes with long terms, and runs until node 3 has T = 4 s. The first two leaders send no proposals.
+/// Node 2 takes 800 ms per sync. Nodes 0 and 1 advertise a long delay, and withhold `withheld_kinds`.
+fn start_cluster_with_raised_timeout(withheld_kinds: &'static [VoteKind]) -> Cluster {
+    let mut config = ClusterConfig::new(7);
+    config.genesis.parameters = Parameters::for_new_network();
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    let load = HostLoad {
+        disk_sync: Some(Duration::from_millis(800)),
+        ..HostLoad::default()
+    };
+    cluster.set_host_load(2, load);
+    cluster.run_for(Duration::from_secs(10));
+    let last_view = View(cluster.get_view(3).unwrap().0 + 20_000);
+    withhold_votes(&mut cluster, 2, withheld_kinds, u16::MAX);
+    cluster.add_filter(move |envelope| match envelope.payload.get_vote() {
+        Some(signed) if signed.vote.kind == VoteKind::Notarize && signed.vote.view < last_view => {
+            FilterAction::Drop
+        }
+        _ => FilterAction::Deliver,
+    });
+    cluster.wait_until(Duration::from_secs(10), |cluster| {
+        get_timeout_ms(cluster, 3) == 4000
+    });
+    cluster
+}
+
+#[test]
+fn timeout_stops_following_a_slow_disk_that_no_quorum_needs() {
+    let mut cluster = start_cluster_with_raised_timeout(&[]);
+    cluster.wait_until(Duration::from_secs(15), |cluster| {
+        get_timeout_ms(cluster, 3) == 600
+    });
+    assert!(cluster.get_consensus(2).unwrap().get_status().delay_ms > 120);
+}
+
+#[test]
+fn censor_is_suspected_within_2_s_while_the_timeout_follows_a_needed_slow_disk() {
+    let mut cluster = start_cluster_with_raised_timeout(&[VoteKind::Notarize, VoteKind::Finalize]);
+    cluster.run_for(Duration::from_secs(20));
+    let leader = cluster.get_leader(3).unwrap();
+    let ingress = if leader == 3 { 4 } else { 3 };
+    assert_eq!(get_timeout_ms(&cluster, ingress), 4000);
+    cluster.add_filter(move |envelope| {
+        if envelope.recipient == leader && envelope.payload.message.is_none() {
+            FilterAction::Drop
+        } else {
+            FilterAction::Deliver
+        }
+    });
+    let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+    cluster.submit_batch(ingress, &batch).unwrap().unwrap();
+    cluster.wait_until(Duration::from_secs(2), |cluster| {
+        cluster.get_consensus(ingress).unwrap().get_suspicion() == Some(FailureCause::Censorship)
+    });
+}
