@@ -16,10 +16,12 @@ use crate::{BlockStore, IndexWindow, Result, StorageError};
 /// Backups omit it, because another validator may restore them.
 const PATH: &str = "archive-identity";
 /// A file in a data directory whose predecessor may have used the archive. It is empty, or has the
-/// ID of a provisional archive: one that this store created, possibly at an empty mount point.
+/// ID of the provisional archive that this store has adopted.
 const REQUIREMENT_PATH: &str = "archive-required";
 const TAG: Tag = b"SM3:AIDN";
 const DIRECTORY: &str = "identity";
+/// Marks an archive that a validator with a replaced disk created, possibly at an empty mount point.
+const PROVISIONAL_NAME: &str = "provisional";
 /// The operator creates this object to make validators adopt a location.
 const ACCEPTED_NAME: &str = "accepted";
 /// Precedes `HEIGHT.VIEW.PARENT_VIEW` of a restart block.
@@ -123,26 +125,29 @@ impl BlockStore {
         let names = self.list_identity_objects(objects)?;
         let listed_ids: Vec<Digest> = names.keys().filter_map(|name| name.parse().ok()).collect();
         let is_accepted = names.contains_key(ACCEPTED_NAME);
-        let is_provisional = |id: &Digest| !is_accepted && requirement.as_deref() == Some(&id.0);
+        let mut is_provisional = !is_accepted && names.contains_key(PROVISIONAL_NAME);
         let has_prune_policy = self.0.config.has_prune_policy;
-        if has_prune_policy && listed_ids.iter().any(is_provisional) {
+        if has_prune_policy && is_provisional {
             return Err(build_error());
         }
         // The real archive replaces a provisional one once it is mounted.
         let stored = (directory.read_value::<Identity>(PATH, TAG)?).filter(|stored| {
-            listed_ids.contains(&stored.archive_id) || !is_provisional(&stored.archive_id)
+            listed_ids.contains(&stored.archive_id)
+                || requirement.as_deref() != Some(&stored.archive_id.0)
         });
-        let mut should_mark_provisional = false;
         let may_adopt = match stored {
             Some(stored) if stored.location_digest == location_digest => {
                 if listed_ids.contains(&stored.archive_id) {
+                    if is_accepted && requirement.is_some_and(|contents| !contents.is_empty()) {
+                        directory.file_system.replace_file(REQUIREMENT_PATH, &[])?;
+                    }
                     return Ok(stored);
                 }
                 false
             }
             _ if !listed_ids.is_empty() => true,
             None if requirement.is_some() && list_archived_windows(objects)?.is_empty() => {
-                should_mark_provisional = !is_accepted;
+                is_provisional = !is_accepted;
                 !has_prune_policy
             }
             _ => self.has_first_window(objects, stored.is_some())?,
@@ -154,13 +159,17 @@ impl BlockStore {
             Some(&archive_id) => archive_id,
             None => {
                 let archive_id = Digest(rand::random());
-                if should_mark_provisional {
-                    (directory.file_system).replace_file(REQUIREMENT_PATH, &archive_id.0)?;
+                if is_provisional {
+                    let name = format!("{DIRECTORY}/{PROVISIONAL_NAME}");
+                    objects.write_object(&name, TAG[..].into())?;
                 }
                 objects.write_object(&format!("{DIRECTORY}/{archive_id}"), TAG[..].into())?;
                 archive_id
             }
         };
+        if is_provisional {
+            (directory.file_system).replace_file(REQUIREMENT_PATH, &archive_id.0)?;
+        }
         let identity = Identity {
             location_digest,
             archive_id,

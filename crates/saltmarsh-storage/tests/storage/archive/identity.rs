@@ -86,6 +86,8 @@ fn replaced_disk_without_a_prune_policy_archives_provisionally_at_an_empty_locat
             list_archived_windows(&*mounted.objects).unwrap()
         );
 
+        let restored = Fixture::create(fixture.objects.clone());
+        assert!(restored.archive_and_prune().is_err());
         let fixture = Fixture::open(fixture.file_system, fixture.objects);
         assert!(fixture.archive_and_prune().is_err());
         assert_eq!(fixture.prune_payloads().unwrap(), Height(0));
