@@ -17,6 +17,9 @@ use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Request, Response};
 
 pub(super) const MAX_ANCHORS_PER_PROOF: usize = 256;
+/// A validator reads one object of its archive for each window of this many blocks in a proof.
+const ARCHIVE_WINDOW_BLOCKS: u64 = 1024;
+const MAX_WINDOWS_PER_PROOF: usize = 8;
 /// The pause before validators that are below an anchor are asked again.
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -110,7 +113,7 @@ impl Comparison {
             .extend(anchors.extract_if(.., |anchor| anchor.height > height));
         let (mut chunk_size, mut has_compared_payment) = (MAX_ANCHORS_PER_PROOF, false);
         while !anchors.is_empty() {
-            let start_index = anchors.len().saturating_sub(chunk_size);
+            let start_index = anchors.len() - count_chunk_anchors(&anchors).min(chunk_size);
             let chunk = &anchors[start_index..];
             match self.add_chunk(client, chunk).await {
                 Ok(()) => {
@@ -167,6 +170,18 @@ impl Comparison {
     }
 }
 
+/// Returns how many of the last of `anchors`, which are in ascending order, one proof can read from
+/// an archive within its timeout.
+fn count_chunk_anchors(anchors: &[Anchor]) -> usize {
+    let get_window = |anchor: &Anchor| anchor.height.0 / ARCHIVE_WINDOW_BLOCKS;
+    let windows = anchors.chunk_by(|left, right| get_window(left) == get_window(right));
+    windows
+        .rev()
+        .take(MAX_WINDOWS_PER_PROOF)
+        .map(<[_]>::len)
+        .sum()
+}
+
 /// Returns a final height above which none of `anchors` can be on the chain. Block time never
 /// decreases, which tells a shorter chain from validators that lag.
 async fn wait_for_anchors(client: &Client, anchors: &[Anchor]) -> Result<Height, ClientError> {
@@ -217,4 +232,21 @@ pub(super) async fn read_latest_height(
         .collect_responses(&request, build_policy(should_confirm), check_response)
         .await?;
     Ok(client.min_height())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_spans_few_windows_of_the_archive() {
+        for (block_distance, expected_count) in [(1, 256), (512, 16), (5000, 8)] {
+            let anchors = Vec::from_iter((0..256).map(|index| Anchor {
+                height: Height(index * block_distance),
+                timestamp_ms: 0,
+                digest: None,
+            }));
+            assert_eq!(count_chunk_anchors(&anchors), expected_count);
+        }
+    }
 }
