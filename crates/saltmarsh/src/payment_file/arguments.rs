@@ -146,7 +146,7 @@ impl FileArguments {
         file.input_version = InputVersion {
             modification_time,
             size_bytes: contents.len() as u64,
-            digest: saltmarsh_crypto::hash_bytes(&contents),
+            digest: saltmarsh_crypto::hash_bytes(contents.trim_ascii_end()),
             skipped_digest: file.compute_skipped_digest(),
         };
         self.check_expectations(&file, format, participant)?;

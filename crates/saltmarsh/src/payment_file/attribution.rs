@@ -16,7 +16,7 @@ use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
 use super::old_batches::OldBatches;
 use super::state::{RowReceipt, RowState};
-use super::title_labels::replace_number;
+use super::title_labels::{extends_labels, parse_digits, replace_number};
 use crate::output::format_timestamp;
 
 /// How firmly a stored row is tied to a transfer.
@@ -212,7 +212,8 @@ impl Rows<'_> {
                 by_position,
             };
             let source_results = LazyCell::new(|| self.compare_source_titles(history, &row_index));
-            for version in history.files.values().filter(|file| file.is_version) {
+            let versions = history.files.values();
+            for version in versions.filter(|file| self.continues_version(file, &row_index)) {
                 // The next loop reports an error.
                 let _ = version.visit_rows(|row| {
                     if let (Claim::Rejected(receipt), Some(index)) =
@@ -247,6 +248,19 @@ impl Rows<'_> {
             }
         }
         (evidence, is_complete)
+    }
+
+    /// Whether `earlier` is a version of the file, and one of the two has all payments of the other.
+    /// Otherwise the file can be the next payroll, which a retry of `earlier` has not paid.
+    pub(super) fn continues_version(&self, earlier: &EarlierFile, row_index: &RowIndex) -> bool {
+        let (mut shared_count, mut has_other_payments) = (0, false);
+        let add_row = |row: &ManifestRow<'_>| match row_index.find_row(row) {
+            Some(_) => shared_count += 1,
+            None => has_other_payments |= row.claim.may_be_paid(),
+        };
+        earlier.is_version
+            && earlier.visit_rows(add_row).is_ok()
+            && (!has_other_payments || shared_count == self.file.count_references())
     }
 
     fn add_evidence<'a>(
@@ -452,11 +466,20 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
     match &manifest.titles {
         Some(titles) if file.detail_titles.is_empty() => titles.is_empty().then_some(true),
         None if file.detail_titles.is_empty() && earlier.omits_titles() => Some(true),
-        Some(titles) => Some(*titles == file.detail_titles),
+        Some(titles) => Some(
+            *titles == file.detail_titles
+                || manifest.titles_digest == Some(file.compute_titles_digest())
+                || (earlier.is_version && extends_labels(titles, &file.detail_titles)),
+        ),
         None => {
             // Release 0.3.0 stored a digest of the titles, with the total and the row count of that time.
             let (mut total, mut row_count) = (0, 0);
+            let columns = file.match_columns(earlier.get_detail_names());
+            let mut column_sums = vec![0; columns.len()];
             let add_row = |row: &ManifestRow<'_>| {
+                for (sum, column) in column_sums.iter_mut().zip(&columns) {
+                    *sum += column.map_or(0, |column| parse_digits(row.get_detail(column)));
+                }
                 total += u128::from(row.transfer.amount);
                 row_count += 1;
             };
@@ -471,13 +494,23 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
             };
             let old_totals = replace_numbers(&file.titles, file.compute_total(), total);
             let old_counts = replace_numbers(&old_totals, file.transfers.len() as u128, row_count);
+            let replace_sums = |titles: &[String]| {
+                let sums = column_sums.iter().enumerate().filter(|&(_, &sum)| sum > 0);
+                sums.fold(titles.to_vec(), |titles, (column, &sum)| {
+                    let indexes = 0..file.transfers.len();
+                    let values = indexes.map(|index| parse_digits(file.get_detail(index, column)));
+                    replace_numbers(&titles, values.sum(), sum)
+                })
+            };
             let is_equal = |titles: &[String]| {
                 let mut details = DetailsText::new(titles);
                 let result = earlier.visit_rows(|row| details.add_row(row.list_details()));
                 result.is_ok()
                     && earlier.entry.instruction.details_digest == details.compute_digest()
             };
-            (is_equal(&file.titles) || is_equal(&old_totals) || is_equal(&old_counts))
+            let matches_titles =
+                |titles: &[String]| is_equal(titles) || is_equal(&replace_sums(titles));
+            (is_equal(&file.titles) || matches_titles(&old_totals) || matches_titles(&old_counts))
                 .then_some(true)
         }
     }

@@ -16,7 +16,8 @@ use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
 use super::old_results::describe_missing_results;
 use super::row::is_absent_reference;
-use super::spelling::{Spelling, can_be_resaved_value};
+use super::source_rows::SourceRow;
+use super::spelling::Spelling;
 use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
@@ -42,7 +43,8 @@ impl Rows<'_> {
             sent_count == 0 || unreferenced_count == 0,
             "the references of {sent_count} rows were already sent, so the {unreferenced_count} rows without a reference may be paid too. Delete those that are, or pass --allow-duplicate to pay them all"
         );
-        let unpaid = UnpaidRows::new(self);
+        let unpaid = UnpaidRows::new(self, history);
+        unpaid.check_combined_retry(history)?;
         for journal in &history.unreadable_journals {
             ensure!(
                 journal.is_forbidden()
@@ -129,6 +131,45 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
 }
 
 impl UnpaidRows<'_> {
+    /// Fails if two rows are equal and were copied from the results of different files.
+    fn check_combined_retry(&self, history: &History) -> Result<()> {
+        let (file, mut first_rows) = (self.file, HashMap::new());
+        for &index in &self.row_indexes {
+            let reference = file.transfers[index].reference.filter(|&reference| {
+                !file.has_text_reference[index] && history.can_be_generated(reference, true)
+            });
+            let Some(id) = reference.and_then(get_source_id) else {
+                continue;
+            };
+            let columns = 0..file.get_detail_names().len();
+            let columns = columns.filter(|&column| self.can_distinguish_rows(column));
+            let key = (
+                remove_reference(&file.transfers[index]),
+                self.get_execution_time(index).earliest_ms,
+                Vec::from_iter(columns.map(|column| file.get_detail(index, column))),
+            );
+            let (first_id, first_index) = *first_rows.entry(key).or_insert((id, index));
+            ensure!(
+                first_id == id,
+                "lines {} and {} are equal rows of two files, and can be one payment. Delete one of them, or pass --allow-duplicate to pay both",
+                file.line_numbers[first_index],
+                file.line_numbers[index]
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the file can be a copy of `earlier`: most rows of either recur, paid or not.
+    fn shares_most_rows(&self, earlier: &EarlierFile) -> bool {
+        let (mut row_count, mut shared_count) = (0, 0);
+        let result = earlier.visit_rows(|row| {
+            let rows = self.find_rows(&row.transfer, ReferenceKind::Absent, ReferenceKind::Uuid);
+            row_count += 1;
+            shared_count += usize::from(!rows.is_empty());
+        });
+        result.is_err() || 2 * shared_count > self.file.transfers.len().min(row_count)
+    }
+
     /// Fails if `earlier` may have paid one of the rows.
     fn check_file(
         &self,
@@ -165,6 +206,7 @@ impl UnpaidRows<'_> {
             columns: file.match_columns(earlier.get_detail_names()),
             has_details: manifest.detail_names.is_some(),
             has_equal_titles: OnceCell::new(),
+            running_numbers: OnceCell::new(),
             history,
             rejections,
         };
@@ -196,6 +238,8 @@ struct Comparison<'a> {
     columns: Vec<Option<usize>>,
     has_details: bool,
     has_equal_titles: OnceCell<bool>,
+    /// By detail column of the earlier file: whether it numbers the rows from 1.
+    running_numbers: OnceCell<Vec<bool>>,
     history: &'a History,
     rejections: &'a Rejections,
 }
@@ -208,7 +252,7 @@ impl Comparison<'_> {
         has_equal_contents: bool,
     ) -> Result<BTreeSet<usize>> {
         use ReferenceKind::{Absent, Text, Uuid};
-        if has_equal_contents && self.is_other_export()? {
+        if has_equal_contents && self.unpaid.is_other_export(self.earlier)? {
             return Ok(BTreeSet::new());
         }
         let (unpaid, file) = (self.unpaid, self.unpaid.file);
@@ -220,6 +264,23 @@ impl Comparison<'_> {
         let (mut row_count, mut shares_references, mut has_similar_row) = (0, false, false);
         let mut copy_counts = HashMap::<Transfer, usize>::new();
         let mut candidates_by_source = HashMap::<_, Vec<usize>>::new();
+        let mut is_copy_by_source = HashMap::new();
+        // A retry has few rows, so a recurring one shows a copy only together with the rows of its source.
+        let mut can_show_copy = |row: &ManifestRow<'_>| {
+            let source_height = unpaid.source_heights.get(&row.transfer).copied().flatten();
+            if row.claim == Claim::Open && self.earlier.get_start_height() < source_height {
+                // The sources of the unpaid rows were admitted after their comparison with `row`.
+                return false;
+            }
+            let source = self.find_source(row);
+            source.is_none_or(|source| {
+                has_equal_contents
+                    || file.count_references() > 0
+                    || *is_copy_by_source
+                        .entry(source.file.entry.instruction.first_reference)
+                        .or_insert_with(|| unpaid.shares_most_rows(source.file))
+            })
+        };
         self.earlier.visit_rows(|row| {
             let may_be_paid = self.rejections.may_be_paid(row);
             row_count += usize::from(may_be_paid);
@@ -288,11 +349,11 @@ impl Comparison<'_> {
                 {
                     let is_similar = self.has_similar_details(row);
                     if is_similar || has_equal_contents || self.has_equal_date(index, row) {
-                        copied_rows.push(index);
+                        copied_rows.extend(can_show_copy(row).then_some(index));
                         *count += 1;
                     }
                     has_similar_row |= is_similar;
-                    if is_similar && self.is_identified(index, row) {
+                    if (is_similar && self.is_identified(index, row)) || self.is_renumbered(row) {
                         duplicates.insert(index);
                     }
                 }
@@ -312,52 +373,38 @@ impl Comparison<'_> {
         Ok(duplicates)
     }
 
-    /// Whether the file, which has the payments of the earlier one, is an undated export of another
-    /// program: it is in another directory, and has other columns and another note for a payment.
-    fn is_other_export(&self) -> Result<bool> {
-        let (unpaid, file) = (self.unpaid, self.unpaid.file);
-        let has_other_columns = (self.earlier.entry.manifest.as_ref()).is_some_and(|manifest| {
-            !manifest.is_retry
-                && !manifest.column_names.is_empty()
-                && manifest.column_names != file.column_names
-        });
-        if self.earlier.is_in_searched_directory
-            || !has_other_columns
-            || file.count_references() > 0
-            || file.execution_times.iter().any(|time| time.latest_ms > 0)
-        {
-            return Ok(false);
+    /// Returns the row that `row` retries.
+    fn find_source(&self, row: &ManifestRow<'_>) -> Option<SourceRow<'_>> {
+        match self.earlier.entry.instruction.is_generated(row.reference) {
+            true => None,
+            false => (self.unpaid.source_rows).find_row(row.reference, &row.transfer),
         }
-        let lacks_value = |values: &[&str], others: &[&str]| {
-            let can_recur = |value| {
-                others
-                    .iter()
-                    .any(|other| can_be_resaved_value(value, other))
-            };
-            (values.iter()).any(|value| !is_absent_reference(value) && !can_recur(value))
-        };
-        let mut has_other_note = false;
-        self.earlier.visit_rows(|row| {
-            let kind = ReferenceKind::Absent;
-            if let &[index] = unpaid.find_rows(&row.transfer, kind, kind) {
-                let columns =
-                    (0..self.columns.len()).filter(|&column| unpaid.can_distinguish_rows(column));
-                let notes = Vec::from_iter(columns.map(|column| file.get_detail(index, column)));
-                let all_notes = Vec::from_iter(file.list_details(index));
-                let stored_notes = Vec::from_iter(row.list_details());
-                // A column that only one file has is no other note.
-                has_other_note |=
-                    lacks_value(&notes, &stored_notes) && lacks_value(&stored_notes, &all_notes);
+    }
+
+    /// Returns the date of `row` or else of its source, and the file that states it.
+    fn find_stored_time(&self, row: &ManifestRow<'_>) -> (TimeRange, &EarlierFile) {
+        match self.find_source(row) {
+            Some(source) if row.execution_time.latest_ms == 0 => {
+                (source.execution_time, source.file)
             }
-        })?;
-        Ok(has_other_note)
+            _ => (row.execution_time, self.earlier),
+        }
     }
 
     /// Whether the row with `index` has a later execution date than `row`, and not only under
     /// another `date_order`.
     fn is_later(&self, index: usize, row: &ManifestRow<'_>) -> bool {
-        let file = self.unpaid.file;
-        file.execution_times[index].is_after(row.execution_time)
+        let (file, time) = (self.unpaid.file, self.unpaid.get_execution_time(index));
+        let (stored_time, stored_file) = self.find_stored_time(row);
+        let has_own_time = time == file.execution_times[index];
+        if !has_own_time || stored_time != row.execution_time {
+            let titles = match has_own_time {
+                true => Some(&file.detail_titles[..]),
+                false => self.unpaid.sources[&index].file.get_titles(),
+            };
+            return time.is_after(stored_time) && titles != stored_file.get_titles();
+        }
+        time.is_after(stored_time)
             && !(file.has_equal_details(index, row.list_details())
                 && *self.has_equal_titles.get_or_init(|| {
                     file.detail_titles.is_empty()
@@ -373,8 +420,42 @@ impl Comparison<'_> {
 
     /// The row with `index` must not be later than `row`.
     fn has_equal_date(&self, index: usize, row: &ManifestRow<'_>) -> bool {
-        let time = self.unpaid.file.execution_times[index];
-        (1..=time.latest_ms).contains(&row.execution_time.earliest_ms)
+        let time = self.unpaid.get_execution_time(index);
+        (1..=time.latest_ms).contains(&self.find_stored_time(row).0.earliest_ms)
+    }
+
+    /// Whether `row` shares a value such as `Invoice 17` with an unpaid row, and differs only in
+    /// columns that number the rows of the earlier file.
+    fn is_renumbered(&self, row: &ManifestRow<'_>) -> bool {
+        let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
+        let is_running_number = |column: usize| {
+            let running_numbers =
+                (self.running_numbers).get_or_init(|| self.list_running_numbers());
+            self.columns[column].is_some_and(|column| running_numbers[column])
+        };
+        let mut values = self.list_shared_values(row);
+        values.any(|(column, value)| {
+            value.contains(|character: char| character.is_ascii_digit())
+                && value.contains(char::is_alphabetic)
+                && has_value(column, value)
+        }) && self.list_shared_values(row).all(|(column, value)| {
+            !self.unpaid.can_distinguish_rows(column)
+                || has_value(column, value)
+                || is_running_number(column)
+        })
+    }
+
+    fn list_running_numbers(&self) -> Vec<bool> {
+        let column_count = self.earlier.get_detail_names().map_or(0, <[_]>::len);
+        let (mut running_numbers, mut row_count) = (vec![true; column_count], 0_usize);
+        // `find_duplicates` reports an error.
+        let _ = self.earlier.visit_rows(|row| {
+            row_count += 1;
+            for (is_running, value) in running_numbers.iter_mut().zip(row.list_details()) {
+                *is_running &= value.parse() == Ok(row_count);
+            }
+        });
+        running_numbers
     }
 
     /// Whether the row with `index` shares a date, or a value with a digit such as `Invoice 17`, with `row`.

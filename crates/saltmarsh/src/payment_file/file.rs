@@ -248,6 +248,11 @@ impl PaymentFile {
         details.compute_digest()
     }
 
+    /// Covers the whole text of the titles, whose labels depend on the row count.
+    pub fn compute_titles_digest(&self) -> Digest {
+        DetailsText::new(&self.titles).compute_digest()
+    }
+
     /// Covers the titles and each row's values that are not sent, in any order of the columns.
     pub fn compute_details_digest(&self) -> Digest {
         let mut details = DetailsText::new(&self.titles);

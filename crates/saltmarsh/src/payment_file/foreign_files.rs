@@ -22,7 +22,7 @@ use crate::output::format_timestamp;
 /// The end of the payments that a file was compared with.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainPosition {
-    height: Height,
+    pub height: Height,
     /// Of the last payment with the content of a row. A restart with data loss uses heights again.
     timestamp_ms: u64,
 }
@@ -49,7 +49,8 @@ impl Rows<'_> {
                 let reference = self.file.transfers[index].reference;
                 self.states[index].can_be_sent()
                     && reference.is_none_or(|reference| {
-                        history.can_be_generated(reference, self.file.results_column_count > 0)
+                        // A retry can omit the other columns of its results.
+                        history.can_be_generated(reference, !self.file.has_text_reference[index])
                     })
             });
             indexes.map(|index| (remove_reference(&self.file.transfers[index]), index))

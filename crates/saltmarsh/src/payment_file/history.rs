@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::find_state_directory;
-use saltmarsh_types::{Digest, Reference};
+use saltmarsh_types::{Digest, Height, Reference};
 
 use super::import::list_directories;
 use super::instruction::{get_source_id, has_low_index};
@@ -42,6 +42,15 @@ impl EarlierFile {
 
     pub fn get_detail_names(&self) -> Option<&[String]> {
         self.entry.manifest.as_ref()?.detail_names.as_deref()
+    }
+
+    /// Returns the chain's height when its rows without references were admitted. Earlier releases stored none.
+    pub fn get_start_height(&self) -> Option<Height> {
+        Some(self.entry.instruction.compared_until?.height)
+    }
+
+    pub fn get_titles(&self) -> Option<&[String]> {
+        self.entry.manifest.as_ref()?.titles.as_deref()
     }
 
     pub fn read_encoding(&self) -> Result<Vec<u8>> {
@@ -264,7 +273,7 @@ impl History {
     }
 
     /// Whether an instruction can have generated `reference`, which a file then copied from its results.
-    /// `is_retry` tells whether that file has the columns of results.
+    /// `is_retry` tells whether that file can be a retry.
     pub fn can_be_generated(&self, reference: Reference, is_retry: bool) -> bool {
         let id = get_source_id(reference);
         id.is_some_and(|id| self.files.contains_key(&id)) || (is_retry && has_low_index(reference))

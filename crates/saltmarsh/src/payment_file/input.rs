@@ -134,7 +134,7 @@ pub fn parse_payments(
     parser.title_checker.check_end()?;
     parser
         .total_candidates
-        .check_end(parser.title_checker.file_sums)?;
+        .check_end(&file, parser.title_checker.file_sums)?;
     Ok(file)
 }
 

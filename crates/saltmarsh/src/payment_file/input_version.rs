@@ -22,6 +22,7 @@ pub struct InputVersion {
     /// The result of [`read_modification_time`] before the bytes were read.
     pub modification_time: Duration,
     pub size_bytes: u64,
+    /// Omits trailing whitespace.
     pub digest: Digest,
     /// [`PaymentFile::compute_skipped_digest`](super::file::PaymentFile::compute_skipped_digest)
     pub skipped_digest: Digest,
@@ -103,14 +104,13 @@ impl Rows<'_> {
                 && !self.file.has_identity(index)
         };
         let receipts = self.states.iter().filter_map(RowState::get_receipt);
-        let end_time_ms = receipts
-            .map(|receipt| receipt.timestamp_ms)
-            .max()
-            .unwrap_or(0);
+        let times = receipts.map(|receipt| Duration::from_millis(receipt.timestamp_ms));
+        let start_time = times.clone().min().unwrap_or_default();
+        let end_time = times.max().unwrap_or_default();
         // Without a number such as an invoice's, the files of any two periods are equal, and a user who
         // catches up pays them in succession.
-        let is_too_early = export_time
-            < Duration::from_millis(end_time_ms) + MIN_RECURRENCE_INTERVAL
+        let is_too_early = export_time < end_time + MIN_RECURRENCE_INTERVAL
+            && export_time > start_time.saturating_sub(MIN_RECURRENCE_INTERVAL)
             && (0..self.states.len()).any(|index| self.file.has_number(index));
         ensure!(
             is_too_early

@@ -58,6 +58,8 @@ impl Identity {
             revision: 0,
             detail_names: Some(file.get_detail_names().into()),
             column_names: file.column_names.clone(),
+            delimiter: Some(file.delimiter),
+            titles_digest: Some(file.compute_titles_digest()),
             titles: Some(file.detail_titles.clone()),
             is_retry: file.results_column_count > 0,
             rejection_heights: file.list_rejection_heights(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use csv::StringRecord;
-use saltmarsh_types::{BatchId, Height, NetworkId, ParticipantId, Reference, Transfer};
+use saltmarsh_types::{BatchId, Digest, Height, NetworkId, ParticipantId, Reference, Transfer};
 use serde::{Deserialize, Serialize};
 
 use super::file::{PaymentFile, TimeRange};
@@ -30,8 +30,14 @@ pub struct Manifest {
     /// [`PaymentFile::column_names`]. Earlier releases stored none.
     #[serde(default)]
     pub column_names: BTreeSet<String>,
+    /// Earlier releases stored none.
+    #[serde(default)]
+    pub delimiter: Option<u8>,
     /// [`PaymentFile::detail_titles`], which earlier releases did not store.
     pub titles: Option<Vec<String>>,
+    /// [`PaymentFile::compute_titles_digest`]
+    #[serde(default)]
+    pub titles_digest: Option<Digest>,
     /// Whether the rows were copied from a results file, which has no titles.
     #[serde(default)]
     pub is_retry: bool,

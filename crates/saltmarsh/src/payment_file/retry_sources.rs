@@ -116,6 +116,7 @@ impl Rows<'_> {
         };
         let file = self.file;
         let has_equal_titles = std::cell::LazyCell::new(|| compare_titles(earlier, file));
+        let is_continued = self.continues_version(earlier, row_index);
         let result = earlier.visit_rows(|row| {
             if let Some(index) = row_index.find_row(row)
                 && let Some(receipt) = self.states[index].get_receipt()
@@ -135,7 +136,7 @@ impl Rows<'_> {
                     has_equal_titles: has_equal_titles.filter(|&is_equal| {
                         !is_equal || file.has_equal_bytes(index, row.raw_checksum)
                     }),
-                    is_own_retry: earlier.is_version && is_possible,
+                    is_own_retry: is_continued && is_possible,
                 };
                 sources[index] = match sources[index] {
                     Sources::Absent => Sources::Consistent(manifest, result, is_possible),

@@ -8,6 +8,15 @@ use csv::StringRecord;
 use super::amount::AmountFormat;
 use super::mapping::{Mapping, Role};
 use super::titles::{Sums, join_words};
+use super::total_candidates::contains_word;
+
+/// A number beside one of these can be a row count.
+const COUNT_WORDS: &str = "COUNT RECORD RECORDS ROW ROWS LINE LINES ITEM ITEMS ENTRY ENTRIES PAYMENT PAYMENTS \
+    TRANSACTION TRANSACTIONS TRANSFER TRANSFERS TRAILER TRL EOF END ANZAHL ZAHLUNGEN POSTEN NOMBRE PAIEMENTS PAGOS \
+    PAGAMENTI AANTAL BETALINGEN";
+/// A number after one of these is no row count.
+const PERIOD_WORDS: &str = "DAY WEEK MONTH QUARTER PERIOD RUN KW WOCHE MONAT SEMAINE MOIS SEMANA MES \
+    SETTIMANA MESE MAAND";
 
 /// Reads the rows of one file in order.
 pub struct TitleLabels<'a> {
@@ -16,8 +25,8 @@ pub struct TitleLabels<'a> {
     file_sums: Vec<Sums>,
     /// Like `file_sums`, since the last total.
     section_sums: Vec<Sums>,
-    /// The totals above the first row, each with the text of its amount.
-    leading_totals: Vec<(StringRecord, String)>,
+    /// The titles above the first row, each with the text of its amount if it is a total.
+    leading_titles: Vec<(StringRecord, Option<String>)>,
     labels: BTreeSet<String>,
 }
 
@@ -33,7 +42,7 @@ impl<'a> TitleLabels<'a> {
             format,
             file_sums: sums.clone(),
             section_sums: sums,
-            leading_totals: Vec::new(),
+            leading_titles: Vec::new(),
             labels: BTreeSet::new(),
         }
     }
@@ -47,16 +56,18 @@ impl<'a> TitleLabels<'a> {
     }
 
     pub fn add_title(&mut self, record: &StringRecord) {
-        self.labels.insert(match self.has_rows() {
-            true => self.format_total(record, ""),
-            false => join_words(record),
-        });
+        if !self.has_rows() {
+            return self.leading_titles.push((record.clone(), None));
+        }
+        self.labels.insert(self.format_total(record, ""));
     }
 
     /// `amount` is the text in `record` that states the total.
     pub fn add_total(&mut self, record: &StringRecord, amount: &str) {
         if !self.has_rows() {
-            return self.leading_totals.push((record.clone(), amount.into()));
+            return self
+                .leading_titles
+                .push((record.clone(), Some(amount.into())));
         }
         self.labels.insert(self.format_total(record, amount));
         self.section_sums.fill(Sums::default());
@@ -64,8 +75,11 @@ impl<'a> TitleLabels<'a> {
 
     /// Returns the distinct labels in sorted order.
     pub fn list_labels(mut self) -> Vec<String> {
-        for (record, amount) in &self.leading_totals {
-            self.labels.insert(self.format_total(record, amount));
+        for (record, amount) in &self.leading_titles {
+            self.labels.insert(match amount {
+                Some(amount) => self.format_total(record, amount),
+                None => self.remove_counts(&join_words(record), false),
+            });
         }
         self.labels.into_iter().collect()
     }
@@ -98,14 +112,42 @@ impl<'a> TitleLabels<'a> {
         let is_own_field = record.iter().any(|field| field.trim() == amount);
         let parts = text.rsplit_once(&join_words([amount]));
         let (prefix, suffix) = parts.filter(|_| !is_own_field).unwrap_or((&text, ""));
-        let is_count = |word: &str| {
-            let count = word.trim_matches(|character: char| !character.is_alphanumeric());
-            let mut sums = self.list_sums(0);
-            (count.parse()).is_ok_and(|count| sums.any(|sums| sums.matches_count(count)))
-        };
-        let words = prefix.split(' ').chain(suffix.split(' '));
-        join_words(words.filter(|word| !is_count(word)))
+        self.remove_counts(&join_words([prefix, suffix]), !amount.is_empty())
     }
+
+    /// A period can equal the row count, so outside a total, an adjacent word must name the count.
+    fn remove_counts(&self, text: &str, is_total: bool) -> String {
+        let words = Vec::from_iter(text.split(' '));
+        let get_word = |index: usize| {
+            let word = words.get(index).copied().unwrap_or_default();
+            word.trim_matches(|character: char| !character.is_alphanumeric())
+        };
+        let is_count = |index: usize| {
+            let previous_word = index.checked_sub(1).map_or("", get_word);
+            let is_count_word = |word| contains_word(COUNT_WORDS, word);
+            let mut sums = self.list_sums(0);
+            (get_word(index).parse()).is_ok_and(|count| sums.any(|sums| sums.matches_count(count)))
+                && !contains_word(PERIOD_WORDS, previous_word)
+                && (is_total || is_count_word(previous_word) || is_count_word(get_word(index + 1)))
+        };
+        let indexes = (0..words.len()).filter(|&index| !is_count(index));
+        join_words(indexes.map(|index| words[index]))
+    }
+}
+
+/// Whether the sorted `labels` have all `old_labels`, and otherwise only further sections or subtotals:
+/// labels that start with the word that an old one starts with.
+pub fn extends_labels(old_labels: &[String], labels: &[String]) -> bool {
+    let first_words = BTreeSet::from_iter(old_labels.iter().map(|label| label.split(' ').next()));
+    (old_labels.iter()).all(|label| labels.binary_search(label).is_ok())
+        && (labels.iter()).all(|label| first_words.contains(&label.split(' ').next()))
+}
+
+/// Returns the digits of the decimal number `value` as an integer, or 0 for any other text.
+pub fn parse_digits(value: &str) -> u128 {
+    let digits = value.replace(['.', ','], "");
+    let number = digits.parse::<u64>().ok();
+    number.filter(|_| digits != value).map_or(0, u128::from)
 }
 
 /// Returns `title` with `new_number` in place of each word with the digits of `old_number`. The word

@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::amount::AmountFormat;
 use super::columns::Columns;
+use super::file::PaymentFile;
 use super::mapping::Role;
 use super::structure::parse_account_number;
 use super::table::Table;
@@ -15,9 +16,11 @@ use super::titles::{Sums, TitleMatch};
 
 /// In English, German, French, Spanish, Italian and Dutch.
 const TOTAL_WORDS: &str = "TOTAL TOTALS SUBTOTAL GESAMT GESAMTSUMME GESAMTBETRAG ZWISCHENSUMME \
-    TOTAUX TOTALE SUBTOTALE TOTAAL SUBTOTAAL TRAILER";
+    TOTAUX TOTALE SUBTOTALE TOTAAL SUBTOTAAL TRAILER GRANDTOTAL SUMMEN ENDSUMME INSGESAMT";
 /// The total words that also mean any amount, as in `Remaining sum of order 7`.
 const AMOUNT_WORDS: &str = "SUM SUMME SOMME SUMA SOMMA";
+/// The words after which one of [`AMOUNT_WORDS`] names a payment.
+const PAYMENT_MODIFIERS: &str = "REMAINING LUMP OUTSTANDING RESIDUAL AGREED PRINCIPAL";
 const TOTAL_MODIFIERS: &str = "SUB GRAND SOUS";
 const ERROR: &str = "the row can be a payment or the total of other rows; if it is a total, empty its payee field; if it is a payment, change its label or put it in another file";
 
@@ -31,8 +34,10 @@ struct Candidate {
     total_word_count: usize,
     /// Whether a field has only a total word and modifiers.
     has_total_label: bool,
-    /// Whether each total word is one of [`AMOUNT_WORDS`], between other words.
+    /// Whether each total word is one of [`AMOUNT_WORDS`], after one of [`PAYMENT_MODIFIERS`].
     has_only_amount_words: bool,
+    /// Whether a condition column has a value, which a subtotal usually lacks.
+    has_condition_value: bool,
 }
 
 impl Candidate {
@@ -50,6 +55,7 @@ impl Candidate {
     fn can_be_subtotal(&self, sums: Sums) -> bool {
         !self.is_skipped
             && sums.matches_total(self.amount)
+            && (sums.paid_count > 0 || !self.has_condition_value)
             && (sums.count_rows() > 1 || !self.has_only_amount_words)
     }
 }
@@ -92,6 +98,8 @@ pub struct TotalCandidateChecker<'a> {
     first_row: Option<Candidate>,
     last_row: Option<Candidate>,
     payee_group: PayeeGroup,
+    /// By payee: the payments with a total word.
+    labeled_rows: BTreeMap<u32, Vec<Candidate>>,
     has_distinct_total: bool,
     /// The first line that matches each pattern of a total, but was taken for a payment.
     matching_lines: BTreeMap<&'a str, usize>,
@@ -107,6 +115,7 @@ impl<'a> TotalCandidateChecker<'a> {
             first_row: None,
             last_row: None,
             payee_group: PayeeGroup::default(),
+            labeled_rows: BTreeMap::new(),
             has_distinct_total: false,
             matching_lines: BTreeMap::new(),
             distinct_patterns: BTreeSet::new(),
@@ -128,6 +137,9 @@ impl<'a> TotalCandidateChecker<'a> {
             total_word_count: 0,
             has_total_label: false,
             has_only_amount_words: true,
+            has_condition_value: (table.record.iter().zip(&self.columns.roles)).any(
+                |(field, role)| matches!(role, Role::Condition(_)) && !field.trim().is_empty(),
+            ),
         };
         let fields = (table.record.iter().zip(&self.columns.roles))
             .filter(|(_, role)| !matches!(role, Role::Condition(_) | Role::ExecutionDate));
@@ -138,14 +150,14 @@ impl<'a> TotalCandidateChecker<'a> {
                     && word != self.format.currency
                     && !contains_word(TOTAL_MODIFIERS, word)
             });
-            for (index, word) in words.clone().enumerate() {
+            for (previous_word, word) in [""].into_iter().chain(words.clone()).zip(words.clone()) {
                 let is_amount_word = contains_word(AMOUNT_WORDS, word);
                 if is_amount_word || contains_word(TOTAL_WORDS, word) {
                     let word_count = words.clone().count();
                     candidate.total_word_count += 1;
                     candidate.has_total_label |= word_count == 1;
                     candidate.has_only_amount_words &=
-                        is_amount_word && (1..word_count - 1).contains(&index);
+                        is_amount_word && contains_word(PAYMENT_MODIFIERS, previous_word);
                 }
             }
         }
@@ -172,6 +184,9 @@ impl<'a> TotalCandidateChecker<'a> {
             ERROR
         );
         self.payee_group.add_row(candidate)?;
+        if let Some(payee) = candidate.payee.filter(|_| !candidate.has_only_amount_words) {
+            self.labeled_rows.entry(payee).or_default().push(candidate);
+        }
         self.first_row.get_or_insert(candidate);
         self.last_row = Some(candidate);
         let total = title.filter(|title| *title.role == Role::Total);
@@ -182,8 +197,38 @@ impl<'a> TotalCandidateChecker<'a> {
         Ok(())
     }
 
-    /// Checks what depends on the whole file, whose rows have `file_sums`.
-    pub fn check_end(&self, file_sums: Sums) -> Result<()> {
+    /// Fails if a row with a total word sums all rows of its payee without one, as in a summary.
+    fn check_summary(&self, file: &PaymentFile) -> Result<()> {
+        let mut sums_by_payee = BTreeMap::<u32, Sums>::new();
+        let paid_rows = (file.transfers.iter())
+            .map(|transfer| (Some(transfer.payee.0), transfer.amount.into(), false));
+        let skipped_rows =
+            (file.skipped_payments.iter()).map(|&(payee, amount)| (payee, amount, true));
+        for (payee, amount, is_skipped) in paid_rows.chain(skipped_rows) {
+            if let Some(payee) = payee.filter(|payee| self.labeled_rows.contains_key(payee)) {
+                let sums = sums_by_payee.entry(payee).or_default();
+                sums.add_amount(amount, is_skipped);
+            }
+        }
+        for (payee, mut sums) in sums_by_payee {
+            let rows = &self.labeled_rows[&payee];
+            sums.paid -= rows.iter().map(|row| row.amount).sum::<i128>();
+            sums.paid_count -= rows.len() as u32;
+            if let Some(row) = rows
+                .iter()
+                .find(|row| sums.count_rows() > 0 && row.can_be_subtotal(sums))
+            {
+                bail!("line {}: {ERROR}", row.line_number);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what depends on the whole `file`, whose rows have `file_sums`.
+    pub fn check_end(&self, file: &PaymentFile, file_sums: Sums) -> Result<()> {
+        if !self.has_distinct_total {
+            self.check_summary(file)?;
+        }
         // A checked total covers every payment, so none of them is another total.
         let outer_rows = self.first_row.iter().chain(&self.last_row);
         for row in outer_rows.filter(|_| !self.has_distinct_total) {
@@ -193,7 +238,7 @@ impl<'a> TotalCandidateChecker<'a> {
                 ..file_sums
             };
             // The total of a file that has lost rows exceeds their sum.
-            let is_larger_total = row.total_word_count > 0
+            let is_larger_total = !row.has_only_amount_words
                 && other_sums.paid_count > 1
                 && row.amount > other_sums.paid;
             ensure!(
@@ -214,7 +259,7 @@ impl<'a> TotalCandidateChecker<'a> {
 }
 
 /// `words` are separated by spaces.
-fn contains_word(words: &str, word: &str) -> bool {
+pub fn contains_word(words: &str, word: &str) -> bool {
     let mut words = words.split(' ');
     words.any(|other| word.eq_ignore_ascii_case(other))
 }

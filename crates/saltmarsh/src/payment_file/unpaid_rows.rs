@@ -4,11 +4,14 @@ use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
-use saltmarsh_types::{Reference, Transfer};
+use saltmarsh_types::{Height, Reference, Transfer};
 
-use super::file::{PaymentFile, remove_reference};
+use super::file::{PaymentFile, TimeRange, remove_reference};
+use super::history::History;
 use super::instruction::get_source_id;
 use super::lookup::Rows;
+use super::mapping::normalize_name;
+use super::source_rows::{SourceRow, SourceRows};
 use super::spelling::{Format, Spelling};
 use super::state::RowState;
 
@@ -31,8 +34,13 @@ pub struct UnpaidRows<'a> {
     pub indexes_by_reference: OnceCell<HashMap<Reference, usize>>,
     /// The instructions that can have generated the references of the file.
     source_ids: OnceCell<HashSet<Reference>>,
-    /// By detail column: [`PaymentFile::is_running_number`].
-    running_numbers: Vec<bool>,
+    pub source_rows: SourceRows<'a>,
+    /// By row index, for the rows of a retry.
+    pub sources: HashMap<usize, SourceRow<'a>>,
+    /// By content: the lowest start height of its rows' sources, or `None` if one is unknown.
+    pub source_heights: HashMap<Transfer, Option<Height>>,
+    /// By detail column: whether it is a status or a running number, which two exports of a row can differ in.
+    volatile_columns: Vec<bool>,
     /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
     columns: Vec<OnceCell<Vec<(u64, usize)>>>,
     hasher: RandomState,
@@ -59,30 +67,61 @@ pub fn get_sort_key(file: &PaymentFile, index: usize) -> (u32, u32, u64, Referen
     build_sort_key(&file.transfers[index], kind)
 }
 
+/// Returns the date of the row with `index`, or else that of its source.
+fn get_execution_time(
+    file: &PaymentFile,
+    sources: &HashMap<usize, SourceRow<'_>>,
+    index: usize,
+) -> TimeRange {
+    let time = file.execution_times[index];
+    let source = sources.get(&index).filter(|_| time.latest_ms == 0);
+    source.map_or(time, |source| source.execution_time)
+}
+
 impl<'a> UnpaidRows<'a> {
-    pub fn new(rows: &'a Rows<'a>) -> Self {
+    pub fn new(rows: &'a Rows<'a>, history: &'a History) -> Self {
         let file = rows.file;
         let mut row_indexes: Vec<_> = (0..rows.states.len())
             .filter(|&index| rows.states[index].can_be_sent())
             .collect();
+        let source_rows = SourceRows::new(history);
+        let find_source = |&index: &usize| {
+            let transfer = &file.transfers[index];
+            Some((index, source_rows.find_row(transfer.reference?, transfer)?))
+        };
+        let sources = HashMap::from_iter(row_indexes.iter().filter_map(find_source));
+        let mut source_heights = HashMap::new();
+        for index in row_indexes.iter().filter(|_| !sources.is_empty()) {
+            let height = (sources.get(index)).and_then(|source| source.file.get_start_height());
+            let entry = source_heights.entry(remove_reference(&file.transfers[*index]));
+            let min_height = entry.or_insert(height);
+            *min_height = height.min(*min_height);
+        }
         row_indexes.sort_by_key(|&index| {
-            (
-                get_sort_key(file, index),
-                file.execution_times[index].earliest_ms,
-            )
+            let time = get_execution_time(file, &sources, index);
+            (get_sort_key(file, index), time.earliest_ms)
         });
+        let is_volatile = |(column, name): (usize, &String)| {
+            normalize_name(name).contains("STATUS") || file.is_running_number(column)
+        };
+        let names = file.get_detail_names().iter().enumerate();
         Self {
             file,
             states: &rows.states,
             row_indexes,
             indexes_by_reference: OnceCell::new(),
             source_ids: OnceCell::new(),
-            running_numbers: (0..file.get_detail_names().len())
-                .map(|column| file.is_running_number(column))
-                .collect(),
+            source_rows,
+            sources,
+            source_heights,
+            volatile_columns: names.map(is_volatile).collect(),
             columns: vec![OnceCell::new(); file.get_detail_names().len()],
             hasher: RandomState::new(),
         }
+    }
+
+    pub fn get_execution_time(&self, index: usize) -> TimeRange {
+        get_execution_time(self.file, &self.sources, index)
     }
 
     /// Whether the file has a reference that the instruction with `id` can have generated.
@@ -98,7 +137,7 @@ impl<'a> UnpaidRows<'a> {
 
     /// Whether another value in the detail `column` means another payment.
     pub fn can_distinguish_rows(&self, column: usize) -> bool {
-        !self.running_numbers[column] && !self.file.condition_columns.contains(&column)
+        !self.volatile_columns[column] && !self.file.condition_columns.contains(&column)
     }
 
     /// Whether every run derives the same reference from the row, so that the chain alone shows that

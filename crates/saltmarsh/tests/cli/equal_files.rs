@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use crate::earlier_files::{HEADER, pay_rows, write_lines, write_retry};
 use crate::file_sequences::{MONTH, downgrade_journal, set_modification_time};
@@ -102,7 +102,9 @@ fn refuses_a_new_export_with_equal_rows_under_the_name_of_a_finished_file() {
         ("uuid.csv", &format!("0,700,16,{UUID},Salary,"), 0),
     ] {
         pay_rows(&network, path, rows).assert_result(0, "");
-        set_modification_time(&network.get_path(path), SystemTime::now() + MONTH);
+        // Only a digit in a note or a reference lets a file resume within an hour.
+        let delay = Duration::from_secs(if path == "text.csv" { 61 * 60 } else { 1 });
+        set_modification_time(&network.get_path(path), SystemTime::now() + delay);
         for (option, expected) in [
             ("--check", expected_code),
             ("", expected_code),
@@ -512,12 +514,14 @@ fn refuses_a_new_export_that_differs_only_in_its_skipped_rows() {
         "mapping.toml",
         "columns.note = { pay = ['Due'], skip = ['Held'] }",
     );
-    for (held_row, expected_code) in [("0,701,1,,Held,", 0), ("", 1), ("0,701,2,,Held,", 1)] {
-        pay_rows(
-            &network,
-            "payroll.csv --mapping mapping.toml",
-            &format!("0,700,1,,Due,|{held_row}"),
-        )
-        .assert_result(expected_code, "");
+    for (path, rows, expected_code) in [
+        ("first.csv", "0,700,1,,Due,|0,701,1,,Held,", 0),
+        ("first.csv", "0,700,1,,Due,", 1),
+        ("first.csv", "0,700,1,,Due,|0,701,2,,Held,", 1),
+        ("second.csv", "0,700,2,,Due,", 0),
+        ("second.csv", "0,700,2,,Due,|0,701,1,,Held,", 1),
+    ] {
+        pay_rows(&network, &format!("{path} --mapping mapping.toml"), rows)
+            .assert_result(expected_code, "");
     }
 }

@@ -392,7 +392,7 @@ impl Scenario {
             payment.month += 1;
         }
         file.write_input();
-        set_modification_time(&file.path, SystemTime::now() + MONTH);
+        set_modification_time(&file.path, SystemTime::now() + Duration::from_secs(61 * 60));
         self.run_file(&file);
     }
 
@@ -516,7 +516,8 @@ impl Scenario {
         let mut entries = self
             .runtime
             .block_on(async { read_feed(&load_participant(&self.network, 0)).await });
-        entries.retain(|entry| entry.amount > 0 && entry.payee.0 == 700);
+        // An issuance has the amount that `retry_rejected_row` funds a payer with, which no row has.
+        entries.retain(|entry| entry.amount > 0 && entry.amount != 100 * INITIAL_BALANCE);
         let (mut positions, mut payments) = (HashMap::new(), HashMap::new());
         for report @ &Report {
             payment,
@@ -528,6 +529,7 @@ impl Scenario {
                 .iter()
                 .find(|entry| (entry.batch_id, entry.transfer_index) == position)
                 .unwrap();
+            assert_eq!(entry.payee.0, 700, "{report:?}");
             assert_eq!(entry.amount, payment.build_transfer().amount, "{report:?}");
             assert_eq!(
                 entry.outcome.is_settled(),

@@ -10,18 +10,18 @@ use crate::outbox::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
 use crate::payment_files::assert_paid_amount;
 use crate::support::{Network, Output};
 
-fn read_text(network: &Network, path: &str) -> String {
+pub fn read_text(network: &Network, path: &str) -> String {
     fs::read_to_string(network.get_path(path)).unwrap()
 }
 
 /// `lines` are separated by `|`.
-fn pay_lines(network: &Network, arguments: &str, lines: &str) -> Output {
+pub fn pay_lines(network: &Network, arguments: &str, lines: &str) -> Output {
     write_lines(network, arguments.split(' ').next().unwrap(), lines);
     network.run_command(&format!("transfer --file {arguments}"))
 }
 
 /// Leaves the journal and the results of a run that has paid nothing.
-fn start_file(network: &Network, path: &str, rows: &str) {
+pub fn start_file(network: &Network, path: &str, rows: &str) {
     let config = read_text(network, "client.toml").replace("0.key", "1.key");
     fs::write(network.get_path("wrong-key.toml"), config).unwrap();
     pay_rows(network, &format!("{path} --config wrong-key.toml"), rows).assert_result(4, "");
@@ -36,10 +36,10 @@ fn resumes_a_file_that_was_restored_touched_or_written_again_after_a_kill() {
         pay_rows(&network, "payments.csv", rows)
     };
     let now = SystemTime::now();
-    for time in [now - MONTH, now + Duration::from_secs(60)] {
+    for time in [now - MONTH, now + Duration::from_secs(50 * 60)] {
         pay_at(time).assert_result(0, "sent nothing");
     }
-    pay_at(now + MONTH).assert_result(1, "was written again");
+    pay_at(now + Duration::from_secs(61 * 60)).assert_result(1, "was written again");
     let results = read_text(&network, "payments.results.csv");
     assert_eq!(results.matches(",settled,").count(), 2);
     // A run that is killed after it has sent its batch leaves these statuses.
@@ -159,12 +159,32 @@ fn pays_another_programs_export_of_equal_amounts_but_no_copy_with_other_columns(
             1,
         ),
         ("a/other.csv", "memo", &other_rows, 1),
-        ("b/other.csv", "memo", &other_rows, 0),
+        ("b/other.csv", "memo", &other_rows, 1),
     ] {
         let lines = format!("payer,payee,amount_minor_units,{names}|{rows}");
         pay_lines(&network, path, &lines).assert_result(expected_code, "");
     }
-    assert_paid_amount(&network, 6);
+    for (path, lines, expected_code) in [
+        // Only the separator differs, and one note recurs.
+        (
+            "c/copy.csv",
+            "payer;payee;amount_minor_units;memo|0;700;1;Invoice 16|0;700;2;Order",
+            1,
+        ),
+        (
+            "c/other.csv",
+            "payer;payee;amount_EUR;memo|0;700;0,01;Invoice 16|0;700;0,02;Order",
+            0,
+        ),
+        (
+            "d/other.csv",
+            "payer,payee,amount_EUR,name|0,700,0.01,Ann|0,700,0.02,Joe",
+            0,
+        ),
+    ] {
+        pay_lines(&network, path, lines).assert_result(expected_code, "");
+    }
+    assert_paid_amount(&network, 9);
 }
 
 #[test]

@@ -303,6 +303,63 @@ fn refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word() {
 }
 
 #[test]
+fn refuses_a_subtotal_with_an_inner_sum_word_or_in_a_summary() {
+    for rows in [
+        "0,101,9.00,Invoice 1\n0,101,9.00,Vendor sum ACME\n0,102,50.00,\n",
+        "0,101,4.00,\n0,101,5.00,\n0,102,50.00,\n0,101,9.00,Total ACME\n",
+        "0,101,4.00,\n0,102,5.00,\n0,103,9.00,GrandTotal\n",
+    ] {
+        let text = format!("payer,payee,amount_EUR,note\n{rows}");
+        let message = parse_with_mapping(text, "").err();
+        let message = message.unwrap_or_else(|| panic!("accepted {rows:?}"));
+        assert!(message.contains("a payment or the total"), "{message}");
+    }
+}
+
+#[test]
+fn pays_a_lump_sum_a_remaining_sum_and_an_approved_total_of_skipped_rows() {
+    for (rows, expected_count) in [
+        ("0,101,90.00,Lump sum,\n0,102,1.00,,\n0,103,2.00,,\n", 3),
+        (
+            "0,101,9.00,Deposit,\n0,101,9.00,Remaining sum,\n0,102,50.00,,\n",
+            3,
+        ),
+        (
+            "0,102,1.00,,\n0,101,4.00,,Item\n0,101,5.00,,Item\n0,101,9.00,Total of order 7,Pay\n0,103,50.00,,\n",
+            3,
+        ),
+    ] {
+        let text = format!("payer,payee,amount_EUR,note,Type\n{rows}");
+        let file = parse_with_mapping(
+            text,
+            "columns.Type = { pay = ['', 'Pay'], skip = ['Item'] }",
+        );
+        assert_eq!(file.unwrap().transfers.len(), expected_count);
+    }
+}
+
+/// A payment can equal the sum of the others by chance.
+#[test]
+#[should_panic(expected = "the total is paid")]
+fn refuses_a_total_with_both_accounts_and_an_unknown_label() {
+    let text =
+        "payer,payee,amount_EUR,note\n0,101,4.00,\n0,102,5.00,\n0,103,9.00,Carried forward\n";
+    assert!(parse_with_mapping(text, "").is_err(), "the total is paid");
+}
+
+/// The total of a file that has lost a row looks the same.
+#[test]
+#[should_panic(expected = "the payment is refused")]
+fn pays_a_large_first_row_with_a_total_word() {
+    let text =
+        "payer,payee,amount_EUR,note\n0,101,90.00,Trailer rental\n0,102,1.00,\n0,103,2.00,\n";
+    assert!(
+        parse_with_mapping(text, "").is_ok(),
+        "the payment is refused"
+    );
+}
+
+#[test]
 fn gives_each_section_the_date_of_its_own_title() {
     let [first, second] = ["Due 2020-01-01\n", "Due 2020-01-02\n"];
     let [paid, skipped] = ["0,1,1.00,\n", "0,2,2.00,X\n"];

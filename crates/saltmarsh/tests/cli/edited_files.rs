@@ -1,0 +1,145 @@
+//! An edit of a note, a status, a running number or a title neither repeats nor hides a payment.
+
+use std::fs;
+use std::time::SystemTime;
+
+use crate::earlier_files::{HEADER, pay_rows, write_lines};
+use crate::equal_files::{UUID, pay_on_host};
+use crate::file_sequences::{MONTH, downgrade_journal, set_modification_time};
+use crate::payment_files::assert_paid_amount;
+use crate::repeated_files::{pay_lines, read_text, start_file};
+use crate::support::Network;
+
+#[test]
+fn refuses_an_invoice_whose_ignored_status_or_running_number_has_changed() {
+    let network = Network::start(1);
+    let pay_export = |path: &str, rows: &str| {
+        let arguments = format!("{path} --ignore-column No --ignore-column Status");
+        let lines = format!("No,payer,payee,amount_minor_units,note,Status|{rows}");
+        pay_lines(&network, &arguments, &lines)
+    };
+    let rows = "1,0,701,1,Invoice 16,Open|2,0,700,1,Invoice 17,Open";
+    pay_export("monday.csv", rows).assert_result(0, "");
+    for rows in [
+        "1,0,700,1,Invoice 17,Open",
+        "1,0,702,1,Invoice 18,Open|2,0,700,1,Invoice 17,Exported",
+    ] {
+        pay_export("tuesday.csv", rows).assert_result(1, "1 rows may be paid");
+    }
+    pay_export("tuesday.csv", "1,0,700,1,Invoice 19,Open").assert_result(0, "");
+    assert_paid_amount(&network, 2);
+}
+
+#[test]
+fn refuses_an_equal_payroll_that_was_exported_in_advance_or_has_another_empty_line() {
+    let (network, row) = (Network::start(1), "0,700,1,,Rent flat 4,");
+    let (path, now) = (network.get_path("rent.csv"), SystemTime::now());
+    for (suffix, time, expected_code) in [
+        ("", now - 2 * MONTH, 0),
+        ("", now - MONTH, 1),
+        ("\n", now + MONTH, 1),
+    ] {
+        fs::write(&path, format!("{HEADER}\n{row}\n{suffix}")).unwrap();
+        set_modification_time(&path, time);
+        let output = network.run_command("transfer --file rent.csv");
+        output.assert_result(expected_code, "");
+    }
+}
+
+#[test]
+fn extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week() {
+    let network = Network::start(1);
+    let mapping = "[titles]|'Total *' = 'ignore'|'Records: *' = 'ignore'|'Page *' = 'ignore'|'Week *' = 'ignore'";
+    write_lines(&network, "erp.toml", mapping);
+    for (index, (old_lines, new_lines, expected_code)) in [
+        ("H|A|Total ACME", "H|A|Total ACME|B|Total Beta", 0),
+        ("Records: 1|H|A", "Records: 2|H|A|B", 0),
+        ("Records: 1|H|A", "Records: 1|H|A|B", 0),
+        ("H|A|Page 1 of 1", "H|A|B|Page 1 of 1", 0),
+        ("H|A|Week 1", "H|A|B|Week 2", 1),
+        ("H|A|Page 1", "Week 9|H|A|B|Page 1", 1),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        for (lines, expected_code) in [(old_lines, 0), (new_lines, expected_code)] {
+            let lines = lines.split('|').map(|line| match line {
+                "H" => HEADER.into(),
+                "A" | "B" => format!("0,70{index},1,{line}-{index},,"),
+                _ => line.into(),
+            });
+            let arguments = format!("{index}.csv --mapping erp.toml");
+            pay_lines(&network, &arguments, &Vec::from_iter(lines).join("|"))
+                .assert_result(expected_code, "");
+        }
+    }
+}
+
+/// Pays `old_text` as release 0.3.0 did, and returns the exit code for `new_text` under the same name.
+fn extend_old_file(mapping: &str, old_text: &[u8], new_text: &[u8]) -> i32 {
+    let (network, command) = (Network::start(1), "transfer --file a.csv --mapping a.toml");
+    write_lines(&network, "a.toml", mapping);
+    fs::write(network.get_path("a.csv"), old_text).unwrap();
+    network.get_json(command);
+    downgrade_journal(&network, &network.get_path("a.csv"));
+    fs::write(network.get_path("a.csv"), new_text).unwrap();
+    network.run_command(command).exit_code
+}
+
+#[test]
+fn extends_a_file_of_release_0_3_0_whose_total_sums_another_column() {
+    let rows = "payer,payee,amount,VAT,EndToEndId\n0,700,12.00,2.00,INV-1\n";
+    let exit_code = extend_old_file(
+        "columns.VAT = 'ignore'|titles.'Sum *' = 'total'",
+        format!("{rows}Sum,,12.00,2.00,\n").as_bytes(),
+        format!("{rows}0,700,24.00,4.00,INV-2\nSum,,36.00,6.00,\n").as_bytes(),
+    );
+    assert_eq!(exit_code, 0);
+}
+
+/// That release stored no invalid bytes, so a note that names another month in them looks the same.
+#[test]
+#[should_panic(expected = "the extension is unconfirmed")]
+fn extends_a_file_of_release_0_3_0_with_invalid_bytes() {
+    let row = format!("{HEADER}\n0,700,1,{UUID},M");
+    let old_text = [row.as_bytes(), b"\xfcller,\n"].concat();
+    let new_text = [&old_text[..], b"0,700,2,INV-2,,\n"].concat();
+    let exit_code = extend_old_file("", &old_text, &new_text);
+    assert_eq!(exit_code, 0, "the extension is unconfirmed");
+}
+
+/// The next payroll has the same bytes and modification time.
+#[test]
+#[should_panic(expected = "the copied directory is refused")]
+fn resumes_a_finished_payroll_in_a_copied_directory() {
+    let (network, row) = (Network::start(1), "0,700,1,,Salary,");
+    pay_rows(&network, "a/payroll.csv", row).assert_result(0, "");
+    fs::create_dir(network.get_path("b")).unwrap();
+    for name in ["payroll.csv", "payroll.csv.journal", "payroll.results.csv"] {
+        let [source, target] = ["a", "b"].map(|directory| network.get_path(directory).join(name));
+        fs::copy(source, target).unwrap();
+    }
+    set_modification_time(
+        &network.get_path("b/payroll.csv"),
+        SystemTime::now() + MONTH,
+    );
+    let output = pay_rows(&network, "b/payroll.csv", row);
+    assert_eq!(output.exit_code, 0, "the copied directory is refused");
+}
+
+/// The chain lacks the notes, so another invoice with an equal amount looks the same.
+#[test]
+#[should_panic(expected = "the invoice was paid twice")]
+fn does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices() {
+    let network = Network::start(1);
+    let rows = "0,700,1,,Invoice 17,|0,701,2,,Invoice 18,|0,701,4,,Invoice 19,";
+    start_file(&network, "a/payments.csv", rows);
+    let other_rows = "0,700,1,,Invoice 17,|0,701,8,,Invoice 32,|0,701,16,,Invoice 33,";
+    pay_on_host(&network, "host", "b/other.csv", other_rows).assert_result(0, "");
+    pay_rows(&network, "a/payments.csv", rows);
+    let results = read_text(&network, "a/payments.results.csv");
+    assert!(
+        !results.contains("\n2,settled,"),
+        "the invoice was paid twice"
+    );
+}

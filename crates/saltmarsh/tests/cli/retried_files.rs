@@ -1,0 +1,114 @@
+//! A retry pays its rejected rows once, and neither blocks nor settles the next period's payments.
+
+use std::fs;
+
+use crate::earlier_files::{HEADER, pay_rows, write_lines};
+use crate::equal_files::{fund_payer, pay_on_host, retry_rows};
+use crate::payment_files::assert_paid_amount;
+use crate::repeated_files::{pay_lines, read_text};
+use crate::support::Network;
+
+#[test]
+fn retries_a_recurring_row_and_pays_it_in_the_next_export() {
+    let network = Network::start(1);
+    let pay_month = |month: u32| {
+        let rows = format!("0,700,60000,,Rent,|1,701,{month},,,|1,702,{month},,,");
+        pay_rows(&network, &format!("{month}.csv"), &rows)
+    };
+    pay_month(1).assert_result(0, "");
+    pay_month(2).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "2", "retry.csv").assert_result(0, "");
+    pay_month(3).assert_result(0, "");
+    assert_paid_amount(&network, 180_000);
+}
+
+#[test]
+fn refuses_a_copy_of_a_file_whose_rows_without_digits_several_retries_have_paid() {
+    let network = Network::start(1);
+    let rows = "0,700,100001,,Rent,|0,700,100002,,Fee,";
+    pay_rows(&network, "first.csv", rows).assert_result(3, "");
+    fund_payer(&network);
+    let results = read_text(&network, "first.results.csv");
+    let (header, results) = results.split_once('\n').unwrap();
+    for (index, row) in results.lines().enumerate() {
+        write_lines(&network, "part.results.csv", &format!("{header}|{row}"));
+        retry_rows(&network, "part", &format!("retry-{index}.csv")).assert_result(0, "");
+    }
+    pay_rows(&network, "copy.csv", &format!("{rows}|0,701,1,,,")).assert_result(1, "may be paid");
+    assert_paid_amount(&network, 200_003);
+}
+
+#[test]
+fn refuses_a_retry_of_a_row_without_digits_that_a_later_export_has_paid() {
+    let network = Network::start(1);
+    let pay_day = |day: u32| {
+        let rows = format!("0,700,100001,,Rent,|1,701,{day},,,|1,702,{day},,,");
+        pay_rows(&network, &format!("{day}.csv"), &rows)
+    };
+    pay_day(1).assert_result(3, "");
+    fund_payer(&network);
+    pay_day(2).assert_result(0, "");
+    retry_rows(&network, "1", "retry.csv").assert_result(1, "may be paid");
+}
+
+#[test]
+fn gives_a_retried_row_the_date_of_its_title() {
+    let network = Network::start(1);
+    write_lines(&network, "erp.toml", "titles.'Due *' = 'execution_date'");
+    let pay_month = |name: &str, month: u32| {
+        let lines = format!("Due 2020-0{month}-28|{HEADER}|0,700,60000,,Staff 7,|1,701,{month},,,");
+        pay_lines(&network, &format!("{name}.csv --mapping erp.toml"), &lines)
+    };
+    pay_month("january", 1).assert_result(0, "");
+    pay_month("february", 2).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "february", "retry.csv").assert_result(0, "");
+    pay_month("other/copy", 2).assert_result(1, "may be paid");
+    pay_month("march", 3).assert_result(0, "");
+    assert_paid_amount(&network, 180_000);
+}
+
+#[test]
+fn does_not_settle_the_next_payroll_by_a_retry_of_the_previous_one() {
+    for copies_results in [true, false] {
+        let (network, row) = (Network::start(1), "0,700,100001,EMP-1,Salary,");
+        let pay_payroll =
+            |other_row| pay_rows(&network, "payroll.csv", &format!("{row}|{other_row}"));
+        pay_payroll("1,701,1,EMP-2,Salary,").assert_result(3, "");
+        fund_payer(&network);
+        match copies_results {
+            true => retry_rows(&network, "payroll", "retry.csv").assert_result(0, ""),
+            false => pay_rows(&network, "retry.csv", row).assert_result(0, ""),
+        };
+        for _ in 0..2 {
+            pay_payroll("1,702,1,EMP-3,Salary,").assert_result(8, "1 unconfirmed");
+        }
+    }
+}
+
+#[test]
+fn refuses_a_retry_with_equal_rows_of_two_results() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    for name in ["monday.csv", "tuesday.csv"] {
+        pay_rows(&network, name, row).assert_result(3, "");
+    }
+    fund_payer(&network);
+    let results = read_text(&network, "monday.results.csv");
+    let results = read_text(&network, "tuesday.results.csv") + results.lines().last().unwrap();
+    fs::write(network.get_path("both.results.csv"), results).unwrap();
+    retry_rows(&network, "both", "retry.csv").assert_result(1, "lines 2 and 3");
+    assert_paid_amount(&network, 0);
+}
+
+#[test]
+fn refuses_a_retry_with_only_the_reference_of_its_results_on_another_host() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    pay_rows(&network, "a/monday.csv", row).assert_result(3, "");
+    fund_payer(&network);
+    pay_rows(&network, "a/tuesday.csv", row).assert_result(0, "");
+    let results = read_text(&network, "a/monday.results.csv");
+    let reference = results.lines().last().unwrap().split(',').nth(6).unwrap();
+    let row = format!("0,700,100001,{reference},Invoice 17,");
+    pay_on_host(&network, "host", "b/retry.csv", &row).assert_result(1, "this host lacks");
+}
