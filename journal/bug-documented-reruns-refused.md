@@ -19,12 +19,17 @@ Those checks introduced it.
 | The original file after its retries | The rejections form a chain, or the retry has only rows that this file had rejected. |
 | A retry of one of two equal rows | One instruction generated both references. |
 | A resumption after another host paid an equal amount | Few rows of either file recur. |
-| Another program's export with equal amounts | It is undated, in another directory, and has other columns and another note. |
+| Another program's export with equal amounts | It is undated, in another directory, and has other columns, another format and other notes. |
 
 **Costs.** Each rule can be wrong. An equal undated payroll is `settled` and unpaid if it replaces an unfinished one, or if it has a digit and replaces one that was paid within the hour.
-A row that another host pays from an overlapping export while a file is unfinished is paid again. So is a file that is exported again to another directory with other columns and a changed note.
+A row that another host pays from an overlapping export while a file is unfinished is paid again. So is a file that is exported again to another directory with other columns, another format and changed notes.
 
 **Failed attempt.** The hour alone settled a second payroll that had only the note `Salary` and was written right after the first.
+
+**Extensions**, as a second review by a model found, were still refused if they gained a section or a subtotal, had a row count above the header, or had an unchanged `Page 1 of 1`.
+A version may now gain titles that start with an earlier title's first word, and equal text is always equal. For a file of 0.3.0, the sums of other columns are replaced too.
+Tests: `extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week`, `extends_a_file_of_release_0_3_0_whose_total_sums_another_column`.
+Expected to fail, because the next payroll leaves the same evidence: `extends_a_file_of_release_0_3_0_with_invalid_bytes`, `resumes_a_finished_payroll_in_a_copied_directory`.
 
 **Open.** These inputs have two meanings, so they still need an option. An extended copy with undated text references under another name has the bytes of the next payroll
 with a new employee. The chain lacks notes, so on a host without the earlier journal, another invoice with an equal amount looks like a repeated one, and an undated payroll like a corrected copy.

@@ -1,0 +1,14 @@
+# A retry was compared without the file that it was copied from
+
+**Found by** an independent review of payment files, by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The retry of December's `Rent` was refused as a copy of November's, and a paid retry refused every later payroll. | Results lack the title's date, and one row is most rows of a retry. | The generated reference names the source row (`source_rows.rs`), which supplies the date. A file that preceded the source is no copy. A later file is one if it shares most rows with the source. |
+| After a retry, the employee's next salary was `settled` and unpaid. | The retry counted for every later version of the file. | It counts only if one version has all payments of the other. |
+| One retry of two results files paid an invoice twice. | The unpaid rows were not compared with each other. | Equal rows with references of two instructions are refused. |
+| A retry without the other columns of its results repeated a payment on a second host. | Only those columns identified a retry. | The form of the reference does. |
+
+**Cost.** A retry of two periods' equal undated rows needs `--allow-duplicate`. If the source's journal is unknown, a retry is compared on its own.
+
+**Tests.** `tests/cli/retried_files.rs`.
