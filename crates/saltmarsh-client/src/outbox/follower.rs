@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogResponse, paths};
-use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion};
+use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::time::Instant;
 
 use super::anchor::{Anchor, build_policy};
@@ -27,6 +28,9 @@ const COUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A scan that takes longer compares its position with the validators' retention, at doubling intervals.
 const RETENTION_CHECK_DELAY: Duration = Duration::from_secs(1);
 
+/// A read that others have refused may not wait for a validator with a longer response time.
+const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(1);
+
 /// The validators from which a page is read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum FeedSource {
@@ -37,6 +41,8 @@ enum FeedSource {
     Shared,
     /// Any one that has the blocks.
     Any,
+    /// This one, with the whole read timeout for each page.
+    Pinned(ValidatorId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -262,16 +268,15 @@ impl Follower {
         if !is_pruned || self.complete_by_count(end).await? {
             return Ok(());
         }
-        for should_read_again in [false, true] {
-            self.edit_progress(reset_position).await?;
-            if should_read_again {
-                // A single validator can have the payments that the record lacks.
-                self.read_feed(end.height, FeedSource::Any).await?;
-                self.edit_progress(reset_position).await?;
+        // A single validator can have the payments that the record lacks.
+        for source in [None, Some(FeedSource::Any)] {
+            if self.recount_payments(end, source).await? {
+                return Ok(());
             }
-            self.access_history(move |history, _| history.count_stored_payments(end.height))
-                .await?;
-            if self.complete_by_count(end).await? {
+        }
+        for validator in self.list_slow_holders().await {
+            let source = Some(FeedSource::Pinned(validator));
+            if self.recount_payments(end, source).await? {
                 return Ok(());
             }
         }
@@ -288,6 +293,46 @@ impl Follower {
             }
         })
         .await
+    }
+
+    /// Reads the unconfirmed part of the log from `source`, if there is one. Returns whether the history
+    /// then has as many payments as the log at `end`.
+    async fn recount_payments(
+        &self,
+        end: Guard,
+        source: Option<FeedSource>,
+    ) -> Result<bool, OutboxError> {
+        let reset_position = |progress: &mut Progress| progress.position = progress.confirmed;
+        self.edit_progress(reset_position).await?;
+        if let Some(source) = source {
+            let result = self.read_feed(end.height, source).await;
+            // One validator's failure must not stop the outbox. The count shows what is missing.
+            if !matches!(source, FeedSource::Pinned(_)) {
+                result?;
+            }
+            self.edit_progress(reset_position).await?;
+        }
+        self.access_history(move |history, _| history.count_stored_payments(end.height))
+            .await?;
+        self.complete_by_count(end).await
+    }
+
+    /// Returns the validators that answer slowly, and claim a longer history than a prompt one.
+    async fn list_slow_holders(&self) -> Vec<ValidatorId> {
+        let read_start = async |validator| {
+            let (client, started_at) = (self.client.pin_validator(validator), Instant::now());
+            let (height, _) = client.list_history_starts().await.ok()?.pop()?;
+            Some((validator, height, started_at.elapsed() > SLOW_RESPONSE_TIME))
+        };
+        let validators = self.client.list_confirming_validators();
+        let starts = join_all(validators.into_iter().map(read_start)).await;
+        let (slow, prompt): (Vec<_>, Vec<_>) =
+            starts.into_iter().flatten().partition(|start| start.2);
+        let prompt_height = prompt.iter().map(|start| start.1).max();
+        let holders = slow
+            .into_iter()
+            .filter(|start| prompt_height.is_none_or(|height| start.1 < height));
+        holders.map(|start| start.0).collect()
     }
 
     fn list_own_payments(&self, entries: &[FeedEntry]) -> Vec<PaymentReceipt> {
@@ -315,7 +360,7 @@ impl Follower {
         end_height: Height,
         state: &mut SyncState,
     ) -> Result<(), OutboxError> {
-        let mut feed = self.open_feed(gap_start.height, false);
+        let mut feed = self.open_feed(gap_start.height, FeedSource::Any);
         let mut first_height = None;
         // A page ends before a pruned block, and empty blocks are never pruned.
         loop {
@@ -338,7 +383,10 @@ impl Follower {
                     {
                         return Err(OutboxError::HistoryPruned);
                     }
-                    (feed, first_height) = (self.open_feed(height.previous(), false), Some(height));
+                    (feed, first_height) = (
+                        self.open_feed(height.previous(), FeedSource::Any),
+                        Some(height),
+                    );
                 }
                 Err(error) => return Err(error.into()),
                 Ok(entries) if self.has_unknown_payment(&entries).await? => break,
@@ -359,15 +407,19 @@ impl Follower {
     }
 
     /// Returns the feed above `height`.
-    fn open_feed(&self, height: Height, should_merge: bool) -> Feed {
-        let feed = self.client.open_feed(FeedOptions {
+    fn open_feed(&self, height: Height, source: FeedSource) -> Feed {
+        let client = match source {
+            FeedSource::Pinned(validator) => &self.client.pin_validator(validator),
+            _ => &self.client,
+        };
+        let feed = client.open_feed(FeedOptions {
             cursor: Cursor::from_height(height.next()),
             participant: Some(self.signer),
             include_rejected: true,
             confirm_completeness: height.next() < self.get_log_start(),
             ..FeedOptions::default()
         });
-        match should_merge {
+        match source == FeedSource::Merged {
             true => feed,
             false => feed.allow_omissions(),
         }
@@ -389,8 +441,7 @@ impl Follower {
                 continue;
             }
             open_feed.take_if(|feed| feed.cursor().height != start_height.next());
-            let feed = open_feed
-                .get_or_insert_with(|| self.open_feed(start_height, source == FeedSource::Merged));
+            let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
             let (entries, next_height) = match feed.next_page(false).await {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {

@@ -342,9 +342,14 @@ fn check_replacement_by_validators(protocol_version: ProtocolVersion) {
 
 #[test]
 fn honest_leader_proposes_no_batch_of_the_authority_after_its_replacement() {
-    for is_replaced_by_validators in [false, true] {
+    for (protocol_version, is_replaced_by_validators) in [
+        (ProtocolVersion::V3, false),
+        (ProtocolVersion::V3, true),
+        (ProtocolVersion::V4, false),
+        (ProtocolVersion::V4, true),
+    ] {
         let (mut fixture, old_keys) = start_quorum(&TestConfig {
-            protocol_version: ProtocolVersion::V3,
+            protocol_version,
             ..build_config()
         });
         let (mempool, new_keys) = (fixture.create_mempool(), build_keys("second"));

@@ -548,3 +548,38 @@ async fn reports_no_reversed_payment_as_settled_after_its_header_is_lost() {
         outbox.close().await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_a_pruned_payment_at_a_validator_that_is_too_slow_for_a_health_check() {
+    let network = Network::start(4);
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    let first_height = first[0].receipt.cursor.height.next();
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    for (index, member) in genesis.validator_set().members().iter().enumerate() {
+        let url = member.api_url.clone();
+        let handle_request = move |request| {
+            let url = url.clone();
+            async move {
+                if index > 0 {
+                    return serve_pruned_history(url, request, first_height).await;
+                }
+                tokio::time::sleep(Duration::from_secs(4)).await;
+                forward_request(url, request, false).await
+            }
+        };
+        options.endpoints[index].url = Some(start_proxy(handle_request).await);
+    }
+    let client = Client::new(genesis, options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        ..build_options(network.get_path("second"))
+    };
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let found = outbox.find_payments(&[build_payment(0).reference]).await;
+    let receipt = found.unwrap()[0].map(|found| found.receipt);
+    assert_eq!(receipt, Some(first[0].receipt));
+}
