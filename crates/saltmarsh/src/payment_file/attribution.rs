@@ -469,7 +469,9 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
         Some(titles) => Some(
             *titles == file.detail_titles
                 || manifest.titles_digest == Some(file.compute_titles_digest())
-                || (earlier.is_version && extends_labels(titles, &file.detail_titles)),
+                || (earlier.is_version
+                    && extends_labels(titles, &file.detail_titles)
+                    && !file.can_be_next_period()),
         ),
         None => {
             // Release 0.3.0 stored a digest of the titles, with the total and the row count of that time.

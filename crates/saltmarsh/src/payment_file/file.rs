@@ -1,6 +1,6 @@
 //! A valid payment file, and the digests by which later runs recognize it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
 use saltmarsh_client::parse_reference;
@@ -143,6 +143,17 @@ impl PaymentFile {
     /// one of recurring payments.
     pub fn has_identity(&self, row_index: usize) -> bool {
         self.execution_times[row_index].latest_ms > 0 || self.has_uuid(row_index)
+    }
+
+    /// Whether its rows can be the next ones of recurring payments, below the titles of earlier periods:
+    /// one has neither a UUID nor a date, or an undated one has the payee and the amount of a skipped one.
+    pub fn can_be_next_period(&self) -> bool {
+        let skipped_payments: HashSet<_> = self.skipped_payments.iter().copied().collect();
+        self.transfers.iter().enumerate().any(|(index, transfer)| {
+            let payment = (Some(transfer.payee.0), transfer.amount.into());
+            self.execution_times[index].latest_ms == 0
+                && (!self.has_uuid(index) || skipped_payments.contains(&payment))
+        })
     }
 
     /// Whether the row has a date, or a digit in a detail such as `Invoice 17`.

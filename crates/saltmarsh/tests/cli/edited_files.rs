@@ -65,7 +65,7 @@ fn extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week
         for (lines, expected_code) in [(old_lines, 0), (new_lines, expected_code)] {
             let lines = lines.split('|').map(|line| match line {
                 "H" => HEADER.into(),
-                "A" | "B" => format!("0,70{index},1,{line}-{index},,"),
+                "A" | "B" => format!("0,70{index},1,{}{line}{index},,", &UUID[..34]),
                 _ => line.into(),
             });
             let arguments = format!("{index}.csv --mapping erp.toml");
@@ -73,6 +73,44 @@ fn extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week
                 .assert_result(expected_code, "");
         }
     }
+}
+
+#[test]
+fn does_not_settle_the_next_section_of_a_cumulative_payroll_with_recurring_references() {
+    let network = Network::start(1);
+    let mapping = "columns.note = { pay = ['Due'], skip = ['Paid'] }|titles.'Month *' = 'ignore'";
+    write_lines(&network, "erp.toml", mapping);
+    for (index, (reference, old_row)) in [("EMP-1", ""), (UUID, "0,701,1,,Paid,")]
+        .into_iter()
+        .enumerate()
+    {
+        let (arguments, row) = (
+            format!("{index}.csv --mapping erp.toml"),
+            format!("0,70{index},1,{reference},Due,"),
+        );
+        pay_lines(
+            &network,
+            &arguments,
+            &format!("{HEADER}|Month January|{row}"),
+        )
+        .assert_result(0, "");
+        let new_row = format!("0,702,1,{}A{index},Due,", &UUID[..34]);
+        let lines = format!("{HEADER}|Month January|{old_row}|Month February|{row}|{new_row}");
+        pay_lines(&network, &arguments, &lines).assert_result(1, "other details");
+    }
+}
+
+/// A cumulative payroll has the same titles.
+#[test]
+#[should_panic(expected = "the extension is refused")]
+fn extends_a_file_with_undated_text_references_by_a_subtotal() {
+    let (network, arguments) = (Network::start(1), "payments.csv --mapping erp.toml");
+    write_lines(&network, "erp.toml", "titles.'Total *' = 'total'");
+    let lines = format!("{HEADER}|0,700,1,INV-1,,|Total ACME,,1,,,");
+    pay_lines(&network, arguments, &lines).assert_result(0, "");
+    let lines = format!("{lines}|0,701,2,INV-2,,|Total Beta,,2,,,");
+    let output = pay_lines(&network, arguments, &lines);
+    assert_eq!(output.exit_code, 0, "the extension is refused");
 }
 
 /// Pays `old_text` as release 0.3.0 did, and returns the exit code for `new_text` under the same name.
@@ -95,6 +133,17 @@ fn extends_a_file_of_release_0_3_0_whose_total_sums_another_column() {
         format!("{rows}0,700,24.00,4.00,INV-2\nSum,,36.00,6.00,\n").as_bytes(),
     );
     assert_eq!(exit_code, 0);
+}
+
+/// That release stored only a digest of the titles.
+#[test]
+#[should_panic(expected = "the extension is unconfirmed")]
+fn extends_a_file_of_release_0_3_0_by_a_section() {
+    let old_text = format!("{HEADER}\nSection A\n0,700,1,{UUID},,\n");
+    let new_text = format!("{old_text}Section B\n0,700,2,{}A1,,\n", &UUID[..34]);
+    let mapping = "titles.'Section *' = 'ignore'";
+    let exit_code = extend_old_file(mapping, old_text.as_bytes(), new_text.as_bytes());
+    assert_eq!(exit_code, 0, "the extension is unconfirmed");
 }
 
 /// That release stored no invalid bytes, so a note that names another month in them looks the same.
