@@ -14,4 +14,7 @@ The pause alone did not suffice on a disk of 140 MB: the account index of one wi
 
 A pause above `max_payload_bytes` was rejected: the blocks since the older snapshot can exceed that limit permanently.
 
+**Cost.** A stopped index build starts again. With that disk and an archive of 590 to 730 MB at 4 MiB/s, most runs regained the history in 196 to 234 s.
+Two on a busy machine exceeded 300 s. A third slow one was traced, and kept advancing.
+
 **Tests.** `backfill_pauses_while_disk_space_is_low`, `low_disk_space_stops_a_running_index_build`.

@@ -211,7 +211,11 @@ impl Damage {
                     }
                     fs::write(path, bytes).unwrap();
                 }
-                _ => fs::remove_file(path).unwrap(),
+                // A running outbox deletes some files itself, such as the locks of ended sessions.
+                _ => match fs::remove_file(path) {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                    result => result.unwrap(),
+                },
             }
         }
         for (path, bytes) in backup {
