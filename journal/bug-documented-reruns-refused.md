@@ -27,7 +27,7 @@ A row that another host pays from an overlapping export while a file is unfinish
 **Failed attempt.** The hour alone settled a second payroll that had only the note `Salary` and was written right after the first.
 
 **Extensions**, as a second review by a model found, were still refused if they gained a section or a subtotal, had a row count above the header, or had an unchanged `Page 1 of 1`.
-A version whose rows have UUIDs or dates may now gain titles that start with an earlier title's first word, and equal text is always equal. For a file of 0.3.0, the sums of other columns are replaced too.
+A version whose rows have UUIDs may now gain titles that start with an earlier title's first word, and equal text is always equal. For a file of 0.3.0, the sums of other columns are replaced too.
 Tests: `extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week`, `extends_a_file_of_release_0_3_0_whose_total_sums_another_column`.
 Without that condition, the next section of a cumulative payroll was `settled` and unpaid: `does_not_settle_the_next_section_of_a_cumulative_payroll_with_recurring_references`.
 Expected to fail, because the next payroll leaves the same evidence: `extends_a_file_with_undated_text_references_by_a_subtotal`, `extends_a_file_of_release_0_3_0_by_a_section`, `extends_a_file_of_release_0_3_0_with_invalid_bytes`, `resumes_a_finished_payroll_in_a_copied_directory`.

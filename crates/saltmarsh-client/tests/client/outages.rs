@@ -136,7 +136,7 @@ async fn validator_that_is_not_ready_is_omitted_only_if_two_others_agree() {
 #[tokio::test]
 async fn validator_that_lies_and_then_stops_confirms_nothing() {
     let fixture = start_with_payment(7).await;
-    fixture.network.set_behavior([0], Behavior::FalseState);
+    fixture.network.set_behavior([0, 1], Behavior::FalseState);
     let options = ClientOptions {
         observer: Some(fixture.recorder.clone()),
         ..build_options(&fixture, 3)
@@ -145,7 +145,10 @@ async fn validator_that_lies_and_then_stops_confirms_nothing() {
     let mut read = std::pin::pin!(client.get_account(PAYEE));
     let route = saltmarsh_api::paths::ACCOUNT;
     fixture.assert_retrying(&mut read, route, 6).await;
+    // Two answers suffice once a validator is down, so its earlier answer must not be one of them.
     fixture.network.set_behavior([0], Behavior::BadGateway);
+    fixture.assert_retrying(&mut read, route, 18).await;
+    fixture.network.set_behavior([1], Behavior::Honest);
     assert_eq!(read.await.unwrap().balance, 5);
 }
 

@@ -22,6 +22,10 @@ use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
     "or check with `saltmarsh statement` that the rows are unpaid, and pass --allow-duplicate";
+/// An export can list a rejected row again under a later title. The next month's date is at least this much later.
+const MIN_PERIOD_AFTER_RETRY_MS: u64 = 25 * 24 * 60 * 60 * 1000;
+/// Among more rows with equal accounts and amounts, two text references can have a low index by chance.
+const MAX_LOW_INDEX_ROW_COUNT: usize = 64;
 
 impl Rows<'_> {
     /// `previous` is the instruction that `instruction` replaces in the file's journal.
@@ -135,8 +139,11 @@ impl UnpaidRows<'_> {
     fn check_combined_retry(&self, history: &History) -> Result<()> {
         let (file, mut first_rows) = (self.file, HashMap::new());
         for &index in &self.row_indexes {
+            let kind = ReferenceKind::Uuid;
+            let row_count = self.find_rows(&file.transfers[index], kind, kind).len();
             let reference = file.transfers[index].reference.filter(|&reference| {
-                !file.has_text_reference[index] && history.can_be_generated(reference, true)
+                !file.has_text_reference[index]
+                    && history.can_be_generated(reference, row_count <= MAX_LOW_INDEX_ROW_COUNT)
             });
             let Some(id) = reference.and_then(get_source_id) else {
                 continue;
@@ -159,15 +166,21 @@ impl UnpaidRows<'_> {
         Ok(())
     }
 
-    /// Whether the file can be a copy of `earlier`: most rows of either recur, paid or not.
-    fn shares_most_rows(&self, earlier: &EarlierFile) -> bool {
-        let (mut row_count, mut shared_count) = (0, 0);
+    /// Whether the file can repeat `earlier`: most rows of either recur, paid or not, or several rows
+    /// that `earlier` has not paid under their generated references.
+    fn can_repeat_file(&self, earlier: &EarlierFile) -> bool {
+        let (mut row_count, mut shared_count, mut retried_count) = (0, 0, 0);
         let result = earlier.visit_rows(|row| {
             let rows = self.find_rows(&row.transfer, ReferenceKind::Absent, ReferenceKind::Uuid);
             row_count += 1;
             shared_count += usize::from(!rows.is_empty());
+            let can_be_retried =
+                !row.claim.may_be_paid() || !earlier.entry.instruction.is_generated(row.reference);
+            retried_count += usize::from(can_be_retried && !rows.is_empty());
         });
-        result.is_err() || 2 * shared_count > self.file.transfers.len().min(row_count)
+        result.is_err()
+            || retried_count > 1
+            || 2 * shared_count > self.file.transfers.len().min(row_count)
     }
 
     /// Fails if `earlier` may have paid one of the rows.
@@ -265,7 +278,7 @@ impl Comparison<'_> {
         let mut copy_counts = HashMap::<Transfer, usize>::new();
         let mut candidates_by_source = HashMap::<_, Vec<usize>>::new();
         let mut is_copy_by_source = HashMap::new();
-        // A retry has few rows, so a recurring one shows a copy only together with the rows of its source.
+        // A retry has few rows, so a single recurring one shows a copy only together with the rows of its source.
         let mut can_show_copy = |row: &ManifestRow<'_>| {
             let source_height = unpaid.source_heights.get(&row.transfer).copied().flatten();
             if row.claim == Claim::Open && self.earlier.get_start_height() < source_height {
@@ -278,7 +291,7 @@ impl Comparison<'_> {
                     || file.count_references() > 0
                     || *is_copy_by_source
                         .entry(source.file.entry.instruction.first_reference)
-                        .or_insert_with(|| unpaid.shares_most_rows(source.file))
+                        .or_insert_with(|| unpaid.can_repeat_file(source.file))
             })
         };
         self.earlier.visit_rows(|row| {
@@ -402,7 +415,16 @@ impl Comparison<'_> {
                 true => Some(&file.detail_titles[..]),
                 false => self.unpaid.sources[&index].file.get_titles(),
             };
-            return time.is_after(stored_time) && titles != stored_file.get_titles();
+            let is_stored_retry = stored_time != row.execution_time;
+            let is_other_period = if titles == stored_file.get_titles() {
+                has_own_time
+                    && (self.unpaid.source_rows).has_other_details(row.reference, file, index)
+            } else {
+                !is_stored_retry
+                    || time.earliest_ms.saturating_sub(stored_time.earliest_ms)
+                        >= MIN_PERIOD_AFTER_RETRY_MS
+            };
+            return time.is_after(stored_time) && is_other_period;
         }
         time.is_after(stored_time)
             && !(file.has_equal_details(index, row.list_details())

@@ -146,13 +146,12 @@ impl PaymentFile {
     }
 
     /// Whether its rows can be the next ones of recurring payments, below the titles of earlier periods:
-    /// one has neither a UUID nor a date, or an undated one has the payee and the amount of a skipped one.
+    /// one has no UUID, or has the payee and the amount of a skipped one. A date need not name the period.
     pub fn can_be_next_period(&self) -> bool {
         let skipped_payments: HashSet<_> = self.skipped_payments.iter().copied().collect();
         self.transfers.iter().enumerate().any(|(index, transfer)| {
             let payment = (Some(transfer.payee.0), transfer.amount.into());
-            self.execution_times[index].latest_ms == 0
-                && (!self.has_uuid(index) || skipped_payments.contains(&payment))
+            !self.has_uuid(index) || skipped_payments.contains(&payment)
         })
     }
 

@@ -13,7 +13,7 @@ use super::total_candidates::contains_word;
 /// A number beside one of these can be a row count.
 const COUNT_WORDS: &str = "COUNT RECORD RECORDS ROW ROWS LINE LINES ITEM ITEMS ENTRY ENTRIES PAYMENT PAYMENTS \
     TRANSACTION TRANSACTIONS TRANSFER TRANSFERS TRAILER TRL EOF END ANZAHL ZAHLUNGEN POSTEN NOMBRE PAIEMENTS PAGOS \
-    PAGAMENTI AANTAL BETALINGEN";
+    PAGAMENTI AANTAL BETALINGEN INVOICES EMPLOYEES";
 /// A number after one of these is no row count.
 const PERIOD_WORDS: &str = "DAY WEEK MONTH QUARTER PERIOD RUN KW WOCHE MONAT SEMAINE MOIS SEMANA MES \
     SETTIMANA MESE MAAND";
@@ -123,7 +123,11 @@ impl<'a> TitleLabels<'a> {
             word.trim_matches(|character: char| !character.is_alphanumeric())
         };
         let is_count = |index: usize| {
-            let previous_word = index.checked_sub(1).map_or("", get_word);
+            let previous_word = (0..index)
+                .rev()
+                .map(get_word)
+                .find(|word| !word.is_empty())
+                .unwrap_or_default();
             let is_count_word = |word| contains_word(COUNT_WORDS, word);
             let mut sums = self.list_sums(0);
             (get_word(index).parse()).is_ok_and(|count| sums.any(|sums| sums.matches_count(count)))

@@ -36,8 +36,6 @@ struct Candidate {
     has_total_label: bool,
     /// Whether each total word is one of [`AMOUNT_WORDS`], after one of [`PAYMENT_MODIFIERS`].
     has_only_amount_words: bool,
-    /// Whether a condition column has a value, which a subtotal usually lacks.
-    has_condition_value: bool,
 }
 
 impl Candidate {
@@ -55,7 +53,6 @@ impl Candidate {
     fn can_be_subtotal(&self, sums: Sums) -> bool {
         !self.is_skipped
             && sums.matches_total(self.amount)
-            && (sums.paid_count > 0 || !self.has_condition_value)
             && (sums.count_rows() > 1 || !self.has_only_amount_words)
     }
 }
@@ -137,9 +134,6 @@ impl<'a> TotalCandidateChecker<'a> {
             total_word_count: 0,
             has_total_label: false,
             has_only_amount_words: true,
-            has_condition_value: (table.record.iter().zip(&self.columns.roles)).any(
-                |(field, role)| matches!(role, Role::Condition(_)) && !field.trim().is_empty(),
-            ),
         };
         let fields = (table.record.iter().zip(&self.columns.roles))
             .filter(|(_, role)| !matches!(role, Role::Condition(_) | Role::ExecutionDate));

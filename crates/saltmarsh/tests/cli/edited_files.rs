@@ -192,3 +192,67 @@ fn does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices() {
         "the invoice was paid twice"
     );
 }
+
+#[test]
+fn does_not_settle_the_next_section_of_a_dated_cumulative_payroll() {
+    let network = Network::start(1);
+    let mapping = "columns.note = { pay = ['Due'], skip = ['Paid'] }|[titles]|'Date *' = 'execution_date'|'Month *' = 'ignore'";
+    write_lines(&network, "erp.toml", mapping);
+    for (index, title) in ["Date 2020-12-31", "Month December"]
+        .into_iter()
+        .enumerate()
+    {
+        let arguments = format!("{index}.csv --mapping erp.toml");
+        let prefix = format!("{HEADER}|Date 2020-11-30|Month November");
+        let row = format!("0,70{index},1,EMP-{index}");
+        pay_lines(&network, &arguments, &format!("{prefix}|{row},Due,")).assert_result(0, "");
+        let lines = format!("{prefix}|{row},Paid,|{title}|{row},Due,|0,702,1,NEW-{index},Due,");
+        pay_lines(&network, &arguments, &lines).assert_result(1, "other details");
+    }
+}
+
+#[test]
+fn refuses_an_approved_subtotal_of_held_rows() {
+    let network = Network::start(1);
+    write_lines(
+        &network,
+        "erp.toml",
+        "columns.State = { pay = ['Approved'], skip = ['Held'] }",
+    );
+    let lines = "payer,payee,amount_minor_units,note,State|0,701,7,,Approved|0,700,10,,Held|0,700,20,,Held|0,700,30,Subtotal ACME,Approved|0,702,50,,Approved";
+    pay_lines(&network, "a.csv --mapping erp.toml", lines)
+        .assert_result(1, "a payment or the total");
+}
+
+/// Pays a file, and returns the exit code of its extension. `*` in `footer` is the row count.
+fn extend_file_with_footer(footer: &str) -> i32 {
+    let (network, arguments) = (Network::start(1), "a.csv --mapping erp.toml");
+    write_lines(
+        &network,
+        "erp.toml",
+        &format!("titles.'{footer}' = 'ignore'"),
+    );
+    let rows = format!("{HEADER}|0,700,1,INV-1,,");
+    pay_lines(
+        &network,
+        arguments,
+        &format!("{rows}|{}", footer.replace('*', "1")),
+    )
+    .assert_result(0, "");
+    let lines = format!("{rows}|0,700,2,INV-2,,|{}", footer.replace('*', "2"));
+    pay_lines(&network, arguments, &lines).exit_code
+}
+
+#[test]
+fn extends_a_file_whose_footer_counts_its_rows() {
+    let footers = ["Records = *", "Number of invoices: *", "* employees"];
+    assert_eq!(footers.map(extend_file_with_footer), [0; 3]);
+}
+
+/// The number can be that of the month.
+#[test]
+#[should_panic(expected = "the extension is refused")]
+fn extends_a_file_whose_row_count_follows_a_period_word() {
+    let exit_code = extend_file_with_footer("Payments this month: *");
+    assert_eq!(exit_code, 0, "the extension is refused");
+}

@@ -112,3 +112,112 @@ fn refuses_a_retry_with_only_the_reference_of_its_results_on_another_host() {
     let row = format!("0,700,100001,{reference},Invoice 17,");
     pay_on_host(&network, "host", "b/retry.csv", &row).assert_result(1, "this host lacks");
 }
+
+/// Retries `rejected_rows`, and returns the exit code of an export that has them and two new rows.
+fn export_retried_rows(rejected_rows: &str) -> i32 {
+    let network = Network::start(1);
+    pay_rows(
+        &network,
+        "monday.csv",
+        &format!("{rejected_rows}|1,701,1,,Water,|1,701,2,,Gas,"),
+    )
+    .assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "monday", "retry.csv").assert_result(0, "");
+    let rows = format!("{rejected_rows}|1,702,5,,Phone,|1,702,6,,Post,");
+    pay_rows(&network, "tuesday.csv", &rows).exit_code
+}
+
+#[test]
+fn refuses_an_export_that_lists_two_retried_rows_again() {
+    assert_eq!(
+        export_retried_rows("0,700,100001,,Rent,|0,700,100002,,Power,"),
+        1
+    );
+}
+
+/// The next month's rent looks the same.
+#[test]
+#[should_panic(expected = "the row was paid twice")]
+fn refuses_an_export_that_lists_one_retried_row_without_digits_again() {
+    assert_eq!(
+        export_retried_rows("0,700,100001,,Rent,"),
+        1,
+        "the row was paid twice"
+    );
+}
+
+/// Retries an invoice of 2020-01-04, and returns the exit code of an export that has it under `date`.
+fn export_retried_invoice(date: &str) -> i32 {
+    let network = Network::start(1);
+    write_lines(&network, "erp.toml", "titles.'Due *' = 'execution_date'");
+    let pay_export = |name: &str, date: &str, amount: u32| {
+        let lines = format!("Due {date}|{HEADER}|0,700,100001,,Invoice 17,|1,701,{amount},,,");
+        pay_lines(&network, &format!("{name}.csv --mapping erp.toml"), &lines)
+    };
+    pay_export("first", "2020-01-04", 1).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "first", "retry.csv").assert_result(0, "");
+    pay_export("second", date, 2).exit_code
+}
+
+#[test]
+fn refuses_a_retried_invoice_under_a_title_of_the_next_day_or_week() {
+    assert_eq!(
+        ["2020-01-05", "2020-01-11"].map(export_retried_invoice),
+        [1; 2]
+    );
+}
+
+/// The next month's salary looks the same.
+#[test]
+#[should_panic(expected = "the invoice was paid twice")]
+fn refuses_a_retried_invoice_under_a_title_of_the_next_month() {
+    assert_eq!(
+        export_retried_invoice("2020-02-04"),
+        1,
+        "the invoice was paid twice"
+    );
+}
+
+/// Returns the references in the results at `path`.
+fn list_references(network: &Network, path: &str) -> Vec<String> {
+    let results = read_text(network, path);
+    let rows = results.lines().skip(1);
+    rows.map(|row| row.split(',').nth(6).unwrap().into())
+        .collect()
+}
+
+#[test]
+fn pays_the_next_month_after_a_retry_without_the_date_column() {
+    let network = Network::start(1);
+    let pay_month = |name: &str, month: u32| {
+        let lines = format!(
+            "payer,payee,amount_minor_units,note,value date|0,700,100001,Rent,2020-{month}-28"
+        );
+        pay_lines(&network, &format!("{name}.csv"), &lines)
+    };
+    pay_month("november", 11).assert_result(3, "");
+    fund_payer(&network);
+    let reference = &list_references(&network, "november.results.csv")[0];
+    let lines =
+        format!("payer,payee,amount_minor_units,reference,note|0,700,100001,{reference},Rent");
+    pay_lines(&network, "retry.csv", &lines).assert_result(0, "");
+    pay_month("copy", 11).assert_result(1, "may be paid");
+    pay_month("december", 12).assert_result(0, "");
+}
+
+#[test]
+fn accepts_a_large_retry_of_equal_rows_with_references_derived_from_text() {
+    let network = Network::start(1);
+    let rows = (0..20_000).map(|index| {
+        let reference = saltmarsh_client::parse_reference(&format!("FEE-{index}"));
+        format!("0,700,1,{reference},,")
+    });
+    pay_rows(
+        &network,
+        "retry.csv --check",
+        &Vec::from_iter(rows).join("|"),
+    )
+    .assert_result(0, "");
+}
