@@ -23,6 +23,6 @@ A group now has its skipped rows, and a subtotal is a row with more total words 
 Test: `refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word`.
 
 A second review by a model paid `Vendor sum ACME` after one invoice, subtotals in a summary below all rows, and `GrandTotal`, and had `Lump sum` and an approved total of skipped items refused.
-`sum` now names a payment only after a word such as `remaining` or `lump`, a labeled row is also compared with all rows of its payee, and a total of only skipped rows is paid if its condition has a value.
+`sum` now names a payment only after a word such as `remaining` or `lump`, and a labeled row is also compared with all rows of its payee.
 Tests: `refuses_a_subtotal_with_an_inner_sum_word_or_in_a_summary`, `pays_a_lump_sum_and_a_remaining_sum`.
-No list of words decides every label. Expected to fail: `refuses_a_total_with_both_accounts_and_an_unknown_label`, `pays_a_large_first_row_with_a_total_word`.
+No list of words decides every label. Expected to fail: `refuses_a_total_with_both_accounts_and_an_unknown_label`, `pays_a_large_first_row_with_a_total_word`, `pays_an_approved_total_of_skipped_rows`.
