@@ -193,7 +193,7 @@ fn pays_the_next_month_after_a_retry_without_the_date_column() {
     let network = Network::start(1);
     let pay_month = |name: &str, month: u32| {
         let lines = format!(
-            "payer,payee,amount_minor_units,note,value date|0,700,100001,Rent,2020-{month}-28"
+            "payer,payee,amount_minor_units,note,value date|0,700,100001,Rent,2020-{month}-28|1,701,{month},,2020-{month}-28"
         );
         pay_lines(&network, &format!("{name}.csv"), &lines)
     };
@@ -203,7 +203,7 @@ fn pays_the_next_month_after_a_retry_without_the_date_column() {
     let lines =
         format!("payer,payee,amount_minor_units,reference,note|0,700,100001,{reference},Rent");
     pay_lines(&network, "retry.csv", &lines).assert_result(0, "");
-    pay_month("copy", 11).assert_result(1, "may be paid");
+    pay_month("other/copy", 11).assert_result(1, "may be paid");
     pay_month("december", 12).assert_result(0, "");
 }
 

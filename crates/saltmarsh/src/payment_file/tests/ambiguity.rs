@@ -444,3 +444,14 @@ fn notices_a_cut_in_the_date_of_a_footer() {
         assert_eq!(file.truncation.is_some(), is_cut, "{date}");
     }
 }
+
+/// The second of two equal installments looks the same.
+#[test]
+#[should_panic(expected = "the subtotal is paid")]
+fn refuses_a_subtotal_of_one_invoice_that_is_labeled_as_an_outstanding_sum() {
+    let text = "payer,payee,amount_EUR,note\n0,101,9.00,Invoice 17\n0,101,9.00,Outstanding sum ACME\n0,102,50.00,\n";
+    assert!(
+        parse_with_mapping(text, "").is_err(),
+        "the subtotal is paid"
+    );
+}
