@@ -85,6 +85,8 @@ async fn is_state_released(ledger: &LedgerReader, requests: Vec<RequestBuilder>)
 async fn running_and_queued_jobs_retain_no_balances() {
     let cluster = TestCluster::generate(1, |spec| {
         spec.parameters.block_interval_ms = 5;
+        // An idle chain has ten blocks per term, and a measurement needs 16 on a fast machine too.
+        spec.parameters.term_duration_ms = 50;
         spec.node_config.api.blocking_threads = 1;
     });
     let ledger = Arc::new(OnceLock::new());
