@@ -18,3 +18,6 @@ returning disk of the first restart made the current validators exit.
 **Tests.** `later_restart_with_data_loss_has_a_higher_view_from_any_backup`, `wrong_clock_of_one_reporter_does_not_change_the_restart_view`,
 `restart_without_data_loss_passes_the_given_view_of_an_earlier_one`, `restart_above_the_named_view_makes_a_refused_archive_usable`,
 `chain_of_an_earlier_restart_writes_nothing_even_below_the_later_restart_block`.
+
+**Second finding.** An independent test of the fix, by a model, showed that all such restarts got one view from 8.7 years after the genesis on. The bound on
+the elapsed time had been chosen for the time since the last block. It is now 139 years: `restart_view_still_grows_decades_after_the_genesis`.

@@ -400,6 +400,18 @@ fn later_restart_with_data_loss_has_a_higher_view_from_any_backup() {
 }
 
 #[test]
+fn restart_view_still_grows_decades_after_the_genesis() {
+    const AGE_MS: i64 = 50 * 365 * 86_400_000;
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(TIMEOUT);
+    let backup = cluster.copy_disk(0);
+    assert!(
+        plan_restart_view(&cluster, &backup, [AGE_MS; 4])
+            < plan_restart_view(&cluster, &backup, [AGE_MS + 1000; 4])
+    );
+}
+
+#[test]
 fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
     let mut cluster = Cluster::start_default(4);
     cluster.run_for(TIMEOUT);

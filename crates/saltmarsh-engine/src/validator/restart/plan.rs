@@ -14,8 +14,8 @@ use super::{Report, RestartError, SignedReport, StoppedValidator};
 /// Distance from the highest reported view to the restart view. A forgotten vote is at most two
 /// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
 const TERM_GAP: u64 = MIN_RESTART_GAP_TERMS;
-/// About 9 years. It keeps a false time in a report from exhausting the views.
-const MAX_REVERSED_MS: u64 = 1 << 38;
+/// About 139 years. It keeps a false time in a report from exhausting the views.
+const MAX_REVERSED_MS: u64 = 1 << 42;
 
 /// What a report shows about the votes of its validator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
