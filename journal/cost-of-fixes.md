@@ -10,4 +10,12 @@ with 151 validators on one otherwise idle machine with 32 AMD EPYC cores. Every 
 
 The CPU time did not change. Two of the three new runs were slower by 60 to 90 ms at p99, and one was not. A run of 30 s is
 shorter than a term, so the region of its leader may explain that, but the leaders were not recorded and the cause is not traced.
-Later changes to the relay and to clients' reads are not covered.
+
+A second comparison by the same method includes the later changes to the relay, the timeouts and protocol version 4:
+
+| Commit | Acknowledgement p50, ms | p99, ms | Longest gap, ms | CPU time, s |
+|---|---|---|---|---|
+| 22edde8 | 502, 564, 544 | 768, 830, 812 | 442, 472, 438 | 894, 856, 823 |
+| 5513b20 | 521, 520, 498 | 772, 781, 780 | 435, 423, 467 | 864, 855, 792 |
+
+This time the release had the slower runs, so neither comparison shows a cost beyond the variation between runs.
