@@ -97,7 +97,7 @@ impl Services {
         now_ms: u64,
         mut wake_task: impl FnMut(Task),
     ) -> Result<Admission, SubmitError> {
-        let now_ms = now_ms.saturating_sub(self.relay_channel.lock().clock_excess_ms);
+        let now_ms = self.relay_channel.lock().correct_time_ms(now_ms);
         let admission = self.mempool.submit_batch(batch, now_ms)?;
         if admission == Admission::Inserted {
             wake_task(Task::Relay);

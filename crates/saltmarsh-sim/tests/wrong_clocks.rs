@@ -213,3 +213,83 @@ fn transfers_become_final_while_a_needed_clock_is_far_behind() {
 fn transfers_become_final_while_one_of_four_validators_confirms_a_needed_slow_clock() {
     settle_transfers_with_needed_slow_clock(4, 30, true);
 }
+
+/// Starts 4 nodes. The leader repeats its parent's timestamp but advertises the true time, and the
+/// clock of the next node is 10 minutes behind. Returns the leader too.
+fn start_cluster_with_stale_leader_and_slow_voter() -> (Cluster, NodeIndex) {
+    let (mut cluster, leader) = start_cluster_with_slow_leader();
+    cluster.set_clock_offset((leader + 1) % 4, -600_000);
+    cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+        Some(Message { mut status, body }) if envelope.sender == leader => {
+            status.unix_s += 600;
+            FilterAction::Replace(Payload::from_message(Message { status, body }))
+        }
+        _ => FilterAction::Deliver,
+    });
+    (cluster, leader)
+}
+
+#[test]
+fn validator_with_a_slow_clock_suspects_a_leader_whose_block_time_is_stale() {
+    let (mut cluster, leader) = start_cluster_with_stale_leader_and_slow_voter();
+    cluster.wait_until(Duration::from_secs(40), |cluster| {
+        cluster.get_leader((leader + 2) % 4) != Some(leader)
+    });
+}
+
+#[test]
+fn validator_with_a_slow_clock_admits_and_monitors_batches_of_the_attested_time() {
+    for ingress_offset in [2, 1] {
+        let (mut cluster, leader) = start_cluster_with_stale_leader_and_slow_voter();
+        // The batch's ID is then too late for the leader's blocks, which are not yet stale.
+        let parameters = cluster.test_network().genesis.parameters();
+        let lag = Duration::from_millis(parameters.max_clock_skew_ms + 2000);
+        cluster.run_for(lag);
+        assert_eq!(cluster.get_leader(leader), Some(leader));
+        let ingress = (leader + ingress_offset) % 4;
+        settle_transfer(&mut cluster, ingress, Duration::from_secs(10));
+    }
+}
+
+/// Starts 7 nodes with terms of 10 minutes. Returns the leader too.
+fn start_seven_nodes_with_long_terms() -> (Cluster, NodeIndex) {
+    let mut config = ClusterConfig::new(7);
+    config.genesis.parameters.term_duration_ms = 600_000;
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3, 4, 5, 6], Height(3));
+    let leader = cluster.get_leader(0).unwrap();
+    (cluster, leader)
+}
+
+/// The slow node has an attested time, but block time follows its clock, because f nodes are down.
+#[test]
+fn leader_keeps_its_term_while_it_follows_a_needed_slow_clock() {
+    let (mut cluster, leader) = start_seven_nodes_with_long_terms();
+    let slow_node = (leader + 1) % 7;
+    cluster.set_clock_offset(slow_node, -600_000);
+    cluster.kill_node((leader + 2) % 7);
+    cluster.kill_node((leader + 3) % 7);
+    cluster.run_for(Duration::from_secs(70));
+    settle_transfer_of_block_time(&mut cluster, slow_node);
+    assert_eq!(cluster.get_leader(leader), Some(leader));
+}
+
+/// Expected failure: the leader lowers its timestamps for f + 1 peers, as release 0.3.0 would need.
+#[test]
+#[should_panic(expected = "false clocks hold block time")]
+fn block_time_advances_while_faulty_validators_advertise_the_time_of_a_slow_clock() {
+    let (mut cluster, leader) = start_seven_nodes_with_long_terms();
+    cluster.set_clock_offset((leader + 1) % 7, -600_000);
+    for recipient in 0..7 {
+        falsify_clock(&mut cluster, (leader + 2) % 7, recipient, 600);
+        falsify_clock(&mut cluster, (leader + 3) % 7, recipient, 600);
+    }
+    cluster.run_for(Duration::from_secs(20));
+    let lag_ms = cluster.get_true_unix_ms() - get_block_time_ms(&cluster);
+    let parameters = cluster.test_network().genesis.parameters();
+    assert!(
+        lag_ms < parameters.max_clock_skew_ms,
+        "false clocks hold block time {lag_ms} ms behind"
+    );
+}

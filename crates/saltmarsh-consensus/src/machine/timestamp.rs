@@ -8,8 +8,12 @@ use super::elect::SHORT_TERMS_BEFORE_ROTATION;
 impl Consensus {
     /// Returns this validator's clock, or the time that its peers attest if that is later (V2, L5).
     pub(super) fn get_corrected_time_ms(&self) -> u64 {
-        let attested_ms = self.peers.get_attested_time_ms().unwrap_or_default();
-        self.clock.unix_ms().max(attested_ms)
+        self.clock.unix_ms().max(self.get_attested_time_ms())
+    }
+
+    /// Returns the Unix time that this validator's peers attest (V2), or 0 if too few are connected.
+    pub fn get_attested_time_ms(&self) -> u64 {
+        self.peers.get_attested_time_ms().unwrap_or_default()
     }
 
     /// Returns the time that a quorum of voters accepts, whatever their clocks show (L5).
@@ -65,7 +69,7 @@ impl Consensus {
             + parameters.max_clock_skew_ms
             + (parameters.batch_ttl_ms / 3).max(max_block_age.as_millis() as u64);
         (header.epoch, self.layout.get_term(header.view)) == (self.epoch(), self.pacemaker.term())
-            && self.clock.unix_ms() > stale_at_ms
+            && self.get_corrected_time_ms() > stale_at_ms
             && self
                 .peers
                 .estimate_quorum_time_ms(self.clock.now(), |peer, _| self.is_live(peer))

@@ -1,8 +1,9 @@
 //! How T rises and falls while faulty validators withhold votes or advertise false delays (L7).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, FailureCause, Message};
+use saltmarsh_consensus::{Body, FailureCause, Message, TermLayout};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, HostLoad, NodeIndex, Payload};
 use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Height, Parameters, View, VoteKind};
@@ -82,6 +83,61 @@ fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_v
             "a slow disk stops finality for {gap:?}"
         );
     }
+}
+
+/// Like [`drop_votes`], but each recipient gets one notarize vote with an invalid signature for each
+/// view that `select_view` returns. Its argument is the view of the dropped vote.
+fn forge_votes(
+    cluster: &mut Cluster,
+    faulty_count: usize,
+    select_view: impl Fn(View) -> View + 'static,
+) {
+    let mut sent_votes = BTreeSet::new();
+    cluster.add_filter(move |envelope| {
+        if envelope.sender >= faulty_count || envelope.payload.get_vote().is_none() {
+            return FilterAction::Deliver;
+        }
+        let mut message = envelope.payload.message.clone().unwrap();
+        if let Body::Vote(vote_message) = &mut message.body
+            && vote_message.signed.vote.kind == VoteKind::Notarize
+            && let view = select_view(vote_message.signed.vote.view)
+            && sent_votes.insert((envelope.sender, envelope.recipient, view))
+        {
+            vote_message.signed.vote.view = view;
+            vote_message.shard = None;
+            return FilterAction::Replace(Payload::from_message(message));
+        }
+        FilterAction::Drop
+    });
+}
+
+/// Asserts that no gap in finality reaches 10 s while the faulty nodes [`forge_votes`].
+fn assert_finality_despite_forged_votes(select_view: fn(TermLayout, View) -> View) {
+    for config in list_configs_of_seven_nodes() {
+        let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
+            let layout = cluster.get_consensus(faulty_count).unwrap().layout();
+            forge_votes(cluster, faulty_count, move |view| select_view(layout, view));
+            cluster.run_for(Duration::from_secs(2));
+        });
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
+}
+
+#[test]
+fn vote_beyond_the_window_does_not_hide_omitted_votes() {
+    assert_finality_despite_forged_votes(|_, _| View(u64::MAX));
+}
+
+/// Expected failure: a vote for a nearby term counts without verification.
+#[test]
+#[should_panic(expected = "a slow disk stops finality")]
+fn forged_vote_in_each_term_does_not_hide_omitted_votes() {
+    assert_finality_despite_forged_votes(|layout, view| {
+        View(layout.get_next_term_start(view).0 - 1)
+    });
 }
 
 /// Expected failure: terms fail before T grows, and each one that fails afterwards takes up to 5 s.

@@ -1,0 +1,14 @@
+# One vote for a distant view hid a validator's omitted votes
+
+**Found by** an independent test of consensus timing, by a model.
+
+**Symptom.** One honest validator of four took 700 ms per sync. The faulty one sent one notarize vote for the view 2^64 − 1 with an invalid signature, and then none.
+T stayed at 600 ms until twelve terms had failed, and transfers took up to 27 s, against 4.6 s without that vote.
+
+**Cause.** Each peer's latest vote is recorded without verification, and its view never falls. L7 compared that view with the stalled one, so the peer never seemed to omit a vote again in that epoch.
+
+**Fix.** For L7, a vote for a term beyond the window (C6) counts as no vote. An honest peer that is so far ahead counts as omitting its votes until this validator catches up.
+
+**Still open.** A faulty validator that repeats an invalid vote for a nearby term has the same effect as one that votes too late. Verifying the vote and its digest was not tried.
+
+**Tests.** `vote_beyond_the_window_does_not_hide_omitted_votes`, and the expected failure `forged_vote_in_each_term_does_not_hide_omitted_votes`.
