@@ -22,4 +22,4 @@ connection starts with a status, from which consensus retransmits what is needed
 **Cost.** One or two `ioctl` calls per consensus connection every 250 ms. A link that is too slow for the votes is reconnected repeatedly, as is a
 flooding peer with a large receive buffer. Each closure counts in `queue_overflows_total`.
 
-**Tests.** `crates/saltmarsh-net/tests/transport/backlog.rs`.
+**Tests.** `sender_discards_an_obsolete_backlog_in_its_socket_or_its_queue` and the others in `crates/saltmarsh-net/tests/transport/backlog.rs`.

@@ -229,26 +229,20 @@ test("states who failed, when and why, and who leads now", async () => {
   await submitToken("operator");
   // The page is that of validator 0, which cannot show its own failure before it has restarted.
   let leader, term;
-  let lateKillCount = 0;
-  for (;;) {
+  do {
     await waitForText("section:not(.stale) #voting", "4 of 4");
     await waitForText("#leader", /^validator-\d$/);
-    ({ leader, term } = await waitForParticipation((status) => Number.isInteger(status.leader)));
+    // Before the first final block, validators wait for a disconnected leader until the timeout.
+    ({ leader, term } = await waitForParticipation(
+      (status) => Number.isInteger(status.leader) && status.finalized_height > 0,
+    ));
     await killValidators(leader);
     if (leader === 0) {
       await waitForText("#readiness", "unreachable");
       startValidators(0);
       await waitForText("#failures", "validator-0 (this validator) lost term");
-      continue;
     }
-    const status = await waitForParticipation((status) => status.term > term);
-    const cause = status.failed_terms.find((failure) => failure.term === term)?.cause;
-    if (cause === "leader_not_live") break;
-    // The term can end by itself or by a timeout before the signal arrives.
-    assert.ok(++lateKillCount < 3, `term ${term} ended with cause ${cause}`);
-    await waitForText("#voting", "3 of 4");
-    startValidators(leader);
-  }
+  } while (leader === 0);
   const failure = `validator-${leader} lost term ${term} because it was disconnected, silent or behind`;
   const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\. validator-[^${leader}] leads now\\.$`;
   await waitForText("#failures li:first-child", new RegExp(sentences));

@@ -468,19 +468,33 @@ fn earlier_protocol_versions_accept_no_new_entry() {
 
 #[test]
 fn guard_policy_of_a_replaced_key_does_not_block_the_next_authority() {
-    let (mut fixture, keys) = (Fixture::default(), build_keys("first"));
-    let policy = Operation::SetGuardPolicy {
-        is_guard_required: true,
-    };
-    let batches = [
-        fixture.sign_operation(AUTHORITY, policy),
-        build_replacement(&fixture, &keys.authority),
-    ];
-    assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
-    assert_eq!(
-        fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]),
-        [Settled]
-    );
+    // Since version 4, no batch of the authority can follow its replacement in a block.
+    for (protocol_version, is_replacement_first) in [
+        (ProtocolVersion::V3, true),
+        (ProtocolVersion::V3, false),
+        (ProtocolVersion::LATEST, false),
+    ] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let keys = build_keys("first");
+        let policy = Operation::SetGuardPolicy {
+            is_guard_required: true,
+        };
+        let mut batches = [
+            fixture.sign_operation(AUTHORITY, policy),
+            build_replacement(&fixture, &keys.authority),
+        ];
+        if is_replacement_first {
+            batches.reverse();
+        }
+        assert_eq!(fixture.finalize_batches(&batches), [Settled; 2]);
+        assert_eq!(
+            fixture.finalize_batches(&[approve_issuance(&fixture, &keys)]),
+            [Settled]
+        );
+    }
 }
 
 #[test]

@@ -5,7 +5,27 @@
 
 use std::time::Duration;
 
-use super::{assert_within_bounds, run_scenario};
+use super::{assert_within_bounds, list_violations, run_scenario};
+
+/// Like [`assert_within_bounds`], but asserts the latency bounds last and with their own message,
+/// so that an expected failure of them hides no other violation.
+#[track_caller]
+fn assert_within_latency_bounds(command: &str) {
+    let report = run_scenario(&format!("{command} --faulty-leader"));
+    let (latency_violations, other_violations): (Vec<_>, Vec<_>) =
+        list_violations(&report).into_iter().partition(|violation| {
+            let prefixes = ["p99_ms", "latency_ms", "gap"];
+            prefixes.iter().any(|prefix| violation.starts_with(prefix))
+        });
+    assert!(
+        other_violations.is_empty(),
+        "{other_violations:?}\n{report}"
+    );
+    assert!(
+        latency_violations.is_empty(),
+        "the latency exceeds its bounds: {latency_violations:?}\n{report}"
+    );
+}
 
 fn assert_bytes_within_bounds(commands: &[&str]) {
     let commands = ["crash"].iter().chain(commands);
@@ -80,9 +100,9 @@ fn consecutive_failures_that_stop_finality_for_2_s_stay_within_the_bounds() {
 }
 
 fn assert_consecutive_failures_within_bounds(seed: u64) {
-    assert_within_bounds([format!(
+    assert_within_latency_bounds(&format!(
         "consecutive-failures --transfers-per-s 200 --duration-s 120 --seed {seed}"
-    )]);
+    ));
 }
 
 #[test]
@@ -94,36 +114,36 @@ fn isolated_failures_stay_within_the_bounds_in_short_runs() {
 
 /// Six faulty validators lead in a row.
 #[test]
-#[should_panic(expected = "exceeds")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn consecutive_failures_stay_within_the_bounds_in_short_runs() {
     assert_consecutive_failures_within_bounds(3);
 }
 
 /// Four faulty validators lead in a row.
 #[test]
-#[should_panic(expected = "exceeds")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn bounds_do_not_depend_on_the_order_of_the_leaders() {
-    assert_within_bounds([
-        "consecutive-failures --transfers-per-s 200 --duration-s 360 --idle-participants 30".into(),
-    ]);
+    assert_within_latency_bounds(
+        "consecutive-failures --transfers-per-s 200 --duration-s 360 --idle-participants 30",
+    );
 }
 
 /// Four faulty validators lead in a row.
 #[test]
-#[should_panic(expected = "p99_ms")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn silent_leaders_stay_within_the_bounds_in_another_order() {
-    assert_within_bounds([
-        "silent-leader --transfers-per-s 500 --duration-s 120 --idle-participants 30".into(),
-    ]);
+    assert_within_latency_bounds(
+        "silent-leader --transfers-per-s 500 --duration-s 120 --idle-participants 30",
+    );
 }
 
 /// With this genesis, faulty validators lead for nearly the whole run.
 #[test]
-#[should_panic(expected = "p99_ms")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn censor_of_the_largest_participant_stays_within_the_bounds_under_the_latest_protocol() {
-    assert_within_bounds([
-        "censor-largest --transfers-per-s 500 --duration-s 120 --latest-protocol".into(),
-    ]);
+    assert_within_latency_bounds(
+        "censor-largest --transfers-per-s 500 --duration-s 120 --latest-protocol",
+    );
 }
 
 #[test]
@@ -132,6 +152,7 @@ fn late_votes_do_not_limit_the_payload_below_the_capacity() {
     let report = run_scenario(
         "stale-votes --link-mbit-s 1000 --batch-size 1 --transfers-per-s 8000 --duration-s 10",
     );
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
     assert!(
         report.list_violations().is_empty(),
         "late votes delayed the load: {report}"
@@ -143,6 +164,7 @@ fn late_votes_do_not_limit_the_payload_below_the_capacity() {
 fn overload_on_narrow_links_replaces_no_honest_leader() {
     let report =
         run_scenario("crash --transfers-per-s 80000 --link-mbit-s 50 --duration-s 8 --onset-s 2");
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
     assert_eq!(
         report.count_failed_honest_terms(),
         0,
@@ -151,9 +173,7 @@ fn overload_on_narrow_links_replaces_no_honest_leader() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds")]
+#[should_panic(expected = "the latency exceeds its bounds")]
 fn twenty_padders_starve_no_participant_at_the_full_load() {
-    assert_within_bounds([
-        "many-padders --validators 16 --duration-s 25 --padding-factor 2".into(),
-    ]);
+    assert_within_latency_bounds("many-padders --validators 16 --duration-s 25 --padding-factor 2");
 }

@@ -116,6 +116,20 @@ fn refuses_an_edited_copy_without_references_in_any_directory() {
     assert_paid_amount(&network, 30);
 }
 
+/// Expected failure: equal accounts and amounts make it a copy, although each note names another month.
+#[test]
+#[should_panic(expected = "the next payroll is refused")]
+fn pays_the_next_undated_payroll_whose_notes_name_its_month() {
+    let network = Network::start(1);
+    let rows = "0,700,1,,January,|0,700,2,,January,|0,700,4,,January,|0,700,999999,,January,";
+    pay_rows(&network, "a/payroll.csv", rows).assert_result(3, "");
+    let rows = rows.replace("January", "February");
+    let output = pay_rows(&network, "b/payroll.csv", &rows);
+    assert_ne!(output.exit_code, 1, "the next payroll is refused");
+    output.assert_result(3, "");
+    assert_paid_amount(&network, 14);
+}
+
 #[test]
 fn refuses_one_repeated_row_without_a_reference_if_a_number_or_date_identifies_it() {
     let network = Network::start(1);

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::payment_files::{assert_paid_amount, update_file};
+use crate::payment_files::assert_paid_amount;
 use crate::support::{Network, Output, STATE_DIRECTORY, build_command, wait_until};
 
 const HEADER: &str = "payer,payee,amount,UETR\n";
@@ -202,8 +202,9 @@ fn pays_a_text_reference_once_from_a_sorted_copy_without_the_record() {
 fn pay_row(network: &Network, path: &str, columns: &[(&str, &str)], arguments: &str) -> Output {
     let (names, values): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
     let (names, values) = (names.join(";"), values.join(";"));
+    fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
     let text = format!("payer;payee;amount;{names}\n0;700;0.01;{values}\n");
-    update_file(&network.get_path(path), &text);
+    fs::write(network.get_path(path), text).unwrap();
     network.run_command(&format!("transfer --file {path} {arguments}"))
 }
 

@@ -6,7 +6,7 @@ use crate::earlier_files::{HEADER, pay_rows, write_lines};
 use crate::equal_files::{fund_payer, pay_on_host, retry_rows};
 use crate::payment_files::assert_paid_amount;
 use crate::repeated_files::{pay_lines, read_text};
-use crate::support::Network;
+use crate::support::{Network, Output};
 
 #[test]
 fn retries_a_recurring_row_and_pays_it_in_the_next_export() {
@@ -188,23 +188,42 @@ fn list_references(network: &Network, path: &str) -> Vec<String> {
         .collect()
 }
 
-#[test]
-fn pays_the_next_month_after_a_retry_without_the_date_column() {
+/// Retries November's rent without its date, and returns the output for December's file.
+/// `other_lines` follow the rent in each file, with `MM` replaced by the month.
+fn pay_month_after_undated_retry(other_lines: &str) -> Output {
     let network = Network::start(1);
-    let pay_month = |name: &str, month: u32| {
+    let pay_month = |name: &str, month: &str| {
         let lines = format!(
-            "payer,payee,amount_minor_units,note,value date|0,700,100001,Rent,2020-{month}-28|1,701,{month},,2020-{month}-28"
+            "payer,payee,amount_minor_units,note,value date|0,700,100001,Rent,2020-MM-28{other_lines}"
         );
-        pay_lines(&network, &format!("{name}.csv"), &lines)
+        pay_lines(
+            &network,
+            &format!("{name}.csv"),
+            &lines.replace("MM", month),
+        )
     };
-    pay_month("november", 11).assert_result(3, "");
+    pay_month("november", "11").assert_result(3, "");
     fund_payer(&network);
     let reference = &list_references(&network, "november.results.csv")[0];
     let lines =
         format!("payer,payee,amount_minor_units,reference,note|0,700,100001,{reference},Rent");
     pay_lines(&network, "retry.csv", &lines).assert_result(0, "");
-    pay_month("other/copy", 11).assert_result(1, "may be paid");
-    pay_month("december", 12).assert_result(0, "");
+    pay_month("copy", "11").assert_result(1, "--allow-duplicate");
+    pay_month("other/copy", "11").assert_result(1, "may be paid");
+    pay_month("december", "12")
+}
+
+#[test]
+fn pays_the_next_month_after_a_retry_without_the_date_column() {
+    pay_month_after_undated_retry("|1,701,MM,,2020-MM-28").assert_result(0, "");
+}
+
+/// Expected failure: the retry has the same payments and no date, so December's file counts as its copy.
+#[test]
+#[should_panic(expected = "the next month's rent is refused")]
+fn pays_the_next_month_of_one_row_after_a_retry_without_the_date_column() {
+    let output = pay_month_after_undated_retry("");
+    assert_eq!(output.exit_code, 0, "the next month's rent is refused");
 }
 
 #[test]
