@@ -22,9 +22,18 @@ chain passes in 100 minutes. The archive compared timestamps, but the restarted 
 **Costs.** Releases 0.3.0 and 0.4.0 compute different restart blocks for such a plan. A validator can enter a term millions above its last finalization, so it lists at
 most 1,024 missing nullifications at a time.
 
-**Limits.** A validator below the restart block cannot tell the chains apart; at most f have not signed it (`validator_below_the_restart_block_does_not_adopt_the_reversed_chain` is expected to fail).
-Requiring f + 1 sources would keep a final block from spreading when only one validator holds it. If the restart block is the last of its epoch, both chains
-use the same views in the next one (`restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views` is expected to fail): the first view of an epoch follows from its predecessor's last header, which is a rule of the protocol.
+**At the end of an epoch.** Such a restart block does not contain the restart view, and the next epoch starts after the block's own view on both chains. The signers
+could vote twice in a view, exit or stall. `sign` now records a plan that keeps every final block. Without that record, `finish` marks the WAL as lost, so the next epoch starts
+with an ordinary restart, which skips the views. The cost is a second round for the operators. Dropping the block would lose its transfers. Signing its child in the same round can
+leave the signers bound to a block for which the next set has no quorum.
+
+**A block that removes a signer.** The next set then can have more than f lost members, which needs a restart like any such loss. A member that reported can still sign after the others have
+finished, and a second restart loses nothing: `lost_member_signs_after_a_restart_block_that_removes_a_signer_is_final`, `second_restart_loses_nothing_after_a_restart_block_that_removes_a_signer`.
+
+**Not fixable.** A validator below the restart block that reaches only a survivor receives the same messages as in step 1 of a restart, where it must copy that survivor's chain
+(`validator_below_the_restart_block_does_not_adopt_the_reversed_chain` is expected to fail). It serves and signs nothing: at most f validators have not signed, so its recovery needs the answer of a signer,
+which counts only in the restart view (`validator_below_the_restart_block_neither_serves_nor_extends_the_reversed_chain`). Its disk must then be replaced.
 
 **Tests.** `validator_that_returns_with_a_reversed_chain_stops_only_itself`, `restart_with_data_loss_is_above_every_view_of_the_reversed_chain`,
+`restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views`,
 `reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_windows_a_restart_has_reversed`.

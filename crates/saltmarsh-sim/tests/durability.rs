@@ -80,7 +80,8 @@ fn signer_of_a_restart_block_finalizes_no_conflicting_block() {
 
     let restart_header = open_stopped_validator(&cluster, 2, &disks[2])
         .finish_restart(&votes)
-        .unwrap();
+        .unwrap()
+        .header;
     let height = restart_header.height;
     for node in [0, 1] {
         assert!(matches!(
@@ -100,7 +101,10 @@ fn signer_of_a_restart_block_finalizes_no_conflicting_block() {
     // The refused start has left the restart possible.
     for node in [0, 1] {
         let validator = open_stopped_validator(&cluster, node, &disks[node]);
-        assert_eq!(validator.finish_restart(&votes).unwrap(), restart_header);
+        assert_eq!(
+            validator.finish_restart(&votes).unwrap().header,
+            restart_header
+        );
     }
 }
 

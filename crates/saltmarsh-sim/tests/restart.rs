@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, Record, TermLayout};
+use saltmarsh_consensus::{Body, Record, TermLayout, VoteHistory};
 use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
 use saltmarsh_engine::{Destination, Engine, EngineError, Now, open_engine};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
@@ -114,6 +114,26 @@ impl StoppedNetwork {
         validator.sign_plan(plan, accepts_data_loss)
     }
 
+    /// Runs every step of a restart on `nodes`, and returns their vote.
+    fn restart_nodes(
+        &self,
+        nodes: &[usize],
+        accepts_data_loss: bool,
+    ) -> Result<Vote, RestartError> {
+        let reports = nodes
+            .iter()
+            .map(|&node| self.open_validator(node).sign_report());
+        let reports = Vec::from_iter(reports);
+        let votes = nodes
+            .iter()
+            .map(|&node| self.sign_restart(node, &reports, accepts_data_loss))
+            .collect::<Result<Vec<_>, _>>()?;
+        for &node in nodes {
+            self.open_validator(node).finish_restart(&votes)?;
+        }
+        Ok(votes[0].vote)
+    }
+
     /// Restarts every validator, checks that it stores `header`, and returns the restart height.
     fn finish_restart(&self) -> Height {
         let reports = self.collect_reports();
@@ -139,6 +159,7 @@ impl StoppedNetwork {
                 .open_validator(node)
                 .finish_restart(&votes)
                 .unwrap()
+                .header
                 .height;
             let store = &open_engine(config, disk, 0, NOW)
                 .unwrap()
@@ -163,6 +184,7 @@ impl StoppedNetwork {
             self.open_validator(3)
                 .finish_restart(&votes)
                 .unwrap()
+                .header
                 .height,
             height
         );
@@ -292,6 +314,7 @@ fn restart_with_data_loss_discards_a_transition_whose_blocks_nobody_has() {
         .open_validator(0)
         .finish_restart(&votes)
         .unwrap()
+        .header
         .height;
     let signer_store = network.open_engine(0).services.block_store.clone();
     let block = signer_store
@@ -434,24 +457,74 @@ fn restart_without_data_loss_passes_the_given_view_of_an_earlier_one() {
     validator.sign_plan(plan, false).unwrap();
 }
 
-/// Expected failure: the next epoch starts after the block's own view (E2), as on the reversed chain.
+/// The next epoch starts after the block's own view (E2), as on the reversed chain.
 #[test]
-#[should_panic(expected = "the chain continues in the views of the reversed one")]
 fn restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views() {
     let network = StoppedNetwork::with_removal(ValidatorId(0));
-    let reports = network.collect_reports();
-    let votes = [0, 1, 3].map(|node| network.sign_restart(node, &reports, true).unwrap());
-    network.open_validator(1).finish_restart(&votes).unwrap();
-    assert!(
-        network.open_engine(1).validator.get_view().unwrap() >= votes[0].vote.view,
-        "the chain continues in the views of the reversed one"
-    );
+    let first_vote = network.restart_nodes(&[0, 1, 2, 3], true).unwrap();
+    for node in [1, 2, 3] {
+        assert_eq!(
+            network.open_engine(node).validator.vote_history(),
+            VoteHistory::Lost,
+            "validator {node} continues in the views of the reversed chain"
+        );
+    }
+    assert!(matches!(
+        network.restart_nodes(&[1, 2, 3], false),
+        Err(RestartError::PossibleDataLoss { .. })
+    ));
+    network.restart_nodes(&[1, 2, 3], true).unwrap();
+    for node in [1, 2, 3] {
+        let Engine {
+            validator,
+            services,
+            ..
+        } = network.open_engine(node);
+        assert_eq!(validator.vote_history(), VoteHistory::Unconfirmed);
+        assert!(validator.get_view().unwrap() >= first_vote.view);
+        let parent = services.block_store.get_tip().parent;
+        assert_eq!(parent, network.header.compute_digest());
+    }
 }
 
-/// Expected failure: the reversed certificates verify, and no reachable peer has the restart block.
 #[test]
-#[should_panic(expected = "the validator adopted the reversed chain")]
-fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
+fn lost_member_signs_after_a_restart_block_that_removes_a_signer_is_final() {
+    let network = StoppedNetwork::with_removal(ValidatorId(2));
+    let reports = network.collect_reports();
+    let sign_restart = |node| network.sign_restart(node, &reports, false).unwrap();
+    let votes = [0, 1, 2].map(sign_restart);
+    for node in [0, 1, 2] {
+        network.open_validator(node).finish_restart(&votes).unwrap();
+    }
+    sign_restart(3);
+    network.open_validator(3).finish_restart(&votes).unwrap();
+    for node in [0, 1, 3] {
+        let validator = network.open_engine(node).validator;
+        assert_eq!(
+            (validator.validators().epoch(), validator.vote_history()),
+            (Epoch(1), VoteHistory::Unconfirmed)
+        );
+    }
+}
+
+#[test]
+fn second_restart_loses_nothing_after_a_restart_block_that_removes_a_signer() {
+    let mut network = StoppedNetwork::with_removal(ValidatorId(2));
+    network.restart_nodes(&[0, 1, 2], false).unwrap();
+    // Validator 3 has caught up, but cannot recover from the two other members that run.
+    network.disks[3] = network.disks[0].deep_copy();
+    remove_wal(&network.disks[3]);
+    let vote = network.restart_nodes(&[0, 1, 3], false).unwrap();
+    let engine = network.open_engine(3);
+    assert_eq!(vote.epoch, Epoch(1));
+    assert_eq!(engine.validator.vote_history(), VoteHistory::Unconfirmed);
+    let parent = engine.services.block_store.get_tip().parent;
+    assert_eq!(parent, network.header.compute_digest());
+}
+
+/// Restarts five of seven validators from a backup, and then starts validator 6, which is below the
+/// restart block. Only validator 5 runs, with the reversed chain. Returns a height of that chain.
+fn start_validator_below_the_restart_block() -> (Cluster, Height) {
     let mut cluster = Cluster::start_default(7);
     cluster.wait_for_height(TIMEOUT, &[5, 6], Height(3));
     cluster.kill_node(6);
@@ -467,14 +540,31 @@ fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
     let reports = [0, 1, 2, 3, 4].map(|node| network.open_validator(node).sign_report());
     let votes = [0, 1, 2, 3, 4].map(|node| network.sign_restart(node, &reports, true).unwrap());
     let restart = network.open_validator(0).finish_restart(&votes).unwrap();
-    assert!(restart.height < network.header.height);
+    assert!(restart.header.height < network.header.height);
 
     let mut cluster = network.cluster;
     cluster.start_node(6);
+    (cluster, network.header.height)
+}
+
+#[test]
+fn validator_below_the_restart_block_neither_serves_nor_extends_the_reversed_chain() {
+    let (mut cluster, _) = start_validator_below_the_restart_block();
+    let vote_count = cluster.list_votes(6).count();
+    let has_served = cluster.run_until(TIMEOUT, |cluster| cluster.get_served_height(6).is_some());
+    assert!(!has_served);
+    assert_eq!(cluster.list_votes(6).count(), vote_count);
+}
+
+/// Expected failure: the reversed certificates verify, and no reachable peer has the restart block.
+#[test]
+#[should_panic(expected = "the validator adopted the reversed chain")]
+fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
+    let (mut cluster, reversed_height) = start_validator_below_the_restart_block();
     cluster.run_for(TIMEOUT);
     let tip = cluster.get_services(6).unwrap().block_store.get_tip();
     assert!(
-        tip.height < network.header.height,
+        tip.height < reversed_height,
         "the validator adopted the reversed chain"
     );
 }

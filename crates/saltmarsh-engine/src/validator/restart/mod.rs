@@ -41,6 +41,16 @@ pub struct StoppedValidator {
     earlier_restart_view: Option<View>,
 }
 
+/// The result of [`StoppedValidator::finish_restart`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FinishedRestart {
+    /// The header of the restart block.
+    pub header: Header,
+    /// Whether that block ends its epoch, and the plan may have lost data. The next epoch starts in
+    /// views that the reversed chain can have used, so the WAL is lost until a restart of that epoch.
+    pub needs_next_restart: bool,
+}
+
 impl Validator {
     /// Records that a lost WAL had been lost by `now`. Call it at each start.
     pub fn record_wal_loss(&self, now: Now) -> Result<(), EngineError> {
@@ -206,8 +216,10 @@ impl StoppedValidator {
         {
             return Err(RestartError::StaleOwnReport);
         }
-        if !accepts_data_loss {
-            plan.check_completeness()?;
+        match plan.check_completeness() {
+            Ok(()) => self.validator.wal.write_complete_restart(&plan.vote)?,
+            Err(_) if accepts_data_loss => {}
+            Err(error) => return Err(error),
         }
         let signed = plan.vote.sign(
             self.validators().network_id(),
@@ -272,9 +284,9 @@ impl StoppedValidator {
         self.journal_vote([], signed)
     }
 
-    /// Finalizes the signed block with a quorum of `votes`, lets the validator vote again, and
-    /// returns the block's header.
-    pub fn finish_restart(mut self, votes: &[SignedVote]) -> Result<Header, RestartError> {
+    /// Finalizes the signed block with a quorum of `votes`, and lets the validator vote again unless
+    /// the next epoch needs a restart too.
+    pub fn finish_restart(mut self, votes: &[SignedVote]) -> Result<FinishedRestart, RestartError> {
         let vote = self
             .find_latest_finalize_vote()
             .ok_or(RestartError::NotSigned)?
@@ -312,6 +324,15 @@ impl StoppedValidator {
             });
         }
 
+        let header = blocks.last().map_or(self.get_tip(), |block| &block.header);
+        let restart = FinishedRestart {
+            needs_next_restart: header.is_epoch_boundary()
+                && self.validator.wal.read_complete_restart()? != Some(vote),
+            header: header.clone(),
+        };
+        if restart.needs_next_restart {
+            self.validator.wal.mark_lost()?;
+        }
         if let Some(last_block) = blocks.last() {
             self.execute_blocks(&blocks)?;
             self.validator.finalize_chain(FinalizedChain {
@@ -330,13 +351,16 @@ impl StoppedValidator {
             })?;
             block_store.flush()?;
         }
+        if restart.needs_next_restart {
+            return Ok(restart);
+        }
         if self.validator.wal.is_lost() && self.get_tip().is_epoch_boundary() {
             for vote in self.list_covering_votes() {
                 self.journal_covering_vote(vote)?;
             }
         }
         self.validator.wal.clear_lost()?;
-        Ok(self.get_tip().clone())
+        Ok(restart)
     }
 }
 

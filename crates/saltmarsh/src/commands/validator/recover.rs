@@ -104,8 +104,17 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                 .iter()
                 .map(|path| decode_file(path, MAX_VOTE_BYTES))
                 .collect::<Result<_>>()?;
-            let height = validator.finish_restart(&votes)?.height;
-            print_line!("The restart block is final at height {height}. Start the validator.")
+            let restart = validator.finish_restart(&votes)?;
+            let height = restart.header.height;
+            print_line!("The restart block is final at height {height}. Start the validator.")?;
+            if restart.needs_next_restart {
+                print_line!(
+                    "That block ends epoch {}, and data may be lost, so the validator does not vote yet. \
+                     Repeat the restart from step 1 with the next validator set and the current disks.",
+                    restart.header.epoch
+                )?;
+            }
+            Ok(())
         }
     }
 }
