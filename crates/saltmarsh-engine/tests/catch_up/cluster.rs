@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltmarsh_consensus::Message;
+use saltmarsh_engine::restart::StoppedValidator;
 use saltmarsh_engine::sync::{Request, Response, SyncMessage, SyncOutput, SyncPhase, SyncProgress};
 use saltmarsh_engine::{
     Activity, Components, Destination, Driver, EngineConfig, EngineError, Fork, Lane, Now,
     PeerEvent, Services, Task, TaskOutput,
 };
-use saltmarsh_storage::{BlockStore, MemoryFileSystem, Wal};
+use saltmarsh_storage::{BlockStore, FileSystem, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
     TestConfig, TestNetwork, build_batch_id, build_key_rotation, build_membership_change,
     build_transfer, derive_validator_keys,
@@ -208,6 +209,37 @@ impl Cluster {
         let get_height = |cluster: &Self| cluster.get_reference().ledger.get_finalized_height().0;
         let expected_height = get_height(self) + block_count;
         self.wait_until(|cluster| get_height(cluster) >= expected_height);
+    }
+
+    /// Restarts the other validators with data loss from their current blocks, after the subject has
+    /// finalized `block_count` more. Does not restart the subject.
+    pub fn reverse_blocks(&mut self, block_count: u64) {
+        let signers = SUBJECT + 1..self.nodes.len();
+        let backups = Vec::from_iter(signers.clone().map(|index| {
+            self.get_store(index).flush().unwrap();
+            self.disks[index].deep_copy()
+        }));
+        self.finalize_blocks(block_count);
+        self.get_store(SUBJECT).flush().unwrap();
+        (0..self.nodes.len()).for_each(|index| self.crash_node(index));
+        for (index, backup) in signers.clone().zip(backups) {
+            for name in backup.list_directory("wal").unwrap() {
+                backup.remove_file(&format!("wal/{name}")).unwrap();
+            }
+            self.disks[index] = backup;
+        }
+        let open_validator = |index: usize| {
+            let disk = Arc::new(self.disks[index].clone());
+            StoppedValidator::open(self.configs[index].clone(), disk, self.get_now()).unwrap()
+        };
+        let validators = signers.clone().map(open_validator);
+        let reports = Vec::from_iter(validators.clone().map(|validator| validator.sign_report()));
+        let votes = Vec::from_iter(validators.clone().map(|mut validator| {
+            let plan = validator.build_plan(&reports).unwrap();
+            validator.sign_plan(plan, true).unwrap()
+        }));
+        validators.for_each(|validator| drop(validator.finish_restart(&votes).unwrap()));
+        signers.for_each(|index| self.start_node(index));
     }
 
     /// Ends the epoch by rotating the keys of validator `id`.

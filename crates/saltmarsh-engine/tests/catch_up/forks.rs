@@ -92,7 +92,29 @@ fn slow_peers_cause_no_snapshot_on_a_forked_chain() {
     assert_no_snapshot_is_installed(|_| Duration::from_secs(8));
 }
 
-/// Expected failure: waiting instead would keep a validator out whose tip no peer can confirm.
+#[test]
+fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
+    let mut cluster = Cluster::new(4);
+    cluster.finalize_blocks(4);
+    cluster.reverse_blocks(6);
+    cluster.finalize_blocks(60);
+    cluster.response_filter = Box::new(|_, response| {
+        if matches!(response, Response::Range { .. }) {
+            let end_height = Height(60);
+            *response = Response::Missing { end_height };
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.start_node(SUBJECT);
+    cluster.finalize_blocks(75);
+    assert_eq!(cluster.installed_snapshot_count, 0);
+    assert!(!cluster.get_services(SUBJECT).is_serving());
+    cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
+    cluster.wait_until(|cluster| cluster.fork.is_some());
+}
+
+/// Expected failure: without a restart, the subject receives the same answers as a validator of
+/// the right chain whose tip no peer can confirm, and that one must rejoin.
 #[test]
 #[should_panic(expected = "a snapshot replaced a forked chain")]
 fn peers_without_the_header_cause_no_snapshot_on_a_forked_chain() {

@@ -94,6 +94,13 @@ impl BlockStore {
                     missing.insert(tip_height + 1..end);
                 }
             }
+            // Only this authenticates the last blocks below the gap for a peer that lacks the gap too.
+            if let Some(finalization) = state.chain.finalization.clone()
+                && let key @ FinalizationKey::Checkpoint(_) =
+                    self.get_finalization_key(&finalization)
+            {
+                state.add_permanent_finalization(key, finalization);
+            }
             state.tip_digest = header.compute_digest();
             state.tail.has_base = true;
             state.tail.add_header(header);

@@ -25,7 +25,8 @@ const MAX_SEARCHED_INTERVALS: usize = 128;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum FinalizationKey {
     /// Its height divided by the checkpoint interval has this quotient. It is the first with that
-    /// quotient or, where checkpoints are timed, the first with a new state root.
+    /// quotient or, where checkpoints are timed, the first with a new state root. The last one
+    /// before a snapshot's gap replaces that.
     Checkpoint(u64),
     /// It is the last of this epoch.
     Epoch(u64),
