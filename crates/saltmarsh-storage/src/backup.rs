@@ -5,6 +5,7 @@
 //! meanwhile does not affect it, because the oldest segments are already open.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
@@ -50,7 +51,7 @@ pub struct BackupSummary {
     /// Whether `heights` covers the chain, and no validator set or epoch finalization is missing.
     pub is_complete: bool,
     /// The older backups within this one, relative to it. Each has a pruned block that the archive
-    /// did not supply, and that only the archived headers can link to the chain.
+    /// did not supply, and that only the archived headers can link to the chain, or is damaged.
     pub retained_paths: Vec<PathBuf>,
 }
 
@@ -213,6 +214,23 @@ impl BackupWriter<'_> {
         }
     }
 
+    /// Keeps the older backup in `source` as `name`, unless `retained_paths` has that name.
+    fn retain_backup(
+        &mut self,
+        source: &Path,
+        name: &OsStr,
+        retained_paths: &mut Vec<PathBuf>,
+    ) -> Result<()> {
+        let path = Path::new(RETAINED_DIRECTORY).join(name);
+        if !retained_paths.contains(&path) {
+            link_backup(source, &self.directory.join(&path), &mut self.size)
+                .add_context("retain", source)?;
+            sync_path(&self.directory.join(RETAINED_DIRECTORY))?;
+            retained_paths.push(path);
+        }
+        Ok(())
+    }
+
     /// Adds what only the previous backup has, and checks the result.
     fn complete_history(
         &mut self,
@@ -249,23 +267,30 @@ impl BackupWriter<'_> {
                 sync_path(&own_path.with_file_name("."))
             })?;
         }
-        let retained_directories = self.list_retained_directories()?;
-        let retained_stores = (retained_directories.iter())
-            .map(|directory| open_source(directory))
-            .collect::<Result<Vec<_>>>()?;
-        let older_stores = Vec::from_iter(previous.iter().chain(&retained_stores));
-        store.confirm_history(&older_stores, archive)?;
-        let older_directories = (self.previous_directory.into_iter())
-            .chain(retained_directories.iter().map(PathBuf::as_path));
-        let mut retained_paths = Vec::new();
-        for (older, directory) in older_stores.into_iter().zip(older_directories) {
-            let path = Path::new(RETAINED_DIRECTORY).join(older.get_tip().height.to_string());
-            if store.has_unconfirmed_block(older) && !retained_paths.contains(&path) {
-                link_backup(directory, &self.directory.join(&path), &mut self.size)
-                    .add_context("retain", directory)?;
-                sync_path(&self.directory.join(RETAINED_DIRECTORY))?;
-                retained_paths.push(path);
+        let (mut intact_backups, mut damaged_directories) = (Vec::new(), Vec::new());
+        for directory in self.list_retained_directories()? {
+            match open_source(&directory) {
+                _ if directory.is_file() => {}
+                Ok(older) if !older.is_tip_lowered() => intact_backups.push((older, directory)),
+                _ => damaged_directories.push(directory),
             }
+        }
+        let previous_backup = previous.iter().zip(self.previous_directory);
+        let retained_backups = (intact_backups.iter()).map(|(older, path)| (older, path.as_path()));
+        let older_backups = Vec::from_iter(previous_backup.chain(retained_backups));
+        let older_stores = Vec::from_iter(older_backups.iter().map(|backup| backup.0));
+        store.confirm_history(&older_stores, archive)?;
+        let mut retained_paths = Vec::new();
+        for (older, directory) in older_backups {
+            if store.has_unconfirmed_block(older) {
+                let name = older.get_tip().height.to_string();
+                self.retain_backup(directory, name.as_ref(), &mut retained_paths)?;
+            }
+        }
+        // Nothing shows which blocks these have, so the archive cannot replace them.
+        for directory in &damaged_directories {
+            let name = directory.file_name().unwrap_or_default();
+            self.retain_backup(directory, name, &mut retained_paths)?;
         }
         let original = open_source(self.data_directory)?;
         store.verify_history(&Vec::from_iter(previous.iter().chain([&original])))?;

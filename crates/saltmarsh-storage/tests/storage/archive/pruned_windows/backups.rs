@@ -1,5 +1,6 @@
 //! Backups of a store that is behind, is being pruned, or lacks the archive of its pruned windows.
 
+use std::path::Path;
 use std::process::Command;
 
 use super::*;
@@ -368,6 +369,36 @@ fn chained_backups_during_an_outage_keep_the_new_blocks_and_the_older_backup() {
     *fixture.objects.first_failure.lock() = None;
     let summary = fixture.try_backup("data", true, Some("2")).unwrap();
     assert!(summary.is_complete && !fixture.get_path("next/retained").exists());
+}
+
+#[test]
+fn chained_backup_carries_a_damaged_retained_backup_over() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(fixture.back_up("0", None));
+    drop([(); 2].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    *fixture.objects.first_failure.lock() = Some(0);
+    drop(fixture.back_up("1", Some("0")));
+    let assert_carried_over = || {
+        let summary = fixture.try_backup("data", true, Some("1")).unwrap();
+        assert_eq!(summary.retained_paths, [Path::new("retained/1024")]);
+        let segments = fs::read_dir(fixture.get_path("next/retained/1024/segments")).unwrap();
+        assert!(segments.count() > 0);
+        fs::remove_dir_all(fixture.get_path("next")).unwrap();
+    };
+    let retained = fixture.get_path("1/retained/1024");
+    // Without these files, the store opens with the genesis block as its tip.
+    fs::remove_dir_all(retained.join("finalizations")).unwrap();
+    for name in ["blocks/commit-0", "blocks/commit-1"] {
+        fs::write(retained.join(name), b"damaged").unwrap();
+    }
+    assert_carried_over();
+    // The store no longer opens.
+    fs::remove_file(retained.join("blocks/commit-0")).unwrap();
+    fs::create_dir(retained.join("blocks/commit-0")).unwrap();
+    fs::write(fixture.get_path("1/retained/notes.txt"), b"text").unwrap();
+    assert_carried_over();
 }
 
 #[test]
