@@ -128,8 +128,13 @@ impl KeyDirectory {
             }))
     }
 
-    /// Deletes the generations before those that `member` names, and returns the deleted paths.
-    pub fn remove_retired_keys(&self, member: &Validator) -> Result<Vec<PathBuf>> {
+    /// Deletes the generations before those that `member` names, except any that `later_entries`
+    /// name, and returns the deleted paths.
+    pub fn remove_retired_keys(
+        &self,
+        member: &Validator,
+        later_entries: &[Validator],
+    ) -> Result<Vec<PathBuf>> {
         if self.read_validator_id()?.is_none() {
             write_secret_file(
                 &self.0.join(VALIDATOR_ID_FILE_NAME),
@@ -137,14 +142,24 @@ impl KeyDirectory {
             )?;
         }
         let mut removed_files = Vec::new();
-        for (prefix, public_key) in [
-            (VOTING_PREFIX, member.voting_key.as_bytes()),
-            (TRANSPORT_PREFIX, &member.transport_key),
-        ] {
-            let generation = self
-                .find_key(prefix, public_key)?
-                .map_or(0, |(generation, _)| generation);
-            for (_, path) in self.list_key_files(prefix)?.range(..generation) {
+        for prefix in [VOTING_PREFIX, TRANSPORT_PREFIX] {
+            let find_generation = |entry: &Validator| -> Result<_> {
+                let public_key = match prefix {
+                    VOTING_PREFIX => entry.voting_key.as_bytes(),
+                    _ => &entry.transport_key,
+                };
+                Ok(self
+                    .find_key(prefix, public_key)?
+                    .map(|(generation, _)| generation))
+            };
+            let generation = find_generation(member)?.unwrap_or(0);
+            let mut key_files = self.list_key_files(prefix)?;
+            for entry in later_entries {
+                if let Some(generation) = find_generation(entry)? {
+                    key_files.remove(&generation);
+                }
+            }
+            for (_, path) in key_files.range(..generation) {
                 fs::remove_file(path).add_file_context("remove", path)?;
                 sync_parent_directory(path)?;
                 removed_files.push(path.clone());

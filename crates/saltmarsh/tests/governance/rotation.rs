@@ -60,6 +60,49 @@ fn next_backup_with_the_new_keys_completes_their_retirement() {
 }
 
 #[test]
+fn retirement_keeps_older_key_files_that_a_later_epoch_names() {
+    let mut network = start_network(16);
+    let (workspace, command) = (&network.workspace, select_validator(3));
+    workspace.run_command("key generate --output next.key");
+    workspace.run_command(&format!(
+        "{command} request replace --new-keys --administration-public-key next.key.pub"
+    ));
+    workspace.run_command("validator sign request.json --administration-key next.key");
+    let approvals = network.approve_proposal("--replace descriptor.json");
+    network.rotate_keys(3);
+    network.wait_until_voting(3, 1);
+    let workspace = &network.workspace;
+    network.wait_for_validator_height(
+        3,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[3]);
+    workspace.run_command(&format!("{command} backup earlier"));
+    workspace.run_command(&format!("{command} retire-keys"));
+    let [validators, rotated] =
+        ["validators.json", "rotated.json"].map(|name| workspace.get_path(name));
+    fs::copy(validators, rotated).unwrap();
+    network.cluster.restart_validator(3).unwrap();
+    // This makes generation 1 current, after generation 2.
+    network.submit_change(&format!("proposal.json {}", approvals.join(" ")));
+    network.wait_until_voting(3, 2);
+    network.cluster.stop_validators(&[3]);
+    for arguments in [
+        "backup later",
+        "retire-keys --validators rotated.json --backup earlier",
+    ] {
+        (network.workspace).run_command(&format!("{command} {arguments}"));
+        for name in ["voting", "transport"] {
+            let has_key = |generation| {
+                let path = format!("validators/3/keys/{name}-{generation}.key");
+                network.workspace.get_path(&path).exists()
+            };
+            assert_eq!([0, 1].map(has_key), [false, true], "{arguments}");
+        }
+    }
+}
+
+#[test]
 fn restarts_after_the_retired_keys_are_deleted() {
     let mut network = start_network(16);
     let command = select_validator(0);

@@ -4,11 +4,11 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use saltmarsh_node::{ArchiveStore, NodeConfig, read_json};
 use saltmarsh_storage::{
-    BlockStore, BlockStoreConfig, DiskFileSystem, ObjectStore, SnapshotStore, back_up_history,
-    can_restore_ledger,
+    BlockStore, BlockStoreConfig, DiskFileSystem, Lookup, ObjectStore, SnapshotStore,
+    back_up_history, can_restore_ledger,
 };
 use saltmarsh_types::{Epoch, Genesis, Height, Validator};
 
@@ -39,7 +39,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     }
     for path in &summary.retained_paths {
         print_diagnostic!(
-            "warning: the archive did not supply some pruned blocks of an older backup, so that backup is kept in {}",
+            "warning: the archive did not supply some pruned blocks of an older backup, or that backup is damaged, so it is kept in {}",
             directory.join(path).display()
         );
     }
@@ -60,13 +60,14 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
 }
 
 /// Fails unless a restart from the backup in `directory` needs no keys older than those that `member`
-/// has in `epoch`.
+/// has in `epoch`. Returns the entries of `member` at the tips of that backup and of the data
+/// directory, if they are after `epoch`: a replacement can make older key files current again.
 pub fn check_keys(
     config: &NodeConfig,
     directory: &Path,
     member: &Validator,
     epoch: Epoch,
-) -> Result<()> {
+) -> Result<Vec<Validator>> {
     config.check_outside_data_directory("the backup", directory)?;
     let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
     let genesis = read_json(&config.genesis_file)?;
@@ -90,5 +91,28 @@ pub fn check_keys(
         tip.height,
         tip.epoch
     );
-    Ok(())
+    let mut entries = list_tip_entries(&store, member, epoch)?;
+    if config.data_directory.is_dir() {
+        let file_system = Arc::new(DiskFileSystem::open_read_only(&config.data_directory)?);
+        let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
+        entries.extend(list_tip_entries(&store, member, epoch)?);
+    }
+    Ok(entries)
+}
+
+/// Returns the entries of `member` in the stored sets from the tip's on, and after `epoch`.
+fn list_tip_entries(
+    store: &BlockStore,
+    member: &Validator,
+    epoch: Epoch,
+) -> Result<Vec<Validator>> {
+    let (mut entries, mut epoch) = (Vec::new(), store.get_tip().epoch.max(epoch.next()));
+    loop {
+        match store.get_validator_set(epoch)? {
+            Lookup::Available(set) => entries.extend(set.find_member(member.id).cloned()),
+            Lookup::AboveTip => return Ok(entries),
+            _ => bail!("the validator set of epoch {epoch} is missing or damaged"),
+        }
+        epoch = epoch.next();
+    }
 }

@@ -30,8 +30,8 @@ pub fn retire_keys(
             "No key is deleted yet, because a restart from an older history backup needs them. The next `saltmarsh validator backup` deletes those retired before epoch {epoch}"
         );
     };
-    backup::check_keys(config, directory, member, epoch)?;
-    let removed_files = keys.remove_retired_keys(member)?;
+    let later_entries = backup::check_keys(config, directory, member, epoch)?;
+    let removed_files = keys.remove_retired_keys(member, &later_entries)?;
     if pending_file.exists() && read_json::<ValidatorSet>(&pending_file)?.epoch() <= epoch {
         fs::remove_file(&pending_file)
             .with_context(|| format!("cannot remove {}", pending_file.display()))?;
