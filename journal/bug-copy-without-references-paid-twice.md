@@ -31,11 +31,12 @@ An independent review of the fix, by a model, found the last six.
 (three alternating runs of development builds, at a load average of 70). An undated payroll that differs from the last one only in its title, or only in its notes,
 needs `--allow-duplicate` or a date in any directory. So does one whose predecessor was paid on another host.
 
-**Open.** Two hosts that send a copy at once cannot see each other's payments. References derived from the content would let the chain reject one, but were rejected by analysis: a payee could
-test guesses of the other rows against its reference, and hosts share no secret to prevent that. A copy with both other notes and other rows has the bytes of the next payroll.
+**Open.** See [overlapping runs](bug-overlapping-hosts-pay-twice.md). A copy with other notes cannot be decided. After `Wage` rows of 1 and 2, one user corrects the notes and adds a row, and
+another exports the next payroll with other notes and a new employee. The journals, the chain and the new file can be equal in every byte, and the second file must be paid: notes such as `Salary January` are all that
+separates two undated payrolls. The same holds for another program's export with equal amounts, which release 0.3.0 pays from another directory.
 
 **Tests.** `refuses_an_edited_copy_without_references_in_any_directory`,
 `refuses_an_identical_copy_with_descending_dates_or_repeated_column_names`,
 `refuses_a_copy_that_loses_or_gains_its_references`, `refuses_an_edited_copy_of_a_file_without_references_or_results`,
 `gives_each_section_the_date_of_its_own_title`, `tests/cli/equal_files.rs` and `tests/cli/repeated_files.rs`.
-Expected failures: `refuses_an_undated_copy_with_other_notes_and_other_rows`, `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`
+Expected failure: `refuses_an_undated_copy_with_other_notes_and_other_rows`

@@ -9,7 +9,7 @@ Those checks introduced it.
 
 | Use | Evidence that now counts |
 |---|---|
-| A download after a kill | The results show an unfinished run. |
+| A download after a kill | The results show an unfinished run, within an hour of it. |
 | A restore from `tar` | The modification time is not later. |
 | A `touch` or a second save | It is within an hour of the payment, and a note or reference has a digit. |
 | Overlapping exports | The row has a UUID or a date, and equal details. |
@@ -18,11 +18,11 @@ Those checks introduced it.
 | An extension or a retry with invalid bytes | The journal has a checksum of each such row's raw bytes. |
 | The original file after its retries | The rejections form a chain, or the retry has only rows that this file had rejected. |
 | A retry of one of two equal rows | One instruction generated both references. |
-| A resumption after another host paid an equal amount | Few rows of either file recur. |
+| A resumption after another host paid an equal amount | Few rows of either file recur; [those are withheld](bug-overlapping-hosts-pay-twice.md). |
 | Another program's export with equal amounts | It is undated, in another directory, and has other columns, another format and other notes. |
 
-**Costs.** Each rule can be wrong. An equal undated payroll is `settled` and unpaid if it replaces an unfinished one, or if it has a digit and replaces one that was paid within the hour.
-A row that another host pays from an overlapping export while a file is unfinished is paid again. So is a file that is exported again to another directory with other columns, another format and changed notes.
+**Costs.** Each rule can be wrong. An equal undated payroll is `settled` and unpaid if it replaces an unfinished one within the hour, or if it has a digit and replaces one that was paid within the hour.
+A file is paid again if it is exported again to another directory with other columns, another format and changed notes.
 
 **Failed attempt.** The hour alone settled a second payroll that had only the note `Salary` and was written right after the first.
 
@@ -36,5 +36,5 @@ Expected to fail, because the next payroll leaves the same evidence: `extends_a_
 with a new employee. The chain lacks notes, so on a host without the earlier journal, another invoice with an equal amount looks like a repeated one, and an undated payroll like a corrected copy.
 
 **Tests.** `tests/cli/repeated_files.rs`, `refuses_no_documented_repetition_and_pays_no_retried_row_twice`, `settles_an_equal_row_with_a_uuid_or_a_date_in_any_file`,
-`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one`, `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`,
+`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`,
 `settles_an_extended_copy_with_undated_text_references_under_another_name`, `pays_another_invoice_with_an_equal_amount_on_a_host_without_the_first_journal`

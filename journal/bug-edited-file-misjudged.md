@@ -13,4 +13,3 @@
 **Cost.** An extension is refused if its footer states the row count with an unknown word. The manifest also stores the separator and a digest of the titles.
 
 **Tests.** `tests/cli/edited_files.rs`, `pays_another_programs_export_of_equal_amounts_but_no_copy_with_other_columns`.
-Expected to fail: `does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices`.

@@ -20,9 +20,20 @@ Tests: `refuses_a_new_export_that_differs_only_in_its_skipped_rows`, `does_not_t
 
 **Failed attempt.** Making every other file `unconfirmed` broke a documented case: a sorted copy must exit with 0.
 
-**Open.** Three new payrolls have the path and bytes of a documented copy that must be `settled`: one in another order, one that gains a row under the old name, and one whose
-UUIDs or dates recur too. The modification time does not help, because sorting and extending change it as well. The last case is the meaning of a reference, as for `transfer --reference`.
+**An unfinished file and another order** were exempt at any age, so next month's payroll was `settled` if it replaced a killed run's file or was sorted differently. Both exemptions now end an hour after the
+last run or the payment. A sorted copy of an earlier release's file stays exempt: without that, two compatibility tests of documented use failed.
+Tests: `does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one`, `does_not_settle_an_equal_payroll_that_replaces_a_partly_paid_one`,
+`does_not_settle_a_later_payroll_that_has_the_previous_rows_in_another_order`.
+
+**Open, and why no rule decides it.** A run observes the input's path, bytes and modification time, the journals and the chain. In each pair below, all of these are equal, and only the user's intent differs.
+The manual of release 0.3.0 promises exit code 0 for the first history, and states that a reference never recurs, so a rule that fails for the second also breaks that promise.
+
+| Paid | Then | Documented history | Unpaid history |
+|---|---|---|---|
+| `a.csv` with `X-1` | `a.csv` with `X-1`, `X-2`, at any later time | A list of invoices gains one. | The payroll gains an employee. |
+| A row with a UUID, or with a reference and a date | The equal row in any file | Two exports overlap. | The UUID is an employee's, or the date was not updated. |
+| `a.csv` with `X-1`, `X-2` | The same or sorted rows, a minute later | The file was saved, sorted or downloaded again. | The user pays two months in succession. |
 
 **Tests.** `tests/cli/equal_files.rs`, `settles_no_equal_new_payroll_and_pays_no_copy_on_another_host`, `does_not_settle_an_equal_undated_row_of_an_otherwise_different_file`,
 `keeps_the_period_of_a_total_but_not_its_amount_or_row_count`. Expected to fail: `does_not_settle_an_undated_payroll_that_extends_the_previous_one_under_its_name`,
-`does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order`, `does_not_settle_an_equal_payroll_whose_uuids_or_dates_recur`
+`does_not_settle_an_undated_payroll_that_has_the_previous_rows_in_another_order`, `does_not_settle_an_equal_payroll_whose_uuids_or_dates_recur`, `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`

@@ -11,8 +11,11 @@ it has pruned itself, and uses the union. It fails unless f + 1 of those scans f
 safe: the outbox's are checked by the count of the reference log, and a search by reference accepts only a settled transfer from one.
 
 **An outage hid them too**, as an independent test of the outbox, by a model, found: f + 1 pruned scans sufficed while the only validator with the blocks was down, and the result was cached.
-If no scan is complete, all endpoints must now finish; see `an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer`. Transfers that all validators have pruned still refuse nothing,
-because a refusal would stop every new host of such a network.
+If no scan is complete, all endpoints must now finish; see `an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer`.
+
+**Transfers that all validators had pruned** refused nothing, so a host with a complete payment record paid their references again. The cache now stores the end of that gap. Rows with references and without a later date
+are refused until one run passes `--accept-pruned-history`; see `refuses_references_until_the_user_accepts_that_the_old_transfers_are_pruned`. That costs each host of such a network one refusal.
+`transfer --reference` and rows without references still disregard the gap.
 
 **Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block. If none has, it fails while one is down.
 

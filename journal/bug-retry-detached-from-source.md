@@ -8,6 +8,7 @@
 | After a retry, the employee's next salary was `settled` and unpaid. | The retry counted for every later version of the file. | It counts only if one version has all payments of the other. |
 | One retry of two results files paid an invoice twice. | The unpaid rows were not compared with each other. | Equal rows with references of two instructions are refused. |
 | A retry without the other columns of its results repeated a payment on a second host. | Only those columns identified a retry. | The form of the reference does. |
+| On a host without the journals, a retry repeated a payment if its source row had an index above 4,095, or if it combined over 64 equal rows. | Only a low index showed that a reference was generated, and only among few rows. | So does a prefix that several rows share, or whose first reference is on the chain. |
 
 **Cost.** A retry of two periods' equal undated rows needs `--allow-duplicate`. If the source's journal is unknown, a retry is compared on its own.
 

@@ -25,4 +25,12 @@ Test: `refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word`.
 A second review by a model paid `Vendor sum ACME` after one invoice, subtotals in a summary below all rows, and `GrandTotal`, and had `Lump sum` and an approved total of skipped items refused.
 `sum` now names a payment only after a word such as `remaining` or `lump`, and a labeled row is also compared with all rows of its payee.
 Tests: `refuses_a_subtotal_with_an_inner_sum_word_or_in_a_summary`, `pays_a_lump_sum_and_a_remaining_sum`.
-No list of words decides every label. Expected to fail: `refuses_a_total_with_both_accounts_and_an_unknown_label`, `pays_a_large_first_row_with_a_total_word`, `pays_an_approved_total_of_skipped_rows`.
+
+**No list of words decides every label,** so `unlabeled_totals.rs` decides by the amounts. A row is refused if it sums the rows above it, below it or of its payee, has one of their payers, and the sum is at
+least 100 times their greatest common divisor. A payee's subtotal counts only if most payees with several rows have one; a word such as `Outstanding sum` counts if every payee has it.
+A first version accepted any payer, and refused `246.00` above `20` and `226.00` from three accounts in the seeded test of exports.
+The cost is that a payment which equals such a sum by chance needs a `Total` row or another file.
+Tests: `refuses_a_total_with_any_label_whose_amount_is_no_coincidence`, `pays_a_row_that_funds_or_forwards_the_sum_of_others_or_equals_it_by_chance`.
+
+**Open.** Three invoices of 10, 20 and 30 have the bytes of two and their total under an unknown label. Two equal installments to one of several payees have those of an invoice and its subtotal.
+Expected to fail: `refuses_a_subtotal_of_one_invoice_that_is_labeled_as_an_outstanding_sum`, `refuses_a_total_with_both_accounts_and_an_unknown_label`, `pays_a_large_first_row_with_a_total_word`, `pays_an_approved_total_of_skipped_rows`.

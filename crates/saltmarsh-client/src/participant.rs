@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use saltmarsh_api::files::{ClientFile, FileError};
 use saltmarsh_api::{Cursor, Execution, SupplyResponse};
-use saltmarsh_crypto::{PublicKey, Signature};
+use saltmarsh_crypto::{Digest, PublicKey, Signature};
 use saltmarsh_types::{
     AccountId, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome, ParticipantId,
     Reference, Transfer, build_possession_message,
@@ -114,6 +114,11 @@ impl Participant {
 
     pub fn public_key(&self) -> &PublicKey {
         self.signer.public_key()
+    }
+
+    /// See [`Signer::compute_keyed_digest`].
+    pub fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+        self.signer.compute_keyed_digest(input)
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch

@@ -11,7 +11,7 @@ use saltmarsh_api::files::{
     FileError, parse_secret_key, read_secret_file, write_secret_file, write_secret_key,
 };
 pub use saltmarsh_crypto::Zeroizing;
-use saltmarsh_crypto::{PublicKey, SecretKey, Signature};
+use saltmarsh_crypto::{Digest, PublicKey, SecretKey, Signature, hash_parts};
 
 pub use self::pem::{format_public_key_pem, parse_public_key};
 pub use self::pkcs11::Pkcs11Signer;
@@ -30,6 +30,12 @@ pub trait Signer: Send + Sync + 'static {
     ///
     /// It may block, and several threads may call it at once.
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError>;
+
+    /// Returns a digest of `input` that only the holders of the secret key can compute, or `None`
+    /// if that key is not in this process.
+    fn compute_keyed_digest(&self, _input: &Digest) -> Option<Digest> {
+        None
+    }
 }
 
 impl Signer for SecretKey {
@@ -40,6 +46,11 @@ impl Signer for SecretKey {
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         Ok(self.sign(message).into())
     }
+
+    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+        // The fixed length of `input` excludes length extension.
+        Some(hash_parts(&[b"SM1:KEYD", &self.to_bytes(), &input.0]))
+    }
 }
 
 impl<T: Signer + ?Sized> Signer for Arc<T> {
@@ -49,6 +60,10 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         T::sign_message(self, message)
+    }
+
+    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+        T::compute_keyed_digest(self, input)
     }
 }
 

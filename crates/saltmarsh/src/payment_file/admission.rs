@@ -86,8 +86,8 @@ pub async fn check_file(
                 rows.check_foreign_files(&history, Some(start)).await?;
             }
         }
-        let export_time = rows.find_export_time(contents)?;
-        export_time.map_or(Ok(()), |time| rows.check_new_export(time))?;
+        let export = rows.find_export(contents)?;
+        export.map_or(Ok(()), |export| rows.check_new_export(export))?;
     }
     let result = rows.check_references();
     rows.close().await;
@@ -147,6 +147,13 @@ impl Rows<'_> {
                 self.check_for_duplicates(history, &instruction, previous)
                     .await?;
                 self.check_old_transfers(history)?;
+                self.check_pruned_transfers()?;
+                if let Some(id) = self.find_shared_id(history, &instruction).await? {
+                    (
+                        instruction.first_reference,
+                        instruction.has_shared_references,
+                    ) = (id, true);
+                }
                 instruction.compared_until = Some(self.check_foreign_files(history, None).await?);
             }
         }

@@ -163,6 +163,7 @@ impl Rows<'_> {
             .into_values()
             .map(EarlierFile::get_name)
             .collect();
+        own.map_or(Ok(()), |own| self.attribute_generated_receipts(own))?;
         for (index, state) in old_batches.list_states() {
             *self
                 .states
@@ -336,7 +337,13 @@ impl Rows<'_> {
                 || (can_be_retry && was_rejected)
             {
                 evidence.equal_link = evidence.equal_link.max(link);
-            } else if is_sorted && !has_other_payments && earlier.is_in_searched_directory {
+            } else if is_sorted
+                && !has_other_payments
+                && earlier.is_in_searched_directory
+                // Earlier releases accepted a sorted copy of their files at any time.
+                && (earlier.get_start_height().is_none()
+                    || self.is_written_near_receipts(&self.states[index..=index]))
+            {
                 evidence.sorted_link = evidence.sorted_link.max(link);
             }
             evidence.is_in_same_order |= !is_sorted;

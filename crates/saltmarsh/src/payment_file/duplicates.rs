@@ -48,7 +48,7 @@ impl Rows<'_> {
             "the references of {sent_count} rows were already sent, so the {unreferenced_count} rows without a reference may be paid too. Delete those that are, or pass --allow-duplicate to pay them all"
         );
         let unpaid = UnpaidRows::new(self, history);
-        unpaid.check_combined_retry(history)?;
+        unpaid.check_combined_retry(self, history)?;
         for journal in &history.unreadable_journals {
             ensure!(
                 journal.is_forbidden()
@@ -136,14 +136,18 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
 
 impl UnpaidRows<'_> {
     /// Fails if two rows are equal and were copied from the results of different files.
-    fn check_combined_retry(&self, history: &History) -> Result<()> {
+    fn check_combined_retry(&self, rows: &Rows<'_>, history: &History) -> Result<()> {
         let (file, mut first_rows) = (self.file, HashMap::new());
         for &index in &self.row_indexes {
             let kind = ReferenceKind::Uuid;
             let row_count = self.find_rows(&file.transfers[index], kind, kind).len();
             let reference = file.transfers[index].reference.filter(|&reference| {
                 !file.has_text_reference[index]
-                    && history.can_be_generated(reference, row_count <= MAX_LOW_INDEX_ROW_COUNT)
+                    && rows.can_be_generated(
+                        history,
+                        reference,
+                        row_count <= MAX_LOW_INDEX_ROW_COUNT,
+                    )
             });
             let Some(id) = reference.and_then(get_source_id) else {
                 continue;

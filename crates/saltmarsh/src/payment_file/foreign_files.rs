@@ -17,6 +17,7 @@ use super::file::remove_reference;
 use super::history::History;
 use super::instruction::{generate_reference, has_low_index, split_generated_reference};
 use super::lookup::Rows;
+use super::state::RowState;
 use crate::output::format_timestamp;
 
 /// The end of the payments that a file was compared with.
@@ -38,9 +39,10 @@ type RowsByContent = HashMap<Transfer, Vec<usize>>;
 
 impl Rows<'_> {
     /// Compares the unpaid rows with the payments of unknown files, and returns the end of those. For a
-    /// file that resumes, `start` is the result of its first comparison.
+    /// file that resumes, `start` is the result of its first comparison. Such a file cannot lose a
+    /// row, so only a copy refuses it, and single rows are withheld.
     pub async fn check_foreign_files(
-        &self,
+        &mut self,
         history: &History,
         start: Option<ChainPosition>,
     ) -> Result<ChainPosition> {
@@ -50,7 +52,11 @@ impl Rows<'_> {
                 self.states[index].can_be_sent()
                     && reference.is_none_or(|reference| {
                         // A retry can omit the other columns of its results.
-                        history.can_be_generated(reference, !self.file.has_text_reference[index])
+                        self.can_be_generated(
+                            history,
+                            reference,
+                            !self.file.has_text_reference[index],
+                        )
                     })
             });
             indexes.map(|index| (remove_reference(&self.file.transfers[index]), index))
@@ -83,8 +89,8 @@ impl Rows<'_> {
         for indexes in rows.values_mut() {
             indexes.sort_by_key(|&index| self.file.execution_times[index].earliest_ms);
         }
-        let duplicates = self
-            .find_foreign_duplicates(history, &rows, &payments, start.is_some())
+        let (duplicates, is_copy) = self
+            .find_foreign_duplicates(history, &rows, &payments)
             .await?;
         let mut report_error = build_error_reporter();
         for (&index, PaymentReceipt { receipt, .. }) in &duplicates {
@@ -95,27 +101,30 @@ impl Rows<'_> {
             );
         }
         ensure!(
-            duplicates.is_empty(),
+            duplicates.is_empty() || (start.is_some() && !is_copy),
             "{} rows may be paid already, by a file whose journal this host lacks; see `saltmarsh statement`. Resume that file beside its journal, or delete the rows that are paid. \
              `saltmarsh import-journals` makes the journals of another directory known. If all are new payments, pass --allow-duplicate",
             duplicates.len()
         );
+        for index in duplicates.into_keys() {
+            self.states[index] = RowState::Withheld;
+        }
         Ok(ChainPosition {
             height,
             timestamp_ms: max_time_ms.load(Ordering::Relaxed),
         })
     }
 
-    /// Returns, by row index, one of `payments` that can be that row's.
+    /// Returns, by row index, one of `payments` that can be that row's, and whether most rows of the
+    /// file or of an unknown one recur.
     async fn find_foreign_duplicates(
         &self,
         history: &History,
         rows_by_content: &RowsByContent,
         payments: &[PaymentReceipt],
-        is_resumed: bool,
-    ) -> Result<BTreeMap<usize, PaymentReceipt>> {
+    ) -> Result<(BTreeMap<usize, PaymentReceipt>, bool)> {
         if payments.is_empty() {
-            return Ok(BTreeMap::new());
+            return Ok(Default::default());
         }
         let file = self.file;
         let rejection_height = file.list_rejection_heights().pop_first();
@@ -153,21 +162,19 @@ impl Rows<'_> {
             .iter()
             .flat_map(|(&id, rows)| [id, generate_reference(id, 2 * rows.len() - 1)])
             .collect();
-        let (found, mut duplicates) = (
-            self.outbox.find_payments(&references).await?,
-            BTreeMap::new(),
-        );
+        let found = self.outbox.find_payments(&references).await?;
+        let (mut duplicates, mut has_copy) = (BTreeMap::new(), false);
         for (rows, [first, later]) in matches.values().zip(found.as_chunks().0) {
             if rows.len() > 1 || first.is_some() || has_low_index(rows[0].1.payment.reference) {
                 let is_copy = later.is_none() || 2 * rows.len() > file.transfers.len();
-                // A file that has started cannot lose a row, so only a copy stops it.
+                has_copy |= is_copy;
                 let rows = rows
                     .iter()
-                    .filter(|&&(index, _)| is_copy || !is_resumed && file.has_number(index));
+                    .filter(|&&(index, _)| is_copy || file.has_number(index));
                 duplicates.extend(rows.map(|&(index, paid)| (index, *paid)));
             }
         }
-        Ok(duplicates)
+        Ok((duplicates, has_copy))
     }
 }
 

@@ -28,6 +28,24 @@ pub struct InputVersion {
     pub skipped_digest: Digest,
 }
 
+/// An input that can be a new export under the name of an earlier one.
+#[derive(Clone, Copy)]
+pub struct Export {
+    change: Change,
+    /// When a run last wrote the journal.
+    run_time: Duration,
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    ModificationTime,
+    SkippedRows,
+    /// `is_sorted` tells whether the accounts and amounts are the earlier ones.
+    Payments {
+        is_sorted: bool,
+    },
+}
+
 /// Returns the distance from the Unix epoch.
 pub fn read_modification_time(path: &Path) -> Result<Duration> {
     let time = path.metadata().and_then(|metadata| metadata.modified());
@@ -48,22 +66,23 @@ impl Rows<'_> {
         Ok(())
     }
 
-    /// Returns `None` if the input is the file whose journal has `contents`. Otherwise it can be a new
-    /// export, and the result is its modification time, or `Duration::MAX` if its rows differ.
+    /// Returns `None` if the input is the file whose journal has `contents`, and no new export.
     ///
-    /// An export keeps its format and order, so equal rows in other bytes are the file, saved or
-    /// sorted. Equal bytes with a later modification time have both meanings.
-    pub fn find_export_time(&self, contents: &Contents) -> Result<Option<Duration>> {
+    /// An export keeps its format, so equal rows in other bytes are the file, saved again. Equal bytes
+    /// with a later modification time have both meanings.
+    pub fn find_export(&self, contents: &Contents) -> Result<Option<Export>> {
         if self.arguments.accept_already_paid || self.arguments.accept_changed_details {
             return Ok(None);
         }
         let (file, version) = (self.file, self.file.input_version);
+        let run_time = read_modification_time(&get_journal_path(self.input_path))?;
+        let build_export = |change| Export { change, run_time };
         if !contents.matches_file(file) {
             let digest = contents
                 .get_instruction()
                 .map(|instruction| instruction.unordered_digest);
-            let has_other_rows = digest != Some(compute_unordered_digest(&file.transfers));
-            return Ok(has_other_rows.then_some(Duration::MAX));
+            let is_sorted = digest == Some(compute_unordered_digest(&file.transfers));
+            return Ok(Some(build_export(Change::Payments { is_sorted })));
         }
         let manifest = contents
             .entries
@@ -73,15 +92,17 @@ impl Rows<'_> {
         let has_equal_rows = |other: &InputVersion| other.skipped_digest == version.skipped_digest;
         let known_time = match versions {
             // Earlier releases stored none.
-            [] => Some(read_modification_time(&get_journal_path(self.input_path))?),
-            _ if !versions.iter().any(has_equal_rows) => return Ok(Some(Duration::MAX)),
+            [] => Some(run_time),
+            _ if !versions.iter().any(has_equal_rows) => {
+                return Ok(Some(build_export(Change::SkippedRows)));
+            }
             _ => (versions.iter())
                 .filter(|other| other.digest == version.digest)
                 .map(|other| other.modification_time)
                 .max(),
         };
-        let time = version.modification_time;
-        Ok(known_time.filter(|&known| time > known).map(|_| time))
+        let is_later = known_time.is_some_and(|time| version.modification_time > time);
+        Ok(is_later.then(|| build_export(Change::ModificationTime)))
     }
 
     /// Whether the results show that the last run did not finish, so that the next one resumes it.
@@ -96,28 +117,45 @@ impl Rows<'_> {
         result.is_ok() && is_unfinished
     }
 
-    /// Fails if a new export would have nothing to send, only because its rows equal settled ones.
-    /// `export_time` is a result of [`Self::find_export_time`].
-    pub fn check_new_export(&self, export_time: Duration) -> Result<()> {
+    /// Whether the input was written so close to the receipts in `states` that no payment has recurred.
+    pub fn is_written_near_receipts(&self, states: &[RowState]) -> bool {
+        let receipts = states.iter().filter_map(RowState::get_receipt);
+        let times = receipts.map(|receipt| Duration::from_millis(receipt.timestamp_ms));
+        let start_time = times.clone().min().unwrap_or_default();
+        self.is_written_near(start_time, times.max().unwrap_or_default())
+    }
+
+    fn is_written_near(&self, start_time: Duration, end_time: Duration) -> bool {
+        let time = self.file.input_version.modification_time;
+        time < end_time + MIN_RECURRENCE_INTERVAL
+            && time > start_time.saturating_sub(MIN_RECURRENCE_INTERVAL)
+    }
+
+    /// Fails if rows of `export` would be settled only because they equal earlier ones.
+    pub fn check_new_export(&self, Export { change, run_time }: Export) -> Result<()> {
         let is_repeated = |(index, state): (usize, &RowState)| {
             matches!(state, RowState::Final(receipt) if receipt.outcome.is_settled())
                 && !self.file.has_identity(index)
         };
-        let receipts = self.states.iter().filter_map(RowState::get_receipt);
-        let times = receipts.map(|receipt| Duration::from_millis(receipt.timestamp_ms));
-        let start_time = times.clone().min().unwrap_or_default();
-        let end_time = times.max().unwrap_or_default();
-        // Without a number such as an invoice's, the files of any two periods are equal, and a user who
-        // catches up pays them in succession.
-        let is_too_early = export_time < end_time + MIN_RECURRENCE_INTERVAL
-            && export_time > start_time.saturating_sub(MIN_RECURRENCE_INTERVAL)
-            && (0..self.states.len()).any(|index| self.file.has_number(index));
+        let has_unpaid_rows = self.states.iter().any(RowState::can_be_sent);
+        let is_same_file = match change {
+            // Without a number such as an invoice's, the files of any two periods are equal, and a
+            // user who catches up pays them in succession.
+            Change::ModificationTime => {
+                self.is_written_near_receipts(&self.states)
+                    && (0..self.states.len()).any(|index| self.file.has_number(index))
+            }
+            Change::SkippedRows => false,
+            Change::Payments { is_sorted } => {
+                has_unpaid_rows || (is_sorted && self.is_written_near_receipts(&self.states))
+            }
+        };
         ensure!(
-            is_too_early
-                || self.states.iter().any(RowState::can_be_sent)
+            is_same_file
                 || !self.states.iter().enumerate().any(is_repeated)
-                || self.is_unfinished(),
-            "the file was written again since its last run, and has only rows that are final. Without dates or UUIDs, they can be new payments that equal the earlier ones. \
+                || (self.is_written_near(run_time, run_time)
+                    && (has_unpaid_rows || self.is_unfinished())),
+            "the file was written again since its last run, and has rows that are settled. Without dates or UUIDs, they can be new payments that equal the earlier ones. \
              If they are the same payments, pass --accept-already-paid, which pays no row again. \
              New payments need a file with another name, and new references or else --allow-duplicate"
         );

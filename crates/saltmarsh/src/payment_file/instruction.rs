@@ -30,6 +30,9 @@ pub struct Instruction {
     /// Up to this position, its rows were compared with the files whose journals are unknown.
     #[serde(default)]
     pub compared_until: Option<ChainPosition>,
+    /// Whether an equal file on another host [generates the same references](super::shared_references).
+    #[serde(default)]
+    pub has_shared_references: bool,
 }
 
 impl Instruction {
@@ -45,6 +48,7 @@ impl Instruction {
             previous_height,
             records_batches: true,
             compared_until: None,
+            has_shared_references: false,
         }
     }
 

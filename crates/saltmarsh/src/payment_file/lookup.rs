@@ -1,6 +1,6 @@
 //! Finds the payments that the references of a file's rows already have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
@@ -12,13 +12,14 @@ use super::admission::CHANGED_DETAILS_HELP;
 use super::arguments::FileArguments;
 use super::build_error_reporter;
 use super::file::PaymentFile;
+use super::history::History;
 use super::import::{build_payment, derive_alias, has_aliases, import_journals, list_directories};
-use super::instruction::generate_reference;
+use super::instruction::{generate_reference, get_source_id};
 use super::old_transfers::OldTransfers;
 use super::state::{RowReceipt, RowState};
 
 /// Bounds the memory of one lookup.
-const LOOKUP_ROW_COUNT: usize = 100_000;
+pub const LOOKUP_ROW_COUNT: usize = 100_000;
 
 /// The rows of a file, and what the outbox knows about them.
 pub struct Rows<'a> {
@@ -39,6 +40,10 @@ pub struct Rows<'a> {
     /// The highest height of any receipt that was found.
     pub max_height: Height,
     pub old_transfers: OldTransfers,
+    /// [`OutboxOptions::accept_pruned_history`]
+    pub accept_pruned_history: bool,
+    /// The result of [`Self::find_source_ids`].
+    source_ids: HashSet<Reference>,
     /// Why rows are blocked.
     pub failures: Vec<anyhow::Error>,
 }
@@ -56,6 +61,8 @@ impl<'a> Rows<'a> {
             input_path,
             file,
             participant,
+            accept_pruned_history: options.accept_pruned_history,
+            source_ids: HashSet::new(),
             outbox: Outbox::open(participant.clone(), options).await?,
             states: vec![RowState::Unsent; file.transfers.len()],
             conflicts: Vec::new(),
@@ -96,6 +103,7 @@ impl<'a> Rows<'a> {
         if has_aliases(&self.outbox).await? {
             self.look_up_keys(get_alias, Height(u64::MAX)).await?;
         }
+        self.source_ids = self.find_source_ids().await?;
         for failure in &import.failures {
             print_diagnostic!("warning: {failure:#}");
         }
@@ -114,6 +122,33 @@ impl<'a> Rows<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the instructions that generated references of the file, as far as that is evident without
+    /// their journals: several references have their prefix, or the chain has their first one.
+    async fn find_source_ids(&self) -> Result<HashSet<Reference>> {
+        let file = self.file;
+        let indexes = (0..self.states.len()).filter(|&index| !file.has_text_reference[index]);
+        let references = indexes.filter_map(|index| file.transfers[index].reference);
+        let (mut ids, mut source_ids) = (HashSet::new(), HashSet::new());
+        source_ids.extend((references.filter_map(get_source_id)).filter(|&id| !ids.insert(id)));
+        for chunk in Vec::from_iter(&ids - &source_ids).chunks(LOOKUP_ROW_COUNT) {
+            let payments = self.outbox.find_payments(chunk).await?;
+            let found_ids = (chunk.iter().zip(payments)).filter_map(|(&id, paid)| paid.map(|_| id));
+            source_ids.extend(found_ids);
+        }
+        Ok(source_ids)
+    }
+
+    /// Extends [`History::can_be_generated`] for a `reference` of the file.
+    pub fn can_be_generated(
+        &self,
+        history: &History,
+        reference: Reference,
+        is_retry: bool,
+    ) -> bool {
+        history.can_be_generated(reference, is_retry)
+            || get_source_id(reference).is_some_and(|id| self.source_ids.contains(&id))
     }
 
     /// Updates each row that can be sent with the receipt under its key. A rejection up to

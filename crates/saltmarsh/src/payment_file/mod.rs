@@ -33,6 +33,7 @@ mod results;
 mod retry_sources;
 mod row;
 mod run;
+mod shared_references;
 mod source_rows;
 mod spelling;
 mod state;
@@ -43,6 +44,7 @@ mod tests;
 mod title_labels;
 mod titles;
 mod total_candidates;
+mod unlabeled_totals;
 mod unpaid_rows;
 mod values;
 
@@ -130,7 +132,14 @@ impl FileArguments {
                 "error: {error:#}\nRun the same command again to resume; no row is paid twice."
             );
         }
-        if counts.unconfirmed_count > 0 {
+        if counts.withheld_count > 0 {
+            print_diagnostic!(
+                "error: nothing was sent for {} unconfirmed rows: since this file started, a file whose journal this host lacks has paid their accounts and amounts. \
+                 Compare them with that file. If all are other payments, pass --allow-duplicate; otherwise pay those that are from a file with another name, with that option",
+                counts.withheld_count
+            );
+        }
+        if counts.unconfirmed_count > counts.withheld_count {
             for name in similar_names {
                 print_diagnostic!(
                     "{name} may have paid rows with the references of unconfirmed ones."
@@ -138,8 +147,8 @@ impl FileArguments {
             }
             print_diagnostic!(
                 "error: nothing was sent for {} unconfirmed rows: earlier transfers have their references, accounts and amounts, but can be other payments; the results show when they settled. \
-                 If they are the same payments, pass --accept-already-paid, or --accept-changed-details if dates or notes differ. New payments need new references",
-                counts.unconfirmed_count
+                 If they are the same payments, pass --accept-already-paid, or --accept-changed-details if dates or notes differ. New payments need new references, or without references a file with another name and --allow-duplicate",
+                counts.unconfirmed_count - counts.withheld_count
             );
         }
         Ok(ExitCode::from(match (result, output_result) {

@@ -44,6 +44,9 @@ pub struct OldTransfers {
     path: PathBuf,
     /// The last block that was read.
     height: Height,
+    /// No transfer that all validators have pruned is later. It is 0 if none is pruned, or if the
+    /// user has ruled those out.
+    gap_end_ms: u64,
     transfers: Vec<OldTransfer>,
 }
 
@@ -53,7 +56,8 @@ impl OldTransfers {
         let mut reader = Reader::new(contents.clone());
         let checksum: u32 = reader.read()?;
         ensure!(checksum == crc32fast::hash(&contents[reader.offset()..]));
-        (self.height, self.transfers) = (
+        (self.height, self.gap_end_ms, self.transfers) = (
+            reader.read()?,
             reader.read()?,
             reader.read_list("transfer count", reader.remaining())?,
         );
@@ -62,6 +66,7 @@ impl OldTransfers {
 
     fn write_file(&self) -> Result<()> {
         let mut contents = self.height.to_bytes();
+        self.gap_end_ms.encode(&mut contents);
         write_list(&mut contents, &self.transfers);
         let checksum = crc32fast::hash(&contents).to_bytes();
         Ok(replace_private_file(
@@ -75,7 +80,7 @@ impl OldTransfers {
         validators.protocol_version() < ProtocolVersion::V3
     }
 
-    /// Completes the cache from the feed. Pruned blocks are skipped, since the outbox reports them.
+    /// Completes the cache from the feed.
     async fn load(participant: &Participant) -> Result<Self> {
         let (client, mut cache) = (participant.client(), Self::default());
         if !Self::can_exist(participant) {
@@ -94,7 +99,11 @@ impl OldTransfers {
             return Ok(cache);
         }
         let heights = cache.height.next()..=end_height;
-        let entries = read_entries(participant, heights).await?;
+        let (entries, is_complete) = read_entries(participant, heights).await?;
+        if !is_complete {
+            cache.gap_end_ms =
+                upgrade.map_or(u64::MAX, |item| item.finalization.header.timestamp_ms);
+        }
         cache.transfers.extend(entries.into_values());
         cache.height = end_height;
         cache.write_file().map(|()| cache)
@@ -103,12 +112,12 @@ impl OldTransfers {
 
 type Entries = BTreeMap<Cursor, OldTransfer>;
 
-/// Returns the participant's transfers without a reference in `heights`, unless all validators
-/// have pruned them.
+/// Returns the participant's transfers without a reference in `heights`, and whether any validator
+/// retains all those blocks.
 async fn read_entries(
     participant: &Participant,
     heights: RangeInclusive<Height>,
-) -> Result<Entries> {
+) -> Result<(Entries, bool)> {
     let (client, id) = (participant.client(), participant.id());
     let progress_bar = start_progress_bar("reading old transfers", heights.end().0, "blocks");
     let (members, mut validators) = (client.validator_set(), client.list_validators());
@@ -144,7 +153,7 @@ async fn read_entries(
     let (cursor, mut entries) = (Cursor::from_height(*heights.start()), Entries::new());
     let mut feed = open_feed(client, cursor, validators.len() >= confirmation_count);
     let Err(mut last_error) = scan_feed(&mut feed, &mut entries).await else {
-        return Ok(entries);
+        return Ok((entries, true));
     };
     // A claim of pruning and an empty page can both be false, so each validator supplies all that it has.
     let scan_validator = async |validator| {
@@ -193,7 +202,7 @@ async fn read_entries(
             "a validator that does not answer may be the only one that has the transfers from before protocol version 3; run again when it answers, or omit its endpoint",
         ));
     }
-    Ok(entries)
+    Ok((entries, complete_count > 0))
 }
 
 impl Rows<'_> {
@@ -203,6 +212,30 @@ impl Rows<'_> {
             self.old_transfers = OldTransfers::load(self.participant).await?;
         }
         Ok(())
+    }
+
+    /// Fails if an unpaid row has a reference that an earlier release can have ignored in a pruned
+    /// block. With `--accept-pruned-history`, those blocks no longer count, also for later files.
+    pub fn check_pruned_transfers(&mut self) -> Result<()> {
+        let (file, cache) = (self.file, &mut self.old_transfers);
+        let can_be_pruned = |index: usize| {
+            self.states[index].can_be_sent()
+                && file.transfers[index].reference.is_some()
+                && file.execution_times[index].earliest_ms <= cache.gap_end_ms
+        };
+        if cache.gap_end_ms == 0 || !(0..self.states.len()).any(can_be_pruned) {
+            return Ok(());
+        }
+        ensure!(
+            self.accept_pruned_history,
+            "the validators have pruned blocks in which release 0.1.0 or 0.2.0 may have paid these rows without their references. \
+             If those releases paid files, run `saltmarsh import-journals` on this host for their directories. Then pass --accept-pruned-history once"
+        );
+        cache.gap_end_ms = 0;
+        match self.arguments.check {
+            true => Ok(()),
+            false => cache.write_file(),
+        }
     }
 
     /// Fails if an unpaid row can be an old transfer whose journal is unknown.

@@ -180,6 +180,7 @@ fn describe_state(state: &RowState, phase: Phase) -> (&'static str, Cow<'static,
             ("unknown", "".into())
         }
         RowState::Unconfirmed(_) => ("unconfirmed", "reference_already_used".into()),
+        RowState::Withheld => ("unconfirmed", "equal_transfer_exists".into()),
         RowState::Conflict => ("rejected", "reference_conflict".into()),
         RowState::Final(receipt) if !receipt.outcome.is_settled() => {
             ("rejected", receipt.outcome.to_string().into())

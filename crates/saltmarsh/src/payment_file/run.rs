@@ -20,7 +20,7 @@ use super::import::{build_payment, check_executions};
 use super::instruction::Instruction;
 use super::journal::{Entry, Journal, Record};
 use super::lookup::Rows;
-use super::manifest::encode_rows;
+use super::manifest::{Claim, encode_rows};
 use super::old_batches::OldBatches;
 use super::results::{self, Phase, find_results_path, read_results};
 use super::state::{Counts, RowReceipt, RowState};
@@ -50,7 +50,7 @@ impl<'a> Run<'a> {
         options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
         let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
         let contents = journal.as_ref().map(Journal::contents);
-        let export_time = contents.map_or(Ok(None), |contents| rows.find_export_time(contents))?;
+        let export = contents.map_or(Ok(None), |contents| rows.find_export(contents))?;
         if let Some(journal) = &mut journal {
             for result in journal
                 .contents()
@@ -114,7 +114,7 @@ impl<'a> Run<'a> {
             Some(instruction) => instruction,
             None => rows.admit_file(&history, contents).await?,
         };
-        export_time.map_or(Ok(()), |time| rows.check_new_export(time))?;
+        export.map_or(Ok(()), |export| rows.check_new_export(export))?;
         rows.check_input_version()?;
         let journal = rows.prepare_journal(&history, journal)?;
         let run = Self {
@@ -193,9 +193,11 @@ impl<'a> Run<'a> {
                 references[row.row_index] = instruction.generate_reference(row.row_index);
             }
         }
-        let claims = states
-            .iter()
-            .map(|state| state.get_claim(|id| entry.batches.contains_key(&id)));
+        let claims = (states.iter().zip(&file.transfers)).map(|(state, transfer)| match state {
+            // No other stored row accounts for the transfer, which later copies must not repeat.
+            RowState::Unconfirmed(_) if transfer.reference.is_none() => Claim::Open,
+            _ => state.get_claim(|id| entry.batches.contains_key(&id)),
+        });
         let encoding = encode_rows(file, references.into_iter().zip(claims))?;
         let identity = contents.identity;
         let mut manifest = identity.build_manifest(input_path, file, &encoding);
@@ -313,8 +315,9 @@ impl<'a> Run<'a> {
                 progress_bar.inc(1);
                 match result {
                     Ok(paid) => {
-                        let is_repeated =
-                            paid.is_repeated && file.transfers[chunk[index]].reference.is_some();
+                        let is_repeated = paid.is_repeated
+                            && (self.instruction.has_shared_references
+                                || file.transfers[chunk[index]].reference.is_some());
                         let receipt = RowReceipt::new(&paid.receipt, is_repeated);
                         states[chunk[index]].set(
                             match is_repeated && receipt.outcome.is_settled() {

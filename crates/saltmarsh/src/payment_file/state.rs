@@ -19,6 +19,8 @@ pub enum RowState {
     Conflict,
     /// A transfer has settled with the row's reference and content, but can be another payment.
     Unconfirmed(RowReceipt),
+    /// Another host's file can have paid the row under another reference, so this run does not send it.
+    Withheld,
     Final(RowReceipt),
 }
 
@@ -68,7 +70,7 @@ impl RowState {
     /// `is_own_batch` tells whether the row's instruction sent a batch.
     pub fn get_claim(&self, is_own_batch: impl Fn(BatchId) -> bool) -> Claim {
         match *self {
-            Self::Unsent | Self::Unknown | Self::Unverifiable => Claim::Open,
+            Self::Unsent | Self::Unknown | Self::Unverifiable | Self::Withheld => Claim::Open,
             Self::Conflict | Self::Unconfirmed(_) => Claim::Unpaid,
             Self::Final(receipt) if !receipt.outcome.is_settled() => Claim::Rejected(receipt),
             Self::Final(receipt) if is_own_batch(receipt.batch_id) => Claim::Open,
@@ -94,6 +96,9 @@ pub struct Counts {
     /// The settled rows whose references another file or command paid.
     pub already_paid_count: usize,
     pub unconfirmed_count: usize,
+    /// The unconfirmed rows whose references are unused.
+    #[serde(skip)]
+    pub withheld_count: usize,
     pub rejected_count: usize,
     pub unknown_count: usize,
     pub unsent_count: usize,
@@ -108,7 +113,10 @@ impl Counts {
                 RowState::Unknown | RowState::Unverifiable | RowState::Blocked(..) => {
                     &mut counts.unknown_count
                 }
-                RowState::Unconfirmed(_) => &mut counts.unconfirmed_count,
+                RowState::Unconfirmed(_) | RowState::Withheld => {
+                    counts.withheld_count += usize::from(*state == RowState::Withheld);
+                    &mut counts.unconfirmed_count
+                }
                 RowState::Final(receipt) if receipt.outcome.is_settled() => {
                     counts.already_paid_count += usize::from(receipt.is_repeated);
                     &mut counts.settled_count

@@ -13,6 +13,7 @@ use super::mapping::Role;
 use super::structure::parse_account_number;
 use super::table::Table;
 use super::titles::{Sums, TitleMatch};
+use super::unlabeled_totals::find_unlabeled_total;
 
 /// In English, German, French, Spanish, Italian and Dutch.
 const TOTAL_WORDS: &str = "TOTAL TOTALS SUBTOTAL GESAMT GESAMTSUMME GESAMTBETRAG ZWISCHENSUMME \
@@ -97,6 +98,8 @@ pub struct TotalCandidateChecker<'a> {
     payee_group: PayeeGroup,
     /// By payee: the payments with a total word.
     labeled_rows: BTreeMap<u32, Vec<Candidate>>,
+    /// The lines of the payments with a total word, also with one that can name a payment.
+    labeled_lines: Vec<usize>,
     has_distinct_total: bool,
     /// The first line that matches each pattern of a total, but was taken for a payment.
     matching_lines: BTreeMap<&'a str, usize>,
@@ -113,6 +116,7 @@ impl<'a> TotalCandidateChecker<'a> {
             last_row: None,
             payee_group: PayeeGroup::default(),
             labeled_rows: BTreeMap::new(),
+            labeled_lines: Vec::new(),
             has_distinct_total: false,
             matching_lines: BTreeMap::new(),
             distinct_patterns: BTreeSet::new(),
@@ -181,6 +185,9 @@ impl<'a> TotalCandidateChecker<'a> {
         if let Some(payee) = candidate.payee.filter(|_| !candidate.has_only_amount_words) {
             self.labeled_rows.entry(payee).or_default().push(candidate);
         }
+        if candidate.total_word_count > 0 {
+            self.labeled_lines.push(table.line_number);
+        }
         self.first_row.get_or_insert(candidate);
         self.last_row = Some(candidate);
         let total = title.filter(|title| *title.role == Role::Total);
@@ -222,6 +229,11 @@ impl<'a> TotalCandidateChecker<'a> {
     pub fn check_end(&self, file: &PaymentFile, file_sums: Sums) -> Result<()> {
         if !self.has_distinct_total {
             self.check_summary(file)?;
+            if let Some(line_number) = find_unlabeled_total(file, &self.labeled_lines) {
+                bail!(
+                    "line {line_number}: the row can be a payment or the total of other rows, whose sum it equals; if it is a total, empty its payee field; if it is a payment, put it in another file, or add a last row `Total` with the sum of all payments"
+                );
+            }
         }
         // A checked total covers every payment, so none of them is another total.
         let outer_rows = self.first_row.iter().chain(&self.last_row);

@@ -176,21 +176,20 @@ fn resumes_a_finished_payroll_in_a_copied_directory() {
     assert_eq!(output.exit_code, 0, "the copied directory is refused");
 }
 
-/// The chain lacks the notes, so another invoice with an equal amount looks the same.
 #[test]
-#[should_panic(expected = "the invoice was paid twice")]
 fn does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices() {
     let network = Network::start(1);
     let rows = "0,700,1,,Invoice 17,|0,701,2,,Invoice 18,|0,701,4,,Invoice 19,";
     start_file(&network, "a/payments.csv", rows);
     let other_rows = "0,700,1,,Invoice 17,|0,701,8,,Invoice 32,|0,701,16,,Invoice 33,";
     pay_on_host(&network, "host", "b/other.csv", other_rows).assert_result(0, "");
-    pay_rows(&network, "a/payments.csv", rows);
-    let results = read_text(&network, "a/payments.results.csv");
-    assert!(
-        !results.contains("\n2,settled,"),
-        "the invoice was paid twice"
-    );
+    for _ in 0..2 {
+        pay_rows(&network, "a/payments.csv", rows).assert_result(8, "line 2: batch ");
+        let results = read_text(&network, "a/payments.results.csv");
+        assert!(results.contains("\n2,unconfirmed,"), "{results}");
+        assert_eq!(results.matches(",settled,").count(), 2);
+    }
+    assert_paid_amount(&network, 1);
 }
 
 #[test]

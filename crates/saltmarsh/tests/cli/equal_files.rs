@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use crate::earlier_files::{HEADER, pay_rows, write_lines, write_retry};
 use crate::file_sequences::{MONTH, downgrade_journal, set_modification_time};
 use crate::payment_files::assert_paid_amount;
+use crate::repeated_files::start_file;
 use crate::support::{Network, Output, STATE_DIRECTORY, build_command, collect_output, wait_until};
 
 pub const UUID: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
@@ -153,9 +154,23 @@ fn does_not_settle_an_equal_payroll_whose_uuids_or_dates_recur() {
     assert_ne!(output.exit_code, 0, "an unpaid row is settled");
 }
 
-/// A job that downloads its file again after a kill leaves the same files, and must resume.
 #[test]
-#[should_panic(expected = "an unpaid row is settled")]
+fn does_not_settle_a_later_payroll_that_has_the_previous_rows_in_another_order() {
+    let network = Network::start(1);
+    let rows = ["0,700,1,EMP-1,,", "0,700,2,EMP-2,,"];
+    pay_rows(&network, "payroll.csv", &rows.join("|")).assert_result(0, "");
+    let sorted_rows = format!("{}|{}", rows[1], rows[0]);
+    for (path, expected_code) in [("february.csv", 8), ("payroll.csv", 1)] {
+        write_lines(&network, path, &format!("{HEADER}|{sorted_rows}"));
+        set_modification_time(&network.get_path(path), SystemTime::now() + MONTH);
+        pay_rows(&network, path, &sorted_rows)
+            .assert_result(expected_code, "--accept-already-paid");
+    }
+    pay_rows(&network, "payroll.csv --accept-already-paid", &sorted_rows).assert_result(0, "");
+    assert_paid_amount(&network, 3);
+}
+
+#[test]
 fn does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one() {
     let (network, row) = (Network::start(1), "0,700,1,,Salary,");
     pay_rows(&network, "payroll.csv", row).assert_result(0, "");
@@ -163,8 +178,22 @@ fn does_not_settle_an_equal_payroll_that_replaces_an_unfinished_one() {
     let results = fs::read_to_string(&path).unwrap();
     fs::write(path, results.replace(",settled,", ",unknown,")).unwrap();
     set_modification_time(&network.get_path("payroll.csv"), SystemTime::now() + MONTH);
-    let output = pay_rows(&network, "payroll.csv", row);
-    assert_ne!(output.exit_code, 0, "an unpaid row is settled");
+    pay_rows(&network, "payroll.csv", row).assert_result(1, "was written again");
+    pay_rows(&network, "payroll.csv --accept-already-paid", row).assert_result(0, "");
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn does_not_settle_an_equal_payroll_that_replaces_a_partly_paid_one() {
+    let network = Network::start(1);
+    let (first_row, rows) = ("0,700,1,EMP-1,,", "0,700,1,EMP-1,,|0,700,2,EMP-2,,");
+    pay_rows(&network, "payroll.csv", first_row).assert_result(0, "");
+    start_file(&network, "payroll.csv", rows);
+    set_modification_time(&network.get_path("payroll.csv"), SystemTime::now() + MONTH);
+    pay_rows(&network, "payroll.csv", rows).assert_result(1, "was written again");
+    assert_paid_amount(&network, 1);
+    pay_rows(&network, "payroll.csv --accept-already-paid", rows).assert_result(0, "");
+    assert_paid_amount(&network, 3);
 }
 
 /// A `touch` leaves the same files, and must resume.
@@ -320,18 +349,16 @@ fn does_not_resume_a_file_without_references_whose_copy_another_host_has_paid() 
     assert_paid_amount(&network, 1);
 }
 
-/// Neither host can see the other's payment before it has sent its own.
-#[test]
-#[should_panic(expected = "both copies were paid")]
-fn pays_one_of_two_copies_without_references_that_two_hosts_send_at_once() {
-    let mut network = Network::start(4);
+/// Pays `rows` on the hosts `a` and `b`, neither of which sees the other's payments before it has
+/// sent its own. Returns their exit codes.
+fn pay_on_two_hosts(network: &mut Network, rows: [&str; 2]) -> [i32; 2] {
     network.get_json("transfer --from 0 --to 0 --amount 0");
     // The two remaining validators answer reads, and finalize nothing.
     (2..4).for_each(|index| network.cluster.pause_validator(index));
-    let mut runs = ["a", "b"].map(|name| {
+    let mut runs = [("a", rows[0]), ("b", rows[1])].map(|(name, rows)| {
         let path = format!("{name}/payments.csv");
-        write_lines(&network, &path, &format!("{HEADER}|0,700,1,,,"));
-        let mut command = build_host_command(&network, &format!("host-{name}"), &path);
+        write_lines(network, &path, &format!("{HEADER}|{rows}"));
+        let mut command = build_host_command(network, &format!("host-{name}"), &path);
         (name, command.stdout(Stdio::null()).spawn().unwrap())
     });
     for (name, run) in &mut runs {
@@ -339,11 +366,48 @@ fn pays_one_of_two_copies_without_references_that_two_hosts_send_at_once() {
         wait_until(|| results_path.exists() || run.try_wait().unwrap().is_some());
     }
     (2..4).for_each(|index| network.cluster.resume_validator(index));
-    let statuses = runs.map(|(_, mut run)| run.wait().unwrap());
-    assert!(
-        !statuses.iter().all(|status| status.success()),
-        "both copies were paid"
-    );
+    runs.map(|(_, mut run)| run.wait().unwrap().code().unwrap())
+}
+
+#[test]
+fn pays_one_of_two_copies_without_references_that_two_hosts_send_at_once() {
+    let (mut network, row) = (Network::start(4), "0,700,1,,,");
+    let name = match pay_on_two_hosts(&mut network, [row; 2]) {
+        [8, 0] => "a",
+        [0, 8] => "b",
+        exit_codes => panic!("unexpected exit codes {exit_codes:?}"),
+    };
+    for (arguments, expected_code) in [
+        ("payments.csv", 8),
+        ("other/copy.csv", 1),
+        ("payments.csv --accept-already-paid", 0),
+        ("payments.csv", 0),
+    ] {
+        let (host_name, arguments) = (format!("host-{name}"), format!("{name}/{arguments}"));
+        pay_on_host(&network, &host_name, &arguments, row).assert_result(expected_code, "");
+    }
+    assert_paid_amount(&network, 1);
+}
+
+/// Files with other rows generate other references.
+#[test]
+#[should_panic(expected = "the shared row was paid twice")]
+fn pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files() {
+    let rows = ["0,700,1,,Invoice 17,", "0,700,1,,Invoice 17,|0,701,1,,,"];
+    let exit_codes = pay_on_two_hosts(&mut Network::start(4), rows);
+    assert_ne!(exit_codes, [0, 0], "the shared row was paid twice");
+}
+
+#[test]
+fn generates_new_references_for_a_copy_of_a_rejected_file_on_any_host() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    pay_rows(&network, "a/first.csv", row).assert_result(3, "");
+    pay_rows(&network, "a/second.csv", row).assert_result(3, "");
+    fund_payer(&network);
+    pay_on_host(&network, "host", "b/third.csv", row).assert_result(0, "");
+    pay_on_host(&network, "other", "c/fourth.csv --allow-duplicate", row).assert_result(0, "");
+    pay_rows(&network, "a/first.csv", row).assert_result(3, "");
+    assert_paid_amount(&network, 200_002);
 }
 
 #[test]

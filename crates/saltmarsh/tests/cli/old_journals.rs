@@ -589,9 +589,12 @@ async fn a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_e
     assert_paid_amount(&network, 3);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer() {
-    let mut network = Network::generate(4, |spec| spec.protocol_version = ProtocolVersion::V2);
+/// Pays the references `A` and `B` as release 0.2.0 did, and writes `copy.csv`, which has `A`. Through
+/// `proxy.toml`, the first `stopped_count` validators do not answer, and the others have pruned that batch.
+async fn start_pruned_network(validator_count: usize, stopped_count: usize) -> Network {
+    let mut network = Network::generate(validator_count, |spec| {
+        spec.protocol_version = ProtocolVersion::V2
+    });
     network.start_validators();
     let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
     execute_batch(&network, &batch).await;
@@ -606,7 +609,7 @@ async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer(
         let proxy_url = start_proxy(move |request: Request<Incoming>| {
             let (url, uri) = (url.clone(), request.uri().to_string());
             async move {
-                anyhow::ensure!(index > 0);
+                anyhow::ensure!(index >= stopped_count);
                 // The outbox's scan succeeds, as with a complete record.
                 match uri.contains("include_rejected") {
                     true => forward_request(url, request, false).await,
@@ -619,6 +622,33 @@ async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer(
     fs::write(network.get_path("proxy.toml"), config).unwrap();
     let text = format_file("EndToEndId", &[(0, "A")]);
     fs::write(network.get_path("copy.csv"), text).unwrap();
+    network
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_references_until_the_user_accepts_that_the_old_transfers_are_pruned() {
+    let network = start_pruned_network(1, 0).await;
+    let text = format_file("EndToEndId", &[(2, "C")]);
+    fs::write(network.get_path("new.csv"), text).unwrap();
+    let text = format_file("EndToEndId", &[(3, "D")]);
+    fs::write(network.get_path("next.csv"), text).unwrap();
+    for (arguments, expected_code, expected_text) in [
+        ("copy.csv", 1, "pass --accept-pruned-history once"),
+        ("new.csv --check --accept-pruned-history", 0, ""),
+        ("copy.csv", 1, "pass --accept-pruned-history once"),
+        ("new.csv --accept-pruned-history", 0, ""),
+        ("next.csv", 0, ""),
+    ] {
+        network
+            .run_command(&format!("transfer --config proxy.toml --file {arguments}"))
+            .assert_result(expected_code, expected_text);
+    }
+    assert_paid_amount(&network, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer() {
+    let network = start_pruned_network(4, 1).await;
     network
         .run_command("transfer --file copy.csv --config proxy.toml")
         .assert_result(1, "may be the only one that has");

@@ -45,8 +45,10 @@ fn resumes_a_file_that_was_restored_touched_or_written_again_after_a_kill() {
     // A run that is killed after it has sent its batch leaves these statuses.
     let results = results.replace(",settled,", ",unknown,");
     fs::write(network.get_path("payments.results.csv"), results).unwrap();
+    let later_time = now + MONTH;
+    set_modification_time(&network.get_path("payments.csv.journal"), later_time);
     for _ in 0..2 {
-        pay_at(now + MONTH).assert_result(0, "sent nothing");
+        pay_at(later_time).assert_result(0, "sent nothing");
     }
     assert_paid_amount(&network, 3);
 }
@@ -58,7 +60,11 @@ fn resumes_a_file_after_another_host_has_paid_an_equal_amount_for_another_invoic
     start_file(&network, "a/payments.csv", rows);
     let other_rows = "0,700,1,,Invoice 31,|0,700,8,,Invoice 32,|0,700,16,,Invoice 33,";
     pay_on_host(&network, "host", "b/other.csv", other_rows).assert_result(0, "");
-    pay_rows(&network, "a/payments.csv", rows).assert_result(0, "");
+    pay_rows(&network, "a/payments.csv", rows).assert_result(8, "--allow-duplicate");
+    assert_paid_amount(&network, 31);
+    for arguments in ["a/payments.csv --allow-duplicate", "a/payments.csv"] {
+        pay_rows(&network, arguments, rows).assert_result(0, "");
+    }
     assert_paid_amount(&network, 32);
 }
 
@@ -77,7 +83,8 @@ async fn does_not_resume_a_reversed_file_whose_copy_was_paid_at_a_lower_height()
     add_blocks(&network, 40).await;
     pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
     copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    pay_on_host(&network, "host", "b/payments.csv", row).assert_result(0, "");
+    // With another note, the copy generates other references.
+    pay_on_host(&network, "host", "b/payments.csv", "0,700,1,,No. 17,").assert_result(0, "");
     add_blocks(&network, 50).await;
     fs::remove_file(network.get_path("a/payments.results.csv")).unwrap();
     pay_rows(&network, "a/payments.csv", row).assert_result(1, "this host lacks");

@@ -102,6 +102,31 @@ fn refuses_a_retry_with_equal_rows_of_two_results() {
 }
 
 #[test]
+fn refuses_a_large_retry_with_equal_rows_of_two_results_on_another_host() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    pay_rows(&network, "a/monday.csv", &[row; 70].join("|")).assert_result(3, "");
+    pay_rows(&network, "a/tuesday.csv", row).assert_result(3, "");
+    let references = ["a/monday.results.csv", "a/tuesday.results.csv"]
+        .into_iter()
+        .flat_map(|path| list_references(&network, path));
+    let rows = references.map(|reference| format!("0,700,100001,{reference},Invoice 17,"));
+    let rows = Vec::from_iter(rows).join("|");
+    pay_on_host(&network, "host", "b/retry.csv", &rows).assert_result(1, "lines 2 and 72");
+}
+
+#[test]
+fn refuses_a_retry_of_a_paid_row_with_a_high_index_on_another_host() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    let rows = "1,701,1,,,|".repeat(5000) + row;
+    pay_rows(&network, "a/monday.csv", &rows).assert_result(3, "");
+    fund_payer(&network);
+    pay_rows(&network, "a/tuesday.csv", row).assert_result(0, "");
+    let reference = &list_references(&network, "a/monday.results.csv")[5000];
+    let row = format!("0,700,100001,{reference},Invoice 17,");
+    pay_on_host(&network, "host", "b/retry.csv", &row).assert_result(1, "this host lacks");
+}
+
+#[test]
 fn refuses_a_retry_with_only_the_reference_of_its_results_on_another_host() {
     let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
     pay_rows(&network, "a/monday.csv", row).assert_result(3, "");

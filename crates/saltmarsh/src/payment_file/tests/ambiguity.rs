@@ -346,7 +346,50 @@ fn pays_an_approved_total_of_skipped_rows() {
     assert!(file.is_ok(), "the payment is refused");
 }
 
-/// A payment can equal the sum of the others by chance.
+#[test]
+fn refuses_a_total_with_any_label_whose_amount_is_no_coincidence() {
+    let (first, second) = ("0,101,41.37,A,\n", "0,102,58.20,B,\n");
+    let skipped = "0,104,7.00,C,X\n";
+    for (rows, line_number) in [
+        (format!("{first}{second}0,103,99.57,Carried forward,\n"), 4),
+        (format!("{first}{second}0,0,99.57,,\n0,105,1.00,,\n"), 4),
+        ("0,101,4.00,,\n0,102,5.00,,\n0,0,9.00,Control,\n".into(), 4),
+        (format!("0,103,99.57,Razem,\n{first}{second}"), 2),
+        (format!("{first}{skipped}{second}0,103,106.57,,\n"), 5),
+        (format!("{first}{skipped}{second}0,103,99.57,,\n"), 5),
+        (
+            format!("{second}{first}0,101,1.00,,\n0,101,42.37,ACME,\n"),
+            5,
+        ),
+        (
+            format!("{first}{second}0,101,41.37,Outstanding sum,\n0,102,58.20,Outstanding sum,\n"),
+            4,
+        ),
+    ] {
+        let text = format!("payer,payee,amount_EUR,note,Hold\n{rows}");
+        let message = parse_with_mapping(text, "columns.Hold = { pay = [''], skip = ['X'] }").err();
+        let message = message.unwrap_or_else(|| panic!("accepted {rows:?}"));
+        let expected = format!("line {line_number}: the row can be a payment or the total");
+        assert!(message.contains(&expected), "{message}");
+    }
+}
+
+#[test]
+fn pays_a_row_that_funds_or_forwards_the_sum_of_others_or_equals_it_by_chance() {
+    for rows in [
+        "1,0,99.57,\n0,101,41.37,\n0,102,58.20,\n",
+        "1,0,41.37,\n2,0,58.20,\n0,101,99.57,\n",
+        "0,101,1000.00,\n0,102,2500.00,\n0,103,3500.00,\n",
+        "0,101,41.37,May\n0,101,41.37,June\n0,102,58.20,May\n0,102,58.20,June\n",
+        "0,102,3.00,\n0,102,4.00,\n0,101,41.37,\n0,101,1.00,\n0,101,42.37,\n",
+        "0,101,41.37,\n0,102,58.20,\n0,103,99.57,\nTotal,,199.14,\n",
+    ] {
+        let result = parse_text(&format!("payer,payee,amount_EUR,note\n{rows}"));
+        assert_eq!(result.err(), None, "{rows}");
+    }
+}
+
+/// A payment can equal the sum of a few round amounts by chance.
 #[test]
 #[should_panic(expected = "the total is paid")]
 fn refuses_a_total_with_both_accounts_and_an_unknown_label() {
