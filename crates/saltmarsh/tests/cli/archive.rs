@@ -291,6 +291,21 @@ fn a_statement_of_local_blocks_needs_no_archive() {
 
 #[test]
 fn validator_with_a_replaced_disk_creates_no_archive_at_an_empty_mount_point() {
+    assert_no_archive_is_created_after_loss(|network| network.erase_disk(0));
+}
+
+#[test]
+fn validator_with_a_replaced_machine_creates_no_archive_at_an_empty_mount_point() {
+    assert_no_archive_is_created_after_loss(|network| {
+        let layout = &network.generated.layout;
+        fs::remove_dir_all(layout.get_data_directory(0)).unwrap();
+        fs::remove_dir_all(layout.get_key_directory(0)).unwrap();
+        run_command(&layout.get_validator_directory(0), "validator init").assert_result(0, "");
+    });
+}
+
+/// Restarts a validator after `erase_files`, while its archive is not mounted.
+fn assert_no_archive_is_created_after_loss(erase_files: impl FnOnce(&Network)) {
     let directory = TempDir::new().unwrap();
     let [location, unmounted] = ["archive", "unmounted"].map(|name| directory.path().join(name));
     fs::create_dir(&location).unwrap();
@@ -303,7 +318,7 @@ fn validator_with_a_replaced_disk_creates_no_archive_at_an_empty_mount_point() {
     network.start_validators();
     wait_until(|| !is_empty());
     network.cluster.stop_all();
-    network.erase_disk(0);
+    erase_files(&network);
     fs::rename(&location, unmounted).unwrap();
     fs::create_dir(&location).unwrap();
     network.cluster.start_validator(0).unwrap();
