@@ -94,6 +94,15 @@ pub struct DiskFileSystem {
     lock_file: Option<fs::File>,
 }
 
+impl Drop for DiskFileSystem {
+    /// Closing the file is not enough while a forked child that has not yet called `exec` shares it.
+    fn drop(&mut self) {
+        if let Some(lock_file) = &self.lock_file {
+            let _ = lock_file.unlock();
+        }
+    }
+}
+
 impl DiskFileSystem {
     /// Creates `data_directory` if necessary and locks it until the result is dropped.
     ///
@@ -358,5 +367,14 @@ mod tests {
             assert_eq!(result.is_err(), expected.is_empty());
             assert_eq!(file.read_at(0, 16).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn lock_ends_with_the_file_system_although_a_child_process_has_its_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let file_system = DiskFileSystem::open(directory.path()).unwrap();
+        let _inherited_file = file_system.lock_file.as_ref().unwrap().try_clone().unwrap();
+        drop(file_system);
+        DiskFileSystem::open(directory.path()).unwrap();
     }
 }
