@@ -73,3 +73,16 @@ tests:
         eval_time: 24m
         exp_samples:
           - { labels: '{alertname="SaltmarshFrequentSuspicions"}', value: 1 }
+
+  # A repair ends the first loss of archived blocks after 2 minutes, but not the second.
+  - interval: 15s
+    input_series:
+      - { series: saltmarsh_archive_lost_blocks, values: 1024+0x8 0+0x31 1024+0x40 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="SaltmarshArchiveDamaged"}', value: 1 }

@@ -136,6 +136,14 @@ groups:
         annotations:
           summary: "{{ $value }} blocks are not archived, so they cannot be pruned."
 
+      - alert: SaltmarshArchiveDamaged
+        expr: saltmarsh_archive_lost_blocks > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "The archived copies of {{ $value }} blocks are missing or damaged, and were not repaired."
+
       - alert: SaltmarshHistoryIncomplete
         expr: saltmarsh_sync_missing_blocks > 0 and delta(saltmarsh_sync_missing_blocks[15m]) >= 0
         for: 15m

@@ -14,6 +14,7 @@ mod metadata;
 mod pruned_windows;
 mod read;
 mod reopen;
+mod replaced;
 mod snapshot;
 mod window;
 mod write;
@@ -161,6 +162,13 @@ impl BlockStore {
             .overlapping(min_height.0..u64::MAX)
             .next();
         range.map(|range| Height(range.start).max(min_height)..Height(range.end))
+    }
+
+    /// Returns the number of blocks whose archived copy is known to be missing or damaged.
+    pub fn count_lost_blocks(&self) -> u64 {
+        let state = self.0.state.lock();
+        let ranges = state.archive.lost_heights.iter();
+        ranges.map(|range| range.end - range.start).sum()
     }
 
     /// Returns the lowest height whose block is neither in the archive nor pruned.

@@ -96,6 +96,8 @@ pub struct ArchiveWindow {
     object_sizes: BTreeMap<String, u64>,
     /// The objects that have the height that was read last, by full name.
     cached_objects: BTreeMap<String, (Range<u64>, CachedObject)>,
+    /// Further sources of [`Self::find_block`] and [`Self::find_header`].
+    pub(super) replaced_windows: Vec<Self>,
 }
 
 impl ArchiveWindow {
@@ -108,6 +110,7 @@ impl ArchiveWindow {
                 .map(|(name, size_bytes)| (format!("{directory}/{name}"), size_bytes))
                 .collect(),
             cached_objects: BTreeMap::new(),
+            replaced_windows: Vec::new(),
         })
     }
 
@@ -256,6 +259,11 @@ impl ArchiveWindow {
                 }
             }
         }
+        for window in &mut self.replaced_windows {
+            if let Ok(Some(block)) = window.find_block(height, digest) {
+                return Ok(Some(block));
+            }
+        }
         result
     }
 
@@ -265,6 +273,11 @@ impl ArchiveWindow {
             if let Ok(Some(header)) = self.read_item::<Header>(&heights, METADATA_SUFFIX, height)
                 && header.compute_digest() == digest
             {
+                return Ok(Some(header));
+            }
+        }
+        for window in &mut self.replaced_windows {
+            if let Ok(Some(header)) = window.find_header(height, digest) {
                 return Ok(Some(header));
             }
         }

@@ -278,6 +278,33 @@ fn chain_of_an_earlier_restart_writes_nothing_even_below_the_later_restart_block
 }
 
 #[test]
+fn second_restart_regains_the_archived_blocks_that_the_first_has_replaced() {
+    let original = Fixture::create_pruned();
+    let run_maintenance = || {
+        assert!(original.open_reader().get_block(Height(1)).is_err());
+        let mut writer = ArchiveWriter::new(&original.store, original.objects.clone());
+        for _ in 0..20 {
+            original.store.recheck_unavailable_data()?;
+            while writer.step(Height(TIP as u64))? {}
+        }
+        Ok::<_, StorageError>(())
+    };
+    let first = Fixture::open(MemoryFileSystem::new(), original.objects.clone());
+    append_restart_block(&first.store, 50_000_000);
+    append_empty_blocks(&first.store, 50_000_001, 1100);
+    first.run_writer().unwrap();
+    // Until the second restart, the original chain is the reversed one.
+    let expected = original.objects.objects.lock().clone();
+    assert!(run_maintenance().is_err());
+    assert!(*original.objects.objects.lock() == expected);
+
+    append_restart_block(&original.store, 60_000_000);
+    run_maintenance().unwrap();
+    original.assert_blocks(0..1024);
+    assert_eq!(original.store.count_lost_blocks(), 0);
+}
+
+#[test]
 fn restart_above_the_named_view_makes_a_refused_archive_usable() {
     let objects = Arc::<TestObjects>::default();
     let [first, second] = [9000, 5000].map(|view| {

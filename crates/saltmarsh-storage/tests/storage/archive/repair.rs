@@ -143,6 +143,17 @@ fn failed_read_makes_the_writer_rebuild_the_metadata_of_a_pruned_window() {
 }
 
 #[test]
+fn counts_the_archived_blocks_that_no_repair_regains() {
+    let fixture = Fixture::create_pruned();
+    fixture.run_maintenance();
+    assert_eq!(fixture.store.count_lost_blocks(), 0);
+    fixture.objects.remove_objects("000000001024/");
+    assert!(fixture.open_reader().get_block(Height(1501)).is_err());
+    fixture.run_maintenance();
+    assert_eq!(fixture.store.count_lost_blocks(), 1024);
+}
+
+#[test]
 fn regains_a_pruned_window_whose_slot_was_unreadable() {
     for is_temporary in [false, true] {
         let fixture = Fixture::create_pruned();

@@ -64,6 +64,9 @@ impl Upload {
     /// those as lost that are neither local nor in the archive.
     pub fn repair_heights(&mut self, heights: &RangeSet<u64>) -> Result<bool> {
         let mut unreadable_heights = self.list_unreadable_heights(heights)?;
+        if !unreadable_heights.is_empty() {
+            self.add_replaced_objects()?;
+        }
         if self.has_any_block(&unreadable_heights)? {
             self.archive_window(true)?;
             self.reopen_window()?;

@@ -12,6 +12,7 @@ use saltmarsh_types::{Batch, Encode, ExecutedBlock, Header, Height};
 use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
 use crate::block_store::archive::identity::Identity;
 use crate::block_store::archive::metadata::{BlockEntry, Metadata};
+use crate::block_store::archive::replaced::{get_copy_name, open_replaced_windows};
 use crate::block_store::archive::window::{
     BLOCKS_SUFFIX, METADATA_SUFFIX, TOMBSTONE, get_object_name,
 };
@@ -80,6 +81,14 @@ impl Upload {
     pub fn reopen_window(&mut self) -> Result<()> {
         let objects = self.objects.clone();
         *self = Self::start(&self.store, objects, self.identity, self.heights.start)?;
+        Ok(())
+    }
+
+    /// Makes the searches for authentic headers and blocks include the replaced objects.
+    pub fn add_replaced_objects(&mut self) -> Result<()> {
+        let window = IndexWindow::from_height(Height(self.heights.start));
+        self.window.replaced_windows = open_replaced_windows(&self.objects, window)?;
+        self.pruned_headers = None;
         Ok(())
     }
 
@@ -326,7 +335,7 @@ impl Upload {
             self.is_chain_checked = true;
         }
         if let Some(stored) = stored.filter(|stored| !stored.is_empty() && stored != TOMBSTONE) {
-            let copy_name = format!("replaced/{name}.{}", hash_bytes(&stored));
+            let copy_name = get_copy_name(name, &stored);
             tracing::warn!(
                 name,
                 copy_name,
