@@ -22,7 +22,13 @@ impl NodeState {
     pub fn has_space_for_backfill(&self) -> bool {
         let min_free_bytes = self.config.storage.min_free_bytes;
         let headroom_bytes = min_free_bytes.clamp(MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
-        self.free_bytes.load(Ordering::Relaxed) >= min_free_bytes.saturating_add(headroom_bytes)
+        self.has_space_for(headroom_bytes)
+    }
+
+    /// Whether `storage.min_free_bytes` would remain free after writing `size_bytes`.
+    pub fn has_space_for(&self, size_bytes: u64) -> bool {
+        let min_free_bytes = self.config.storage.min_free_bytes;
+        self.free_bytes.load(Ordering::Relaxed) >= min_free_bytes.saturating_add(size_bytes)
     }
 
     /// Returns the reason for refusing submissions, if free space is below the threshold.

@@ -78,6 +78,11 @@ fn update_account_index(node: &NodeState) -> Result<(), StorageError> {
         {
             break;
         }
+        // Otherwise each pass would fill the disk until submissions are refused, and then start over.
+        let build_bytes = store.estimate_index_build_bytes(window)?;
+        if !build_bytes.is_some_and(|size_bytes| node.has_space_for(size_bytes)) {
+            continue;
+        }
         let mut throttle = Throttle::new(node);
         if store.build_account_index(window, account_count, || throttle.finish_step())? {
             node.metrics

@@ -233,3 +233,17 @@ fn removes_the_files_of_pruned_windows() {
     );
     assert_eq!(store.list_unindexed_windows().unwrap(), []);
 }
+
+#[test]
+fn estimate_covers_the_disk_space_of_a_build() {
+    let (file_system, store, _) = generate_store(100);
+    let (window, mut max_bytes) = (get_window(1), 0);
+    let measure_files = || {
+        let files = list_files_in(&file_system, "account-index").into_iter();
+        max_bytes = max_bytes.max(files.map(|(_, size_bytes)| size_bytes).sum());
+        true
+    };
+    assert!((store.build_account_index(window, ACCOUNT_COUNT, measure_files)).unwrap());
+    let estimate = store.estimate_index_build_bytes(window).unwrap().unwrap();
+    assert!((estimate / 4..estimate).contains(&max_bytes), "{max_bytes}");
+}

@@ -28,6 +28,8 @@ const _: () = assert!(MAX_ACCOUNTS as u32 / MAX_BUCKET_COUNT < 1 << SLOT_BITS);
 /// Gives pages of 3 to 6 KB.
 const TRANSFERS_PER_PAGE: u64 = 1024;
 const MAX_PAGE_COUNT: u64 = 4096;
+/// Up to two postings for each side of a transfer, and as much for the output.
+const BUILD_BYTES_PER_TRANSFER: u64 = 8 * size_of::<Posting>() as u64;
 
 struct Bucket {
     buffer: Vec<u8>,
@@ -89,6 +91,23 @@ fn get_output_path() -> String {
 }
 
 impl BlockStore {
+    /// Returns the disk space that [`Self::build_account_index`] can need for `window`, or `None`
+    /// if a header is unavailable.
+    pub fn estimate_index_build_bytes(&self, window: IndexWindow) -> Result<Option<u64>> {
+        let transfer_count = self.count_window_transfers(window)?;
+        Ok(transfer_count.map(|count| count * BUILD_BYTES_PER_TRANSFER))
+    }
+
+    /// Omits the transfers of the first block, because the header before it may be unavailable.
+    fn count_window_transfers(&self, window: IndexWindow) -> Result<Option<u64>> {
+        let Range { start, end } = window.heights();
+        let first = self.get_header(start)?.into_option();
+        let last = self.get_header(end.previous())?.into_option();
+        Ok(first
+            .zip(last)
+            .map(|(first, last)| last.total_transfer_count - first.total_transfer_count))
+    }
+
     /// Writes the index file of `window`. One thread at a time may call this.
     ///
     /// `account_count` is that of any state at or after the window's last block. `should_continue`
@@ -101,13 +120,9 @@ impl BlockStore {
         mut should_continue: impl FnMut() -> bool,
     ) -> Result<bool> {
         let Range { start, end } = window.heights();
-        let (Some(first), Some(last)) = (
-            self.get_header(start)?.into_option(),
-            self.get_header(end.previous())?.into_option(),
-        ) else {
+        let Some(transfer_count) = self.count_window_transfers(window)? else {
             return Ok(false);
         };
-        let transfer_count = last.total_transfer_count - first.total_transfer_count;
         let mut builder = AccountIndexBuilder::new(self, window, account_count, transfer_count)?;
         for height in start.0..end.0 {
             let encoding = self.get_encoded_block(Height(height))?.into_option();

@@ -1,0 +1,12 @@
+# A build of the account index filled a small disk again and again
+
+**Found by** a model, while it examined why a replaced disk of 140 MB regained its archived history slowly.
+
+**Symptom.** The build's temporary file grew until free space was below `storage.min_free_bytes`, where submissions are refused. The build then stopped, deleted the file,
+and started over with the next window, which it read from the archive. No build ever finished.
+
+**Fix.** A build starts only if its estimated size is free. Queries read the blocks meanwhile.
+
+**Not the cause of the delay.** The validator reads all 676 MB of that archive once, at the test's 4 MiB/s, which takes 161 s.
+
+**Test.** `estimate_covers_the_disk_space_of_a_build` covers the estimate.
