@@ -254,8 +254,16 @@ impl Synchronizer {
                     self.backfill
                         .received_bytes
                         .consume_tokens(size_bytes, now.monotonic);
+                    // Only the peer's anchor may prove these blocks, so it is stored with its own.
+                    let record = self.requester.get_record(peer, purpose);
+                    let anchor = record.and_then(|record| record.anchor.clone());
+                    let anchor = anchor
+                        .filter(|anchor| verified.list_headers().last() == Some(&&anchor.header));
                     self.backfill
                         .handle_verified(now, &self.services, purpose, verified)?;
+                    if let Some(anchor) = anchor {
+                        store_finalization(&self.services, anchor, None)?;
+                    }
                 } else {
                     self.catch_up
                         .received_bytes

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use saltmarsh_storage::IndexWindow;
-use saltmarsh_types::{Header, Height, ValidatorId};
+use saltmarsh_types::{Finalization, Height, ValidatorId};
 
 use super::message::{
     MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
@@ -126,8 +126,8 @@ pub(super) struct PeerRecord {
     /// The start of the latest range, if the peer refused it without claiming to lack it. It may
     /// have those blocks, but not the headers between them and the request's anchor.
     pub unproven_height: Option<Height>,
-    /// The header of the finalization with which the peer then answered.
-    pub anchor: Option<Arc<Header>>,
+    /// The finalization with which the peer then answered.
+    pub anchor: Option<Arc<Finalization>>,
     /// The time of the first `Busy` since the last success.
     busy_since: Option<Duration>,
     succeeded_at: Duration,
@@ -154,9 +154,12 @@ impl PeerRecord {
         if response != Response::Unavailable
             && let Verified::Finalization(finalization, _) =
                 verify_response(task.request, &task.anchor, response)?
-            && self.anchor.as_deref() != Some(&finalization.header)
+            && self
+                .anchor
+                .as_ref()
+                .is_none_or(|anchor| anchor.header != finalization.header)
         {
-            self.anchor = Some(Arc::new(finalization.header.clone()));
+            self.anchor = Some(finalization);
             self.resume_height = height;
         }
         Ok(())

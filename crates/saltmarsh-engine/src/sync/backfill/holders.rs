@@ -58,7 +58,8 @@ impl Backfill {
                 })?
             {
                 let anchor = record.and_then(|record| record.anchor.as_ref());
-                let own_task = anchor.and_then(|anchor| self.replace_anchor(step, &task, anchor));
+                let own_task =
+                    anchor.and_then(|anchor| self.replace_anchor(step, &task, &anchor.header));
                 tasks.insert(peer, own_task.unwrap_or(task));
             }
         }
@@ -68,7 +69,7 @@ impl Backfill {
 
     /// Returns the part of `task` that the certified `anchor` authenticates, if that header is an
     /// ancestor of the task's stored anchor. The certificates of a reversed chain verify too.
-    fn replace_anchor(&self, step: &Step, task: &Task, anchor: &Arc<Header>) -> Option<Task> {
+    fn replace_anchor(&self, step: &Step, task: &Task, anchor: &Header) -> Option<Task> {
         let (Request::Range(range), Anchor::Header(stored)) = (task.request, &task.anchor) else {
             return None;
         };
@@ -80,7 +81,7 @@ impl Backfill {
                 task.purpose,
                 range.first_height,
                 range.last_height.min(anchor.height),
-                anchor.clone(),
+                Arc::new(anchor.clone()),
             )
         })
     }
