@@ -102,7 +102,8 @@ impl CompletedRun {
         for fault in report["faults"].as_array().unwrap() {
             assert!(
                 fault["validator_count"].as_u64() > Some(0) && fault["action_count"] != 0,
-                "{fault:#}"
+                "the fault had no effect, as when a leader loses its term first: {fault:#}\n{:#}",
+                report["leadership"]
             );
         }
         Self {

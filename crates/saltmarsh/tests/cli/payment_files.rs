@@ -53,6 +53,8 @@ pub fn assert_paid_amount(network: &Network, expected: u64) {
 fn pays_each_row_once_through_repeated_kills_of_concurrent_runs() {
     const ROW_COUNT: usize = 200_000;
     let network = Network::start(4);
+    // Validators are ready before the first block, whose time a run needs within its read timeout.
+    wait_until(|| network.run_command("balance 700 --min-height 1").exit_code == 0);
     write_payments(&network, ROW_COUNT);
     let mut random = StdRng::seed_from_u64(1);
     let mut unresolved_run_count = 0;
