@@ -12,6 +12,8 @@ import { after, afterEach, before, beforeEach, test } from "node:test";
 import { launchBrowser } from "./browser.js";
 
 const TIMEOUT_MS = 60_000;
+// On a busy machine, a killed process can keep its connections until the proposal timeout.
+const MAX_EXIT_DELAY_MS = 200;
 const TOKEN_SCOPES = {
   operator: '"operator"',
   participant: "{ participant = 0 }",
@@ -92,8 +94,9 @@ async function waitForParticipation(isExpected) {
   const deadline = Date.now() + TIMEOUT_MS;
   const headers = { Authorization: "Bearer operator" };
   for (;;) {
-    const participation = await (await fetch(`${url}/v1/status/validators`, { headers })).json();
-    if (isExpected(participation)) return participation;
+    const response = await fetch(`${url}/v1/status/validators`, { headers }).catch(() => undefined);
+    const participation = await response?.json();
+    if (participation && isExpected(participation)) return participation;
     assert.ok(Date.now() < deadline, JSON.stringify(participation));
     await new Promise((resolve) => setTimeout(resolve, 100));
   }
@@ -229,20 +232,30 @@ test("states who failed, when and why, and who leads now", async () => {
   await submitToken("operator");
   // The page is that of validator 0, which cannot show its own failure before it has restarted.
   let leader, term;
-  do {
+  const deadline = Date.now() + TIMEOUT_MS;
+  for (;;) {
     await waitForText("section:not(.stale) #voting", "4 of 4");
     await waitForText("#leader", /^validator-\d$/);
     // Before the first final block, validators wait for a disconnected leader until the timeout.
     ({ leader, term } = await waitForParticipation(
       (status) => Number.isInteger(status.leader) && status.finalized_height > 0,
     ));
+    const killedAtMs = Date.now();
     await killValidators(leader);
+    const exitDelayMs = Date.now() - killedAtMs;
     if (leader === 0) {
       await waitForText("#readiness", "unreachable");
       startValidators(0);
       await waitForText("#failures", "validator-0 (this validator) lost term");
+      continue;
     }
-  } while (leader === 0);
+    const status = await waitForParticipation((status) => status.term > term);
+    const cause = status.failed_terms.find((failure) => failure.term === term)?.cause;
+    if (cause === "leader_not_live" || exitDelayMs <= MAX_EXIT_DELAY_MS) break;
+    assert.ok(Date.now() < deadline, `the exit took ${exitDelayMs} ms, and the cause is ${cause}`);
+    await waitForText("#voting", "3 of 4");
+    startValidators(leader);
+  }
   const failure = `validator-${leader} lost term ${term} because it was disconnected, silent or behind`;
   const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\. validator-[^${leader}] leads now\\.$`;
   await waitForText("#failures li:first-child", new RegExp(sentences));
