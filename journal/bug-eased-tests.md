@@ -28,6 +28,24 @@ Three recorded defects had no test, and now have expected failures:
 | An overload on narrow links replaces honest leaders | Two honest terms fail in 8 s. |
 | A censor with 20 colluding participants keeps its term | p99 2,489 ms, maximum 7,485 ms |
 
+## Tests that changed after release 0.3.0
+
+A model that had written none of the changes reviewed each changed or removed line of a test. No fixture or test vector of a release was edited.
+
+| Weaker form | Now |
+|---|---|
+| The [status page's test](bug-status-page-test-races.md) tolerated two kills with any cause. | It repeats a kill only after a slow exit. |
+| The check of the procedures repeated `retire-keys` after any error. | Only after a backup that precedes the flush of the new epoch. |
+| The test of a replaced key's guard policy lost its order of batches with protocol version 4. | Version 3 has both orders. |
+| Tests of references no longer rewrote an unchanged file. | They do. |
+| February's undated payroll gained a row, so that it differs from January's. | The original input was refused: `pays_the_next_undated_payroll_whose_notes_name_its_month`. |
+| A file of one row gained a second, before the retry without its date. | The next month's original file was refused: `pays_the_next_month_of_one_row_after_a_retry_without_the_date_column`. |
+| Five expected failures of latency also accepted other violations, such as an unacknowledged batch. | They first assert that there is none. |
+
+Three changes proved as strict. The memory test with shorter terms fails if a request retains its state. The test that replaced a mutation fails with that mutation.
+Simulations keep protocol version 3, because the version determines their leaders. With version 4, 375 of 377 tests of consensus, the engine and the simulator passed
+(not run: seeds, scenarios, disturbances and the SDK's). The setup of the other two assumes a certain leader or a nonempty block.
+
 ## Attempts that failed
 
 **The overload on narrow links.** Every validator sends a new leader its backlog at once, which delays the votes on that leader's link, and it then misses the expected

@@ -121,9 +121,9 @@ Paying the first three million in bulk took 25.2 s and 10.9 s. The test with 200
 `pays_each_row_once_through_repeated_kills_of_concurrent_runs` once found no results file on a loaded machine, so both runs had ended before sending. That did not
 recur in 12 runs on two or four contended cores, or in 53 repetitions of its first round. Validators that answer nothing for 15 s have that effect, which is
 correct. The test now prints each run's output. In 4,275 further pairs of first runs of 500 rows, on 285 new networks that shared two contended cores with
-them, exactly one run of each pair paid the file. The cause remains unknown. A review of that version's code, by a model, found no order in which both runs lose the
+them, exactly one run of each pair paid the file. A review of that version's code, by a model, found no order in which both runs lose the
 journal's lock: the second can lock it only after the first, which holds the lock, has written to it. Only three reads at the start precede the results file, and the
-test's own reads succeeded at that time, so a silent network is unlikely. A local failure remains, such as a full disk or a signal, which the output would now show.
+test's own reads succeeded at that time, so a silent network seemed unlikely. But [one without a first block](bug-killed-runs-test-precedes-first-block.md) answered those reads too.
 
 Catching up scans every block since the record's position, at the feed's 48,000 to 64,000 payments/s. An index of
 blocks by signer would remove the scan.
