@@ -32,6 +32,8 @@ pub(crate) struct SharedState {
     pub dispatch: Arc<Dispatch>,
     pub finality: Finality,
     pub epoch_tracker: EpochTracker,
+    /// When a failed pinned read last caused a poll. It is held during that poll.
+    pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
     pub chain_time: ChainTime,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
@@ -48,6 +50,7 @@ impl Client {
             dispatch: Dispatch::new(genesis.validator_set(), &options)?,
             finality: Finality::new(genesis.clone()),
             epoch_tracker: EpochTracker::default(),
+            move_searched_at: Default::default(),
             chain_time: ChainTime::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),
             recent_owners: Default::default(),
@@ -80,7 +83,8 @@ impl Client {
 
     /// Returns a handle for inspecting one validator. Each of its reads is a single attempt that
     /// neither uses nor raises [`Self::min_height`]. Its submissions try `validator` first.
-    /// If the client does not know `validator`, a read first calls [`Self::sync_transitions`].
+    /// If the client does not know `validator`, a read first calls [`Self::sync_transitions`]. A read
+    /// that fails at an address which `validator` has left is repeated at its new one.
     #[must_use]
     pub fn pin_validator(&self, validator: ValidatorId) -> Self {
         Self {

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Fuse};
+use futures_util::future::Fuse;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use saltmarsh_api::ErrorCode;
@@ -288,36 +288,6 @@ impl Client {
                 return result.map(|()| (race.results, required_count));
             }
         }
-    }
-
-    async fn send_pinned_request(
-        &self,
-        validator: ValidatorId,
-        request: &Request,
-        policy: ReadPolicy,
-    ) -> Result<Response, ClientError> {
-        if policy.confirmation == Confirmation::Full {
-            self.confirm_epoch(self.shared.options.read_timeout).await?;
-            let (actual, required) = (1, self.get_confirmation_count());
-            if actual < required {
-                return Err(ClientError::Unconfirmed { actual, required });
-            }
-        }
-        let pool = &self.shared.dispatch.pool;
-        if pool.find_endpoint(validator).is_none() {
-            // It may have joined in an epoch that this client has not seen.
-            self.update_validator_set().await?;
-        }
-        let endpoint = pool
-            .find_endpoint(validator)
-            .ok_or(ClientError::UnknownValidator(validator))?;
-        endpoint.send_request(request).await
-    }
-
-    /// The future is boxed, because it makes reads itself.
-    fn update_validator_set(&self) -> BoxFuture<'static, Result<(), ClientError>> {
-        let client = self.unpin_validator();
-        Box::pin(async move { client.sync_transitions().await.map(drop) })
     }
 
     async fn race_attempts<T, F>(

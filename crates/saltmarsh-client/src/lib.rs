@@ -29,6 +29,7 @@ pub mod outbox;
 mod owners;
 mod participant;
 mod participant_filter;
+mod pinned;
 mod pool;
 mod proofs;
 mod reads;

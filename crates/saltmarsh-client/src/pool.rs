@@ -126,6 +126,11 @@ impl Pool {
         *self.endpoints.write() = endpoints.into();
     }
 
+    pub fn has_configured_url(&self, validator: ValidatorId) -> bool {
+        let mut entries = self.configured.iter();
+        entries.any(|entry| entry.validator == validator && entry.url.is_some())
+    }
+
     pub fn has_outdated_url(&self) -> bool {
         !self.replacements.lock().is_empty()
     }

@@ -39,6 +39,12 @@ fn publish_address(fixture: &Fixture, index: usize, key_generation: u32) -> Stri
 
 /// Returns a client that knows the current epoch.
 async fn connect_client(fixture: &Fixture, endpoint_count: usize, timeout_s: u64) -> Client {
+    let client = create_client(fixture, endpoint_count, timeout_s);
+    client.sync_transitions().await.unwrap();
+    client
+}
+
+fn create_client(fixture: &Fixture, endpoint_count: usize, timeout_s: u64) -> Client {
     let mut endpoints = fixture.network.list_endpoints()[..endpoint_count].to_vec();
     for endpoint in &mut endpoints {
         endpoint.token = Some("secret".into());
@@ -50,9 +56,7 @@ async fn connect_client(fixture: &Fixture, endpoint_count: usize, timeout_s: u64
         submit_timeout: Duration::from_secs(timeout_s),
         ..ClientOptions::default()
     };
-    let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
-    client.sync_transitions().await.unwrap();
-    client
+    Client::new(fixture.client.genesis().clone(), options).unwrap()
 }
 
 fn has_received_token(fixture: &Fixture, index: usize) -> bool {
@@ -128,4 +132,50 @@ async fn previous_address_confirms_no_balance_and_no_expiry() {
         fixture.network.set_behavior(liars, Behavior::FalseExpiry);
         assert_eq!(clients[1].wait_for_batch(batch.key()).await, Ok(execution));
     }
+}
+
+#[tokio::test]
+async fn pinned_read_of_a_new_client_follows_a_move() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 0);
+    fixture.settle_amounts(&[1]).await;
+    for behavior in [
+        Behavior::Reset,
+        Behavior::BadGateway,
+        Behavior::Refuse(api::ErrorCode::Unauthenticated),
+        Behavior::Silent,
+    ] {
+        fixture.network.set_behavior([PREVIOUS_INDEX], behavior);
+        let client = create_client(&fixture, 4, 60).pin_validator(MOVED);
+        let account = client.get_account(PAYEE).await;
+        assert_eq!(account.unwrap().balance, 6, "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn pinned_read_sends_no_token_to_an_address_with_other_keys() {
+    let fixture = start_network().await;
+    let url = publish_address(&fixture, CURRENT_INDEX, 1);
+    fixture.settle_amounts(&[1]).await;
+    let previous = [PREVIOUS_INDEX];
+    fixture.network.set_behavior(previous, Behavior::Reset);
+    let client = create_client(&fixture, 4, 60).pin_validator(MOVED);
+    let error = client.get_account(PAYEE).await.unwrap_err().to_string();
+    assert!(error.contains(&url) && error.contains("`url`"), "{error}");
+    assert!(!has_received_token(&fixture, CURRENT_INDEX));
+}
+
+/// Every route that can reveal a move needs a token.
+#[tokio::test]
+#[should_panic(expected = "the previous address has the token")]
+async fn new_client_sends_no_token_to_a_previous_address() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 0);
+    fixture.settle_amounts(&[1]).await;
+    let client = create_client(&fixture, 4, 60);
+    assert_eq!(client.get_account(PAYEE).await.unwrap().balance, 6);
+    assert!(
+        !has_received_token(&fixture, PREVIOUS_INDEX),
+        "the previous address has the token"
+    );
 }
