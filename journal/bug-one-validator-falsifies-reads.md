@@ -72,5 +72,5 @@ the strict rule. A silent endpoint delays a read by about 4 s, once in 10 s.
 
 **Tests.** `reads_while_one_of_few_endpoints_is_stopped`, `reads_while_one_of_three_endpoints_is_silent` and
 `validator_that_lies_and_then_stops_confirms_nothing` failed before. `one_validator_cannot_falsify_a_balance_while_another_is_unavailable`
-bounds the rule. Python lacked `pin_validator`, the remedy while too few validators answer; see
+bounds the rule, and `check_that_ends_after_an_answer_does_not_omit_its_validator` covers a validator that stops within one round. Python lacked `pin_validator`, the remedy while too few validators answer; see
 `test_pinned_client_reads_from_the_only_validator_that_answers`.

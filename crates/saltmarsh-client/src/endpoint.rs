@@ -13,7 +13,7 @@ use hyper_util::client::legacy::connect::capture_connection;
 use parking_lot::Mutex;
 use saltmarsh_api::{
     CERTIFICATE_SESSION_HEADER, ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER, HealthResponse,
-    READINESS_HEADER, Readiness, paths,
+    MIN_HEIGHT_WAIT_MS, READINESS_HEADER, Readiness, paths,
 };
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::time::Instant;
@@ -170,11 +170,18 @@ impl Endpoint {
 
     /// Sends `request` and returns its response if the status is 2xx.
     pub async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
-        self.start_request(request)
-            .await?
-            .read_body()
-            .await?
-            .check_status()
+        loop {
+            let earliest_retry_at = Instant::now() + Duration::from_millis(MIN_HEIGHT_WAIT_MS);
+            let response = self.start_request(request).await?.read_body().await?;
+            match response.check_status() {
+                // After a backoff, the validator would have passed that height.
+                Err(error)
+                    if request.has_future_height
+                        && error.code() == Some(ErrorCode::HeightNotReached)
+                        && Instant::now() >= earliest_retry_at => {}
+                result => return result,
+            }
+        }
     }
 
     /// Sends `request` and waits for the response head.

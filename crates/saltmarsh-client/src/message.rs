@@ -43,6 +43,8 @@ pub struct Request {
     pub(crate) max_response_bytes: usize,
     /// How long a healthy validator may wait or work before it answers.
     pub(crate) service_time: Duration,
+    /// Whether `min_height` is above every known height, so that `height_not_reached` is no failure.
+    pub(crate) has_future_height: bool,
 }
 
 impl Request {
@@ -66,6 +68,7 @@ impl Request {
             certificate_session: None,
             max_response_bytes: MAX_INTERACTIVE_RESPONSE_BYTES,
             service_time: Duration::ZERO,
+            has_future_height: false,
         }
     }
 

@@ -122,3 +122,24 @@ impl Outages {
         (running_count - unreachable_count).max(voters.len().clamp(1, MIN_REMAINING_COUNT))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise a faulty validator could lie, and then lower the required count by stopping.
+    #[tokio::test]
+    async fn check_that_ends_after_an_answer_does_not_omit_its_validator() {
+        let voters = [0, 1, 2].map(ValidatorId);
+        for (has_answered, expected_count) in [(false, 2), (true, 3)] {
+            let mut outages = Outages::default();
+            let check = std::future::ready((voters[0], Some(Outage::Stopped)));
+            outages.checks.push(check.boxed());
+            if has_answered {
+                outages.record_answer(voters[0]);
+            }
+            outages.wait_for_change().await;
+            assert_eq!(outages.count_remaining(&voters, 2), expected_count);
+        }
+    }
+}

@@ -66,7 +66,10 @@ impl Client {
         loop {
             let min_height = self.get_read_height();
             let requested_height = min_height.map(|height| Height(height.0 + lead_blocks));
-            let request = build_request(requested_height);
+            let request = Request {
+                has_future_height: lead_blocks > 0,
+                ..build_request(requested_height)
+            };
             let check_response = |response: Response| async move {
                 let mut value = response.parse_json()?;
                 let height = std::mem::take(access_height(&mut value));
@@ -147,7 +150,12 @@ impl Client {
                 // until the last validator has the next request.
                 let heights = height.zip(lowest_height);
                 let spread = heights.map_or(0, |(high, low)| high.0.saturating_sub(low.0));
-                lead_blocks = (2 * lead_blocks.max(spread)).max(1);
+                // A longer lead than the last answer needed would only delay the next round.
+                let overshoot = height.zip(requested_height);
+                let overshoot = overshoot.map_or(spread, |(high, requested)| high.0 - requested.0);
+                lead_blocks = (2 * lead_blocks.max(spread))
+                    .min(lead_blocks + 2 * overshoot)
+                    .max(1);
             }
         }
     }

@@ -1,11 +1,13 @@
 //! Monotonic reads, and statements.
 
+use std::time::Duration;
+
 use saltmarsh_api::{ClaimRequest, ErrorCode, StatementQuery, paths};
 use saltmarsh_client::*;
 use saltmarsh_types::{Decode, Proof};
 
 use crate::mock::Behavior;
-use crate::support::{Fixture, PAYEE};
+use crate::support::{Fixture, PAYEE, start_clock_ticks};
 
 #[tokio::test]
 async fn sends_the_highest_returned_height_as_min_height() {
@@ -158,5 +160,38 @@ async fn name_of_a_later_owner_confirms_no_account_of_genesis() {
             "{result:?}"
         );
         client.confirm_payee(AccountId(0), "0").await.unwrap();
+    }
+}
+
+/// The near validator must wait for a height longer than one request does.
+#[tokio::test(start_paused = true)]
+async fn reads_a_balance_that_changes_in_every_block_from_a_near_and_a_distant_validator() {
+    start_clock_ticks();
+    let fixture = Fixture::start_with(&[0, 400, 0, 0], |_| {}).await;
+    let behavior = Behavior::WaitForMinHeight;
+    fixture.network.set_behavior([0, 1], behavior);
+    let options = ClientOptions {
+        endpoints: fixture.network.list_endpoints()[..2].to_vec(),
+        ..ClientOptions::default()
+    };
+    let client = Client::new(fixture.client.genesis().clone(), options).unwrap();
+    let pay_continuously = async |delay_ms| {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        loop {
+            fixture.settle_amounts(&[1]).await;
+        }
+    };
+    let read_balances = async {
+        for _ in 0..3 {
+            let account = client.get_account(PAYEE).await.unwrap();
+            let mut entries = fixture.network.ledger.state().list_entries();
+            entries.retain(|entry| entry.cursor.height <= account.finalized_height);
+            assert_eq!(account.balance, entries.len() as u64);
+        }
+    };
+    tokio::select! {
+        () = pay_continuously(0) => unreachable!(),
+        () = pay_continuously(30) => unreachable!(),
+        () = read_balances => {}
     }
 }

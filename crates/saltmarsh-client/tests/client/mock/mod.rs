@@ -27,6 +27,8 @@ pub const OPENED_ACCOUNT_OWNER: ParticipantId = ParticipantId(98);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Behavior {
     Honest,
+    /// Is honest, and answers a request with a future `min_height` as a real validator does.
+    WaitForMinHeight,
     /// Resets every stream.
     Reset,
     /// Keeps connections open and never answers.

@@ -3,10 +3,11 @@
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, Request};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -67,6 +68,22 @@ impl MockValidator {
             _ => tokio::time::sleep(self.round_trip / 2).await,
         }
         Ok(())
+    }
+
+    /// Waits as a real validator does, if the behavior is [`Behavior::WaitForMinHeight`].
+    async fn wait_for_min_height(&self, uri: &Uri) -> Result<(), ErrorCode> {
+        let query = Query::<ReadQuery>::try_from_uri(uri).ok();
+        let min_height = query.and_then(|query| query.min_height);
+        let wait_for_block = async {
+            while self.get_behavior() == Behavior::WaitForMinHeight
+                && Some(self.ledger.state().get_height()) < min_height
+            {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let timeout = Duration::from_millis(MIN_HEIGHT_WAIT_MS);
+        let result = tokio::time::timeout(timeout, wait_for_block).await;
+        result.map_err(|_| ErrorCode::HeightNotReached)
     }
 
     fn find_refusal(&self, request: &Request) -> Option<ErrorCode> {
@@ -215,8 +232,10 @@ async fn inject_faults(
             .insert(authorization.to_str().unwrap().to_owned());
     }
     validator.transmit_message().await.map_err(reset_stream)?;
+    let timeout_code = validator.wait_for_min_height(request.uri()).await.err();
     let height = validator.ledger.state().get_height();
-    let mut response = match (validator.get_behavior(), validator.find_refusal(&request)) {
+    let refusal = timeout_code.or(validator.find_refusal(&request));
+    let mut response = match (validator.get_behavior(), refusal) {
         (_, Some(code)) => {
             let retry_after_ms = (code == ErrorCode::Overloaded).then_some(RETRY_AFTER_MS);
             let body = ErrorResponse {
