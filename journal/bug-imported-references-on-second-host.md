@@ -15,10 +15,21 @@ statements. `transfer --reference` makes the same comparison, and now has `--all
 A later test, by a model, showed the cost: `transfer --reference` is also refused once after an equal plain `transfer`, on a network that never had a file. Releases 0.1.0 and 0.2.0 signed
 the same batch for that command and for a file of one row, so no host can tell them apart. Exempting batches of one transfer would pay such a file's row twice, and the refusal stays.
 
-**Open:** the SDKs' outbox is not checked on a host without the import, and neither are pruned blocks. The chain is the same whichever reference an old run ignored, so
-an outbox could only refuse every new payment that equals an old transfer. That would stop unattended programs that follow the documentation and never used a file.
+A review of that fix, by a model, found that the SDKs' outbox paid the value of another column again even after the import, because only the program looked up aliases.
+The outbox now does, and fails with `ImportedAlias`. That costs a second lookup per batch, and only on a network that began before protocol version 3.
+
+**Open:** the SDKs' outbox is not checked on a host without the import, and neither are pruned blocks. No rule is right in both of these histories:
+
+1. Release 0.2.0 paid a file's row with the reference `A`, which it ignored. An SDK on another host then sends `A` with the same accounts and amount.
+2. An SDK of that release sent the same transfer, which had no reference. Today's SDK then sends a new payment `A` with the same accounts and amount.
+
+The batch has the same form, the chain has no other trace of it, and the host has no file in either. The first payment must not be sent, and the second must. A command can
+refuse both and ask its user. An outbox has no user: it would drop recurring payments of programs that follow the documentation and never used a file. It would also
+have to read and keep every transfer from before version 3 ahead of its first payment. Both histories are tests.
 
 **Tests.** `refuses_rows_that_can_be_old_transfers_on_a_host_without_their_journal`,
 `refuses_a_single_transfer_whose_reference_an_old_run_ignored`,
-`refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal`; expected to fail:
+`refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_its_journal`,
+`an_outbox_refuses_a_reference_that_an_imported_row_has_in_any_column`,
+`an_outbox_pays_a_new_reference_that_equals_an_old_transfer_without_one`; expected to fail:
 `an_outbox_does_not_pay_an_ignored_reference_on_a_host_without_its_journal`

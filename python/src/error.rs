@@ -80,6 +80,9 @@ impl IntoException for OutboxError {
                 "reference_conflict",
                 receipt.map(|receipt| receipt.batch_key),
             ),
+            Self::ImportedAlias { key } => {
+                ("ReferenceConflictError", "reference_conflict", Some(key))
+            }
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
             Self::Pending(_) | Self::OutdatedBatches { .. } => {

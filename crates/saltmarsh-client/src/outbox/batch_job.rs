@@ -380,6 +380,35 @@ impl BatchJob {
         Ok(has_match)
     }
 
+    /// Finishes the payments that an imported row of release 0.1.0 or 0.2.0 may have made, and returns
+    /// whether there were any.
+    async fn refuse_aliases(&mut self) -> Result<bool, OutboxError> {
+        let sender = self.sender.clone();
+        let first_version = sender.client.genesis().validator_set().protocol_version();
+        // Those releases cannot use a later version. An unresolved batch can pay in spite of a refusal.
+        if first_version >= ProtocolVersion::V3 || !self.unresolved_keys.is_empty() {
+            return Ok(false);
+        }
+        let aliases = self
+            .instructions
+            .iter()
+            .map(|item| item.payment.derive_alias());
+        let lookup = sender.follower.find_payments(aliases.collect()).await?;
+        let (mut results, payment_count) = (lookup.results.into_iter(), self.instructions.len());
+        self.instructions.retain(|item| {
+            let Some(found) = results.next().and_then(PaymentReceipt::select_result) else {
+                return true;
+            };
+            let key = found.receipt.batch_key;
+            let error = OutboxError::ImportedAlias { key };
+            sender
+                .pending
+                .finish_payment(item.payment.reference, Err(error));
+            false
+        });
+        Ok(self.instructions.len() < payment_count)
+    }
+
     /// Fails if the batches have been outdated for longer than the submission timeout.
     fn count_outdated_batch(&mut self) -> Result<(), OutboxError> {
         self.outdated_count += 1;
@@ -403,7 +432,7 @@ impl BatchJob {
         else {
             return Ok(());
         };
-        if self.resolve_old_batches(old_batches).await? {
+        if self.resolve_old_batches(old_batches).await? || self.refuse_aliases().await? {
             return Ok(());
         }
         // This also keeps the latest block, which determines the period, recent.

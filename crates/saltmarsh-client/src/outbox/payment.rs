@@ -6,7 +6,7 @@ use saltmarsh_types::{
     AccountId, BatchKey, GUARD_WINDOW_BLOCKS, Height, Reference, Transfer, impl_struct_codec,
 };
 
-use crate::{ClientError, SubmitError, TransferReceipt};
+use crate::{ClientError, SubmitError, TransferReceipt, parse_reference};
 
 /// A transfer with the reference that identifies it among its signer's payments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,18 @@ impl Payment {
             payee: transfer.payee,
             amount: transfer.amount,
         })
+    }
+
+    /// Returns the key under which [`Outbox::import_payments`](super::Outbox::import_payments) stores a
+    /// transfer whose row had this reference in a column that may not hold references.
+    pub fn derive_alias(&self) -> Reference {
+        let Self {
+            reference,
+            payer,
+            payee,
+            amount,
+        } = self;
+        parse_reference(&format!("\0{reference} {payer} {payee} {amount}"))
     }
 }
 
@@ -130,6 +142,12 @@ pub enum OutboxError {
     /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
     #[error("batch {} of an earlier release has this reference, and its outcome is unknown: {reason}", key.id)]
     OldBatch { key: BatchKey, reason: String },
+    /// Terminal: the payment is not sent, because the record has its [alias](Payment::derive_alias).
+    #[error(
+        "batch {} of an earlier release's payment file has this payer, payee and amount, from a row with this reference in one of its columns; another payment needs another reference",
+        key.id
+    )]
+    ImportedAlias { key: BatchKey },
     /// Terminal: the stored payment is not sent. Its rejection may have been reported elsewhere.
     #[error(
         "batch {} has a rejection of this payment, and a restart or a wrong clock hides whether that was before or after the payment was stored; repeat the payment if it is still due",

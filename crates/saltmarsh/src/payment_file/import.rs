@@ -45,13 +45,7 @@ fn derive_key(text: &str) -> Reference {
 }
 
 pub fn derive_alias(transfer: &Transfer, reference: Reference) -> Reference {
-    let Transfer {
-        payer,
-        payee,
-        amount,
-        ..
-    } = transfer;
-    derive_key(&format!("{reference} {payer} {payee} {amount}"))
+    build_payment(transfer, reference).derive_alias()
 }
 
 async fn has_key(outbox: &Outbox, key: Reference) -> Result<bool> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hyper::Request;
 use hyper::body::Incoming;
+use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentResult};
 use saltmarsh_client::{BatchId, Participant, generate_batch_id};
 use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
@@ -507,24 +508,62 @@ async fn refuses_a_single_transfer_with_an_ignored_reference_on_a_host_without_i
     assert_paid_amount(&network, 8);
 }
 
-/// The chain is the same whichever reference the old run ignored, and a new one must be paid.
-#[tokio::test]
-#[should_panic(expected = "the ignored reference was paid again")]
-async fn an_outbox_does_not_pay_an_ignored_reference_on_a_host_without_its_journal() {
-    use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
-    let network = start_network_with_old_run().await;
+/// Pays `amount` from account 0 to account 700 with a new outbox of the SDK.
+async fn send_with_outbox(network: &Network, reference: &str, amount: u64) -> PaymentResult {
     let options = OutboxOptions {
         state_directory: Some(network.get_path(STATE_DIRECTORY)),
         ..OutboxOptions::default()
     };
-    let outbox = Outbox::open(load_participant(&network, 0), options)
+    let outbox = Outbox::open(load_participant(network, 0), options)
         .await
         .unwrap();
     let payment = Payment::from_transfer(Transfer {
-        reference: Some(saltmarsh_client::parse_reference("A")),
-        ..build_transfer(0, 700, 1)
+        reference: Some(saltmarsh_client::parse_reference(reference)),
+        ..build_transfer(0, 700, amount)
     });
     let result = outbox.send_payment(payment.unwrap()).await;
+    outbox.close().await.unwrap();
+    result
+}
+
+#[tokio::test]
+async fn an_outbox_refuses_a_reference_that_an_imported_row_has_in_any_column() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let batch = write_old_run(&network, generate_batch_id(), "Payment ID", ["A", "B"]);
+    execute_batch(&network, &batch).await;
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "");
+    let result = send_with_outbox(&network, "A", 1).await;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(&batch.key().id.to_string()), "{message}");
+    for (reference, amount) in [("C", 1), ("A", 10)] {
+        let result = send_with_outbox(&network, reference, amount).await;
+        assert!(!result.unwrap().is_repeated);
+    }
+    assert_paid_amount(&network, 14);
+}
+
+/// The outbox has the same files and responses as in the next test, but the old transfer had no reference.
+#[tokio::test]
+async fn an_outbox_pays_a_new_reference_that_equals_an_old_transfer_without_one() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let transfers = [build_transfer(0, 700, 1), build_transfer(1, 700, 2)];
+    let batch = load_participant(&network, 0).sign_transfers(generate_batch_id(), &transfers);
+    execute_batch(&network, &batch.unwrap()).await;
+    let result = send_with_outbox(&network, "A", 1).await;
+    assert!(!result.unwrap().is_repeated);
+    assert_paid_amount(&network, 4);
+}
+
+/// The chain is the same whichever reference the old run ignored, and a new one must be paid.
+#[tokio::test]
+#[should_panic(expected = "the ignored reference was paid again")]
+async fn an_outbox_does_not_pay_an_ignored_reference_on_a_host_without_its_journal() {
+    let network = start_network_with_old_run().await;
+    let result = send_with_outbox(&network, "A", 1).await;
     assert!(
         !result.is_ok_and(|paid| !paid.is_repeated),
         "the ignored reference was paid again"
