@@ -14,6 +14,7 @@ A file that is truncated to nothing counts as lost.
 
 **Open.** Rows that release 0.3.0 wrote cannot be checked. It stored each payment once, without a checksum, so a file with an altered amount has the
 bytes of the intact queue of another payment. The chain knows neither, because neither was sent. A reader must therefore pay both or neither, and paying
-neither would drop every payment that 0.3.0 confirmed as stored. Expected failure: `does_not_pay_an_altered_row_of_a_queue_without_checksums`.
+neither would drop every payment that 0.3.0 confirmed as stored. Holding a row until its caller repeats it has the same effect, because a caller of `enqueue_payments` need not
+repeat anything. No other copy exists: the table has no index, that release stored no signed batch, and its record has only final payments. Expected failure: `does_not_pay_an_altered_row_of_a_queue_without_checksums`.
 
 **Tests.** `reports_an_altered_row_once_and_resumes_the_others`, `reports_a_missing_row_and_the_queue_of_another_signer`.

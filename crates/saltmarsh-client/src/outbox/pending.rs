@@ -395,11 +395,10 @@ impl PendingSet {
         for (entry, result) in finished {
             permit_count += usize::from(!entry.is_resumed);
             match (&self.queue, result) {
-                // The chain does not have this result, so a remaining row could pay the payment.
                 (Some(queue), Err(error)) => {
                     self.remove_payment(entry.row_id, entry.payment.reference);
                     queue.run_after_flush(move |result| {
-                        send_result(entry.waiters, result.and(Err(error)));
+                        send_result(entry.waiters, Err(select_error(error, result)));
                     });
                 }
                 (_, result) => {
@@ -441,6 +440,23 @@ impl PendingSet {
             Some(queue) => queue.close().await,
             None => Ok(()),
         }
+    }
+}
+
+/// Returns the error for the caller of a payment that ended with `error`, after its `removal` from the queue.
+fn select_error(error: OutboxError, removal: Result<(), OutboxError>) -> OutboxError {
+    match (&error, removal) {
+        // A settled payment has the reference, so a remaining row is not paid.
+        (_, Ok(()))
+        | (
+            OutboxError::Conflict {
+                receipt: Some(_), ..
+            },
+            _,
+        ) => error,
+        (_, Err(cause)) => OutboxError::Record(format!(
+            "{cause}; so the next process may resume the payment, which has failed: {error}"
+        )),
     }
 }
 

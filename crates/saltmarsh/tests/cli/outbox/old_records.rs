@@ -212,3 +212,31 @@ async fn does_not_resume_a_restored_payment_whose_caller_got_a_terminal_error() 
         "a payment was resumed after its terminal error"
     );
 }
+
+#[tokio::test]
+async fn a_failed_write_of_the_queue_hides_no_terminal_error() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let timestamp_ms = saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000;
+    write_old_record(&network, BatchId::new(timestamp_ms, [0; 10]), 1);
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    pay_numbers(&outbox, 1..2).await;
+    outbox.enqueue_payments(&[]).await.unwrap();
+    let path = get_state_path(&network, "queue.sqlite");
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    let other_content = Payment {
+        amount: 99,
+        ..build_payment(1)
+    };
+    let result = outbox.send_payment(other_content).await;
+    assert!(
+        matches!(result, Err(OutboxError::Conflict { .. })),
+        "{result:?}"
+    );
+    // A row that remains could be paid later, so this error must not be a terminal one.
+    let result = outbox.send_payment(build_payment(0)).await;
+    assert!(
+        matches!(&result, Err(OutboxError::Record(text)) if text.contains("has a future time")),
+        "{result:?}"
+    );
+}
