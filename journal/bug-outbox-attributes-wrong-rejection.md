@@ -38,9 +38,18 @@ Expected to fail: `a_rejection_from_a_time_when_block_time_was_ahead_is_not_the_
 
 An independent test of the outbox, by a model, found two more:
 
-- A leader whose clock was 4 s ahead, within the skew, made a later rejection appear earlier, and the payment was paid. The wall clock now always bounds a block's age too. A rejection whose own
-  leader was behind still appears earlier by as much. Test: `a_leader_whose_clock_is_ahead_does_not_make_a_later_rejection_an_earlier_one`.
+- A leader whose clock was 4 s ahead, within the skew, made a later rejection appear earlier, and the payment was paid. The wall clock now always bounds a block's age too.
+  Test: `a_leader_whose_clock_is_ahead_does_not_make_a_later_rejection_an_earlier_one`.
 - A resumed payment ended with `UnorderedRejection`, although its earlier batch settled. The row now names the rejection in spite of which it is sent, before the batch is signed, and
   the lookup is repeated after the measurement of the clock. Such a retry waits for one write of the queue. Test: `a_resumed_payment_is_not_judged_by_a_rejection_in_spite_of_which_it_was_sent`.
+  Another test stops the outbox at the submission of such a batch, and confirms that the next one needs no stored `checked_height`: `a_resumed_payment_does_not_get_a_later_rejection_in_spite_of_which_it_was_signed`.
+
+A rejection whose own leader was 4 s behind still appeared to precede the call, and a test by a model then paid the payment. Heights cannot order the two, because the call learned none. But a batch ID has the
+time of its signer's clock, and a batch precedes its block. So a block now counts as late by as much as the ID is ahead of it, which gives `UnorderedRejection`. A client limits its IDs to `max_clock_skew_ms` above the latest block
+that it knows, so an ID that is ahead by over half of that gives no bound at all. Test: `a_leader_whose_clock_was_behind_does_not_make_the_outbox_pay_a_rejected_payment`.
+
+**Cost:** the rejections of a host whose clock is ahead by over half of the skew give `UnorderedRejection`, unless they are below the call's known height. **Limit:** the ID shows nothing if its signer's clock was behind too, if its signer
+knew only a much older block, or in protocol versions 1 and 2, whose IDs have the time of a period. The block and its batch then equal those of an earlier rejection with right clocks, after which the payment must be sent.
+Expected to fail: `a_rejection_whose_leader_and_signer_were_both_behind_does_not_precede_the_call`.
 
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

@@ -6,13 +6,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use saltmarsh_types::{BatchId, Height, impl_struct_codec};
+use saltmarsh_types::{BatchId, Height, Parameters, impl_struct_codec};
 use tokio::time::{Instant, sleep};
 
 use super::anchor::{Anchor, read_latest_height};
 use super::local_time::LocalTime;
+use super::sequence::is_sequence_id;
 use super::{OutboxError, PaymentReceipt};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, TransferReceipt};
 
 /// A call that is this recent still has its caller, and overlaps every call since it began.
 const MAX_RECENT_AGE_MS: u64 = 5000;
@@ -147,8 +148,7 @@ impl Origin {
         }
         let now = LocalTime::now();
         let age_ms = self.time.compute_age_ms(&now);
-        let get_age_ms =
-            |found: &PaymentReceipt| clock.compute_age_ms(found.receipt.timestamp_ms, &now);
+        let get_age_ms = |found: &PaymentReceipt| clock.compute_age_ms(&found.receipt, &now);
         let mut candidates = rejections.iter().copied();
         if let Some(found) = candidates
             .clone()
@@ -174,6 +174,7 @@ pub(super) struct BlockClock {
     lead_ms: i64,
     /// Whether block time stands still, as it does after the validators' clocks were set back.
     is_constant: bool,
+    parameters: Parameters,
 }
 
 impl BlockClock {
@@ -201,12 +202,14 @@ impl BlockClock {
         Ok(Self {
             lead_ms,
             is_constant,
+            parameters: *client.genesis().parameters(),
         })
     }
 
-    /// Returns bounds of the age of a block with `timestamp_ms`. They hold if block time has had no
-    /// step since then, or if it then agreed with the local wall clock.
-    fn compute_age_ms(&self, timestamp_ms: u64, now: &LocalTime) -> RangeInclusive<u64> {
+    /// Returns bounds of the age of the block of `receipt`. They hold if block time has had no step
+    /// since then, or if it then agreed with the local wall clock.
+    fn compute_age_ms(&self, receipt: &TransferReceipt, now: &LocalTime) -> RangeInclusive<u64> {
+        let timestamp_ms = receipt.timestamp_ms;
         let block_time_ms = now.uptime_ms.saturating_sub_signed(self.lead_ms);
         let age_ms = block_time_ms.saturating_sub(timestamp_ms);
         let other_age_ms = now.unix_ms.saturating_sub(timestamp_ms);
@@ -215,7 +218,20 @@ impl BlockClock {
         } else {
             age_ms.max(other_age_ms)
         };
-        age_ms.min(other_age_ms)..=max_age_ms
+        let min_age_ms = age_ms.min(other_age_ms);
+        min_age_ms.saturating_sub(self.estimate_lag_ms(receipt))..=max_age_ms
+    }
+
+    /// Returns by how much the block of `receipt` was behind the clock of the batch's signer. Only the
+    /// leader's clock keeps a block's time from being too low, but a batch precedes its block.
+    fn estimate_lag_ms(&self, receipt: &TransferReceipt) -> u64 {
+        let id = receipt.batch_key.id;
+        match id.timestamp_ms().saturating_sub(receipt.timestamp_ms) {
+            _ if is_sequence_id(&self.parameters, id) => 0,
+            // A client limits an ID to `max_clock_skew_ms` above an earlier block, which can hide any lag.
+            lag_ms if lag_ms > self.parameters.max_clock_skew_ms / 2 => u64::MAX,
+            lag_ms => lag_ms,
+        }
     }
 }
 
@@ -226,12 +242,21 @@ mod tests {
 
     use super::*;
     use crate::outbox::Payment;
-    use crate::{TransferReceipt, generate_batch_id, parse_reference};
+    use crate::parse_reference;
 
     /// Judges a rejection for a call that is 3 s old, while block time is `lead_ms` ahead.
     fn judge_rejection(
         rejection_age_ms: u64,
         lead_ms: u64,
+    ) -> Result<Option<PaymentReceipt>, OutboxError> {
+        judge_batch(rejection_age_ms, lead_ms, |timestamp_ms| timestamp_ms)
+    }
+
+    /// `get_id_time_ms` maps the time of the rejection's block to that of its batch ID.
+    fn judge_batch(
+        rejection_age_ms: u64,
+        lead_ms: u64,
+        get_id_time_ms: impl Fn(u64) -> u64,
     ) -> Result<Option<PaymentReceipt>, OutboxError> {
         let now = LocalTime::now();
         let origin = Origin {
@@ -248,7 +273,9 @@ mod tests {
                 .wrapping_sub(now.unix_ms + lead_ms)
                 .cast_signed(),
             is_constant: false,
+            parameters: Parameters::default(),
         };
+        let timestamp_ms = now.unix_ms - rejection_age_ms;
         let rejection = PaymentReceipt {
             payment: Payment {
                 reference: parse_reference("INV-1"),
@@ -258,12 +285,12 @@ mod tests {
             },
             receipt: TransferReceipt {
                 batch_key: BatchKey {
-                    id: generate_batch_id(),
+                    id: BatchId::new(get_id_time_ms(timestamp_ms), [0; 10]),
                     participant: ParticipantId(0),
                 },
                 index: 0,
                 cursor: Cursor::from_height(Height(5)),
-                timestamp_ms: now.unix_ms - rejection_age_ms,
+                timestamp_ms,
                 outcome: Outcome::InsufficientFunds,
             },
             is_repeated: true,
@@ -279,6 +306,27 @@ mod tests {
             "{result:?}"
         );
         assert_eq!(judge_rejection(6000, 4000), Ok(None));
+    }
+
+    #[test]
+    fn a_batch_id_that_is_ahead_of_its_block_does_not_let_a_rejection_precede_the_call() {
+        for (age_ms, lag_ms, is_earlier) in [
+            (4000, 2000, false),
+            (3_600_000, 4900, false),
+            (60_000, 2000, true),
+        ] {
+            let result = judge_batch(age_ms, 0, |timestamp_ms| timestamp_ms + lag_ms);
+            assert_eq!(result == Ok(None), is_earlier, "{age_ms}: {result:?}");
+        }
+    }
+
+    /// The rejection was made 1 s ago, by a leader and a signer whose clocks were 4 s behind. A rejection
+    /// of 5 s ago with right clocks has the same block and batch, and precedes the call.
+    #[test]
+    #[should_panic(expected = "a rejected payment is sent")]
+    fn a_rejection_whose_leader_and_signer_were_both_behind_does_not_precede_the_call() {
+        let result = judge_rejection(5000, 0);
+        assert!(result != Ok(None), "a rejected payment is sent");
     }
 
     /// The rejection was made 60 s ago, while block time was 59 s ahead. A rejection of 1 s ago with

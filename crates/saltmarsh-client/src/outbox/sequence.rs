@@ -18,6 +18,11 @@ fn get_period_ms(parameters: &Parameters) -> u64 {
     parameters.max_clock_skew_ms + parameters.batch_ttl_ms + 1
 }
 
+/// Whether `id` has the time of a period's IDs, which is not that of its signer's clock.
+pub(super) fn is_sequence_id(parameters: &Parameters, id: BatchId) -> bool {
+    id.timestamp_ms() % get_period_ms(parameters) == parameters.max_clock_skew_ms
+}
+
 /// Returns the last height without guards, if the outbox uses guards after the latest verified block.
 ///
 /// In the period of the upgrade, another host's unguarded batch can still execute.

@@ -257,6 +257,7 @@ impl PaymentArguments {
         let client = participant.client();
         let latency_ms = started_at.elapsed().as_millis();
         let (outcome, batch_id) = (receipt.outcome, receipt.batch_key.id);
+        let is_already_paid = is_repeated && outcome.is_settled();
         let report = json!({
             "outcome": outcome,
             "transfer": TransferJson::from(transfer),
@@ -265,13 +266,13 @@ impl PaymentArguments {
             "index": receipt.index,
             "height": receipt.cursor.height,
             "timestamp_ms": receipt.timestamp_ms,
-            "already_paid": is_repeated,
+            "already_paid": is_already_paid,
             "latency_ms": latency_ms,
         });
         let write_outputs = async {
             self.output.print_result(&report, || {
                 print_field("outcome", format_outcome(outcome))?;
-                if is_repeated {
+                if is_already_paid {
                     print_field("already paid", "an earlier command paid this reference")?;
                 }
                 print_field(

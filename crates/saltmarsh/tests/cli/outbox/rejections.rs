@@ -1,16 +1,18 @@
 //! Which rejection is the result of a payment, and which one precedes it.
 
 use saltmarsh_api::files::read_secret_key;
-use saltmarsh_client::outbox::OutboxError;
+use saltmarsh_client::outbox::{OutboxError, PaymentResult};
 use saltmarsh_client::{Outcome, Scheme};
 use saltmarsh_types::testing::derive_key;
+use tokio::sync::watch;
 
+use super::omission::{forward_request, start_proxy};
 use super::reversals::{
     DATA_DIRECTORY, add_blocks, copy_directory, restart_with_clock_offset,
     start_with_constant_block_time,
 };
 use super::*;
-use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY};
+use crate::support::{INITIAL_BALANCE, STATE_DIRECTORY, TIMEOUT, run_command};
 
 const VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V3, ProtocolVersion::V2];
 
@@ -390,5 +392,122 @@ async fn a_resumed_payment_is_not_judged_by_a_rejection_in_spite_of_which_it_was
     let result = futures.remove(0).await;
     assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
     outbox.close().await.unwrap();
+    assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
+}
+
+#[tokio::test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn a_leader_whose_clock_was_behind_does_not_make_the_outbox_pay_a_rejected_payment() {
+    let mut network = Network::generate(1, |_| {});
+    restart_with_clock_offset(&mut network, "-4");
+    store_in_outage(&mut network, &[build_excessive_payment()]).await;
+    // A batch ID follows the signer's clock only within `max_clock_skew_ms` of the latest block.
+    add_blocks(&network, 1).await;
+    reject_payment(&network, "other", build_excessive_payment()).await;
+    fund_payer(&network);
+    restart_with_clock_offset(&mut network, "+0");
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    let result = outbox.take_resumed_payments().remove(0).1.await;
+    assert_not_paid(&network, &result).await;
+}
+
+/// The speed of the run determines whether the clocks prove that the rejection followed the call.
+async fn assert_not_paid(network: &Network, result: &PaymentResult) {
+    assert!(
+        matches!(
+            result.as_ref().map(|found| found.receipt.outcome),
+            Ok(Outcome::InsufficientFunds) | Err(OutboxError::UnorderedRejection { .. })
+        ),
+        "{result:?}"
+    );
+    assert_paid_once(network, 0).await;
+}
+
+/// Writes `delayed.toml`, whose endpoint holds every request while the returned state is `Holding`.
+async fn start_delaying_proxy(network: &Network) -> watch::Sender<ProxyState> {
+    let genesis = load_participant(network, 0).client().genesis().clone();
+    let validator_url = genesis.validator_set().members()[0].api_url.clone();
+    let state = watch::Sender::new(ProxyState::Idle);
+    let proxy_state = state.clone();
+    let url = start_proxy(move |request| {
+        let (validator_url, state) = (validator_url.clone(), proxy_state.clone());
+        async move {
+            state.send_modify(|state| *state = ProxyState::Holding.max(*state));
+            wait_for_state(&state, ProxyState::Forwarding).await;
+            forward_request(validator_url, request, false).await
+        }
+    })
+    .await;
+    let config = fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let config = format!("{config}url = '{url}'\n");
+    fs::write(network.get_path("delayed.toml"), config).unwrap();
+    state
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ProxyState {
+    Idle,
+    Holding,
+    Forwarding,
+}
+
+async fn wait_for_state(state: &watch::Sender<ProxyState>, expected: ProxyState) {
+    let mut receiver = state.subscribe();
+    let change = receiver.wait_for(|&state| state == expected);
+    tokio::time::timeout(TIMEOUT, change)
+        .await
+        .unwrap()
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfer_does_not_report_the_rejection_of_another_host_as_already_paid() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let state = start_delaying_proxy(&network).await;
+    let (directory, payment) = (network.get_path(""), build_excessive_payment());
+    let arguments = format!(
+        "transfer --from 0 --to 700 --amount {} --reference {} --config delayed.toml --timeout-s 120 --json",
+        payment.amount, payment.reference
+    );
+    let command = tokio::task::spawn_blocking(move || run_command(&directory, &arguments));
+    wait_for_state(&state, ProxyState::Holding).await;
+    // Only a call that is over 5 s old takes the rejection of another host for its result.
+    tokio::time::sleep(std::time::Duration::from_millis(5100)).await;
+    reject_payment(&network, "other", payment).await;
+    fund_payer(&network);
+    state.send_replace(ProxyState::Forwarding);
+    let report = command.await.unwrap().parse_json(3);
+    assert_eq!(report["already_paid"], false);
+}
+
+/// The first outbox signs in spite of the later rejection, because its caller still waits.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resumed_payment_does_not_get_a_later_rejection_in_spite_of_which_it_was_signed() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let state = start_delaying_proxy(&network).await;
+    let participant = Participant::from_config_file(network.get_path("delayed.toml")).unwrap();
+    let options = build_options(network.get_path(STATE_DIRECTORY));
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let (state_directory, (backup_sender, mut backups)) = (
+        network.get_path(STATE_DIRECTORY),
+        tokio::sync::mpsc::unbounded_channel(),
+    );
+    // A kill at the submission of the batch would leave the files of this backup.
+    outbox.set_batch_recorder(move |_| {
+        let _ = backup_sender.send(create_backup(&state_directory));
+        Err(OutboxError::Closed)
+    });
+    let payments = [build_excessive_payment()];
+    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
+    reject_payment(&network, "other", payments[0]).await;
+    fund_payer(&network);
+    state.send_replace(ProxyState::Forwarding);
+    let result = futures.remove(0).await;
+    outbox.close().await.unwrap();
+    // In a run that is slower than 5 s, the first outbox signs nothing.
+    let Ok(backup) = backups.try_recv() else {
+        return assert_not_paid(&network, &result).await;
+    };
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
     assert_eq!(resume_payments(&network).await, [Outcome::Settled]);
 }
