@@ -12,6 +12,7 @@ use saltmarsh_client::{ConfigError, PublicKey, Signer};
 
 use crate::convert::parse_public_key;
 use crate::error::{IntoException, build_config_error};
+use crate::interpreter_exit::attach_before_exit;
 
 /// A key file or a PKCS#11 URI, opened with its passphrase or PIN.
 #[pyclass(frozen, module = "saltmarsh._native")]
@@ -59,7 +60,7 @@ impl Signer for PythonSigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
-        let result = Python::try_attach(|py| {
+        let result = attach_before_exit(|py| {
             let signature = self.sign_message.bind(py).call1((message,));
             signature
                 .and_then(|value| value.extract::<Vec<u8>>())

@@ -6,6 +6,7 @@ mod convert;
 mod error;
 mod executor;
 mod feed;
+mod interpreter_exit;
 mod keys;
 mod offline;
 mod outbox;
@@ -27,4 +28,9 @@ mod _native {
     use crate::outbox::Outbox;
     #[pymodule_export]
     use crate::participant::Participant;
+
+    #[pymodule_init]
+    fn initialize_module(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::interpreter_exit::register_exit_callback(module.py())
+    }
 }

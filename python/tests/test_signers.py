@@ -1,6 +1,8 @@
 """Signers that Python implements, and encrypted key files."""
 
 import asyncio
+import subprocess
+import sys
 
 import pytest
 
@@ -75,3 +77,42 @@ def test_an_interrupt_of_the_signer_is_no_signer_error(bank, devnet, exception):
     ):
         with pytest.raises(expected):
             participant.sign_transfers([Transfer(0, 670, 1)], generate_batch_id())
+
+
+EXITING_PROGRAM = """
+import asyncio, atexit, sys, threading, time
+
+# It runs after every callback that the SDK registers.
+atexit.register(lambda: print(bank.send_transfer(Transfer(0, 700, 0)).outcome))
+
+from saltmarsh import Key, Participant, Transfer, open_outbox
+
+class SlowSigner:
+    key, has_started = Key(f"{sys.argv[1]}/participants/0.key"), threading.Event()
+    public_key = key.public_key
+
+    def sign_message(self, message):
+        if not self.has_started.is_set():
+            self.has_started.set()
+            for _ in range(1000):
+                time.sleep(0.001)
+            print("signed")
+        return self.key.sign_message(message)
+
+async def start_payment():
+    async with open_outbox(bank, sys.argv[2]) as outbox:
+        task = asyncio.create_task(outbox.send_payment(Transfer(0, 700, 0, "EXIT-1")))
+        await asyncio.to_thread(SlowSigner.has_started.wait)
+        task.cancel()
+
+bank = Participant(f"{sys.argv[1]}/client.toml", signer=SlowSigner())
+asyncio.run(start_payment())
+"""
+
+
+def test_exits_normally_while_a_signer_is_running(devnet, tmp_path):
+    command = [sys.executable, "-c", EXITING_PROGRAM, devnet, tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert (result.returncode, sorted(result.stdout.split())) == (0, ["settled", "signed"]), (
+        result.stderr
+    )
