@@ -15,9 +15,9 @@ In blocks that all honest validators had pruned, a faulty one could still slow t
 the scan now skips what fewer than f + 1 validators retain, and the count shows whether it missed a payment. The sources of a feed also take turns past one that refuses.
 
 **Limit.** If the record does lack pruned payments, the outbox reads them from any validator that claims them, at that validator's speed. A timeout would
-turn a slow, honest archive into a gap, in which `accept_pruned_history` pays twice. An independent test of the outbox, by a model, showed that this
+turn a slow, honest archive into a gap, in which `accept_pruned_history` pays twice. So would a limit on the number of pages: until the page with the payment, that validator's responses can equal those of a faulty one that has none. An independent test of the outbox, by a model, showed that this
 happened to a holder that answered after 4 s, because a read that others have refused waits 2 s for a health check. Before it records a gap, the outbox now asks every
-validator for its retention, and reads from each slow one that claims more. So a silent validator delays that by a read timeout; a holder that is down still leaves a gap. See
+validator for its retention, and [reads from each one that claims more](bug-archive-outage-becomes-gap.md). So a silent validator delays that by a read timeout; a holder that is down still leaves a gap. See
 `finds_a_pruned_payment_at_a_validator_that_is_too_slow_for_a_health_check`. A repair that ends in a gap now scans the retained blocks once more.
 
 **Tests.** `nearest_validator_cannot_empty_or_stall_a_default_feed`, `equal_errors_of_f_validators_end_no_read`,

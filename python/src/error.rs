@@ -84,6 +84,7 @@ impl IntoException for OutboxError {
                 ("ReferenceConflictError", "reference_conflict", Some(key))
             }
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
+            Self::HistoryUnavailable { .. } => ("OutboxError", "history_unavailable", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
             Self::Pending(_) | Self::OutdatedBatches { .. } => {
                 ("UnresolvedError", "unresolved", None)

@@ -4,13 +4,13 @@
 //! the reference log reveals that, so one validator's feed suffices. Earlier blocks, and the range
 //! of an omission, are read from `confirmation_count` validators.
 
+mod repair;
 mod verification;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogResponse, paths};
 use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::time::Instant;
@@ -27,9 +27,6 @@ pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 16;
 const COUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A scan that takes longer compares its position with the validators' retention, at doubling intervals.
 const RETENTION_CHECK_DELAY: Duration = Duration::from_secs(1);
-
-/// A read that others have refused may not wait for a validator with a longer response time.
-const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(1);
 
 /// The validators from which a page is read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -260,81 +257,6 @@ impl Follower {
         Ok((end, log.last_height))
     }
 
-    /// Reads the unconfirmed part of the log again, up to its `end`.
-    async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
-        let reset_position = |progress: &mut Progress| progress.position = progress.confirmed;
-        self.edit_progress(reset_position).await?;
-        let is_pruned = self.read_feed(end.height, FeedSource::Merged).await?;
-        if !is_pruned || self.complete_by_count(end).await? {
-            return Ok(());
-        }
-        // A single validator can have the payments that the record lacks.
-        for source in [None, Some(FeedSource::Any)] {
-            if self.recount_payments(end, source).await? {
-                return Ok(());
-            }
-        }
-        for validator in self.list_slow_holders().await {
-            let source = Some(FeedSource::Pinned(validator));
-            if self.recount_payments(end, source).await? {
-                return Ok(());
-            }
-        }
-        // A gap is permanent, so one validator's count must not cause it.
-        let log = self.client.get_reference_log(self.signer).await?;
-        if log.reference_count < end.reference_count {
-            return Err(OutboxError::IncompleteFeed);
-        }
-        self.edit_progress(move |progress| {
-            if progress.position.height == end.height {
-                progress.gap_start.get_or_insert(progress.confirmed);
-                progress.gap_end = end.height;
-                progress.position = end;
-            }
-        })
-        .await
-    }
-
-    /// Reads the unconfirmed part of the log from `source`, if there is one. Returns whether the history
-    /// then has as many payments as the log at `end`.
-    async fn recount_payments(
-        &self,
-        end: Guard,
-        source: Option<FeedSource>,
-    ) -> Result<bool, OutboxError> {
-        let reset_position = |progress: &mut Progress| progress.position = progress.confirmed;
-        self.edit_progress(reset_position).await?;
-        if let Some(source) = source {
-            let result = self.read_feed(end.height, source).await;
-            // One validator's failure must not stop the outbox. The count shows what is missing.
-            if !matches!(source, FeedSource::Pinned(_)) {
-                result?;
-            }
-            self.edit_progress(reset_position).await?;
-        }
-        self.access_history(move |history, _| history.count_stored_payments(end.height))
-            .await?;
-        self.complete_by_count(end).await
-    }
-
-    /// Returns the validators that answer slowly, and claim a longer history than a prompt one.
-    async fn list_slow_holders(&self) -> Vec<ValidatorId> {
-        let read_start = async |validator| {
-            let (client, started_at) = (self.client.pin_validator(validator), Instant::now());
-            let (height, _) = client.list_history_starts().await.ok()?.pop()?;
-            Some((validator, height, started_at.elapsed() > SLOW_RESPONSE_TIME))
-        };
-        let validators = self.client.list_confirming_validators();
-        let starts = join_all(validators.into_iter().map(read_start)).await;
-        let (slow, prompt): (Vec<_>, Vec<_>) =
-            starts.into_iter().flatten().partition(|start| start.2);
-        let prompt_height = prompt.iter().map(|start| start.1).max();
-        let holders = slow
-            .into_iter()
-            .filter(|start| prompt_height.is_none_or(|height| start.1 < height));
-        holders.map(|start| start.0).collect()
-    }
-
     fn list_own_payments(&self, entries: &[FeedEntry]) -> Vec<PaymentReceipt> {
         let own_entries = entries
             .iter()
@@ -416,7 +338,8 @@ impl Follower {
             cursor: Cursor::from_height(height.next()),
             participant: Some(self.signer),
             include_rejected: true,
-            confirm_completeness: height.next() < self.get_log_start(),
+            confirm_completeness: height.next() < self.get_log_start()
+                && !matches!(source, FeedSource::Pinned(_)),
             ..FeedOptions::default()
         });
         match source == FeedSource::Merged {
@@ -425,18 +348,23 @@ impl Follower {
         }
     }
 
-    /// Adds the payments up to `end_height`, and returns whether it skipped pruned blocks.
-    async fn read_feed(&self, end_height: Height, source: FeedSource) -> Result<bool, OutboxError> {
-        let (mut open_feed, mut is_pruned) = (None::<Feed>, false);
+    /// Adds the payments up to `end_height`, and returns the last height that it skipped as pruned.
+    async fn read_feed(
+        &self,
+        end_height: Height,
+        source: FeedSource,
+    ) -> Result<Option<Height>, OutboxError> {
+        let (mut open_feed, mut pruned_height) = (None::<Feed>, None);
         let (started_at, mut check_delay) = (Instant::now(), RETENTION_CHECK_DELAY);
         loop {
             // Another process can move the record's position at any time.
             let start_height = self.find_payments(Vec::new()).await?.guard.height;
             if start_height >= end_height {
-                return Ok(is_pruned);
+                return Ok(pruned_height);
             }
             if source == FeedSource::Shared && started_at.elapsed() > check_delay {
-                is_pruned |= self.skip_unshared_blocks(start_height, end_height).await;
+                pruned_height =
+                    pruned_height.max(self.skip_unshared_blocks(start_height, end_height).await);
                 check_delay = 2 * started_at.elapsed();
                 continue;
             }
@@ -445,9 +373,10 @@ impl Follower {
             let (entries, next_height) = match feed.next_page(false).await {
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    is_pruned = true;
                     let first_height = skip_pruned_blocks(feed).await?;
+                    pruned_height = Some(first_height.previous().min(end_height));
                     if start_height.next() < self.get_log_start() {
+                        self.confirm_pruning(start_height).await?;
                         self.record_gap(
                             start_height,
                             first_height
@@ -473,8 +402,12 @@ impl Follower {
     }
 
     /// Skips the blocks above `start_height` and up to `end_height` that the count covers, and that
-    /// fewer than `confirmation_count` validators retain. Returns whether there are any.
-    async fn skip_unshared_blocks(&self, start_height: Height, end_height: Height) -> bool {
+    /// fewer than `confirmation_count` validators retain. Returns the last one.
+    async fn skip_unshared_blocks(
+        &self,
+        start_height: Height,
+        end_height: Height,
+    ) -> Option<Height> {
         // After an error the scan continues, which is slower at worst.
         let starts = self.client.list_history_starts().await.unwrap_or_default();
         let shared_start = starts
@@ -488,9 +421,9 @@ impl Follower {
                 history.complete_range(start_height, last_height.min(end_height));
                 Ok(())
             });
-            return skip.await.is_ok();
+            return skip.await.ok().map(|()| last_height.min(end_height));
         }
-        false
+        None
     }
 
     /// Skips the pruned blocks above `start_height` and up to `end_height`, which no count covers.

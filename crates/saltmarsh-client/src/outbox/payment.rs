@@ -3,7 +3,8 @@
 use saltmarsh_api::FeedEntry;
 use saltmarsh_api::files::FileError;
 use saltmarsh_types::{
-    AccountId, BatchKey, GUARD_WINDOW_BLOCKS, Height, Reference, Transfer, impl_struct_codec,
+    AccountId, BatchKey, GUARD_WINDOW_BLOCKS, Height, Reference, Transfer, ValidatorId,
+    impl_struct_codec,
 };
 
 use crate::{ClientError, SubmitError, TransferReceipt, parse_reference};
@@ -132,6 +133,14 @@ pub enum OutboxError {
         "the validators have pruned earlier payments that the payment record lacks, so the reference may be paid already; restore a backup of the record, configure a validator that has the history, or accept the pruned history"
     )]
     HistoryPruned,
+    /// Nothing was sent. Unlike [`Self::HistoryPruned`], it leaves no gap in the record.
+    #[error(
+        "validator {validator} claims blocks that others have pruned and that can have earlier payments, but did not supply them; try again later, or omit its endpoint if that lasts: {cause}"
+    )]
+    HistoryUnavailable {
+        validator: ValidatorId,
+        cause: ClientError,
+    },
     #[error("the chain counts other payments of this participant than the validators' feeds show")]
     IncompleteFeed,
     /// The validators' chain lacks a block that this client has verified. Nothing more is paid.

@@ -351,10 +351,11 @@ pub async fn serve_pruned_history(
 /// Answers a request for the feed with an empty page of one block.
 async fn serve_minimal_page(validator_url: String, request: Request<Incoming>) -> ProxyResult {
     let parse_height = |name| parse_query_height(&request, name);
-    let Some((height, finalized_height)) = parse_height("cursor=").zip(parse_height("min_height="))
-    else {
+    let Some(height) = parse_height("cursor=") else {
         return forward_request(validator_url, request, false).await;
     };
+    // A pinned read has no `min_height`.
+    let finalized_height = parse_height("min_height=").unwrap_or(height);
     tokio::time::sleep(Duration::from_millis(250)).await;
     let page = FeedPage {
         entries: Vec::new(),
@@ -582,4 +583,68 @@ async fn finds_a_pruned_payment_at_a_validator_that_is_too_slow_for_a_health_che
     let found = outbox.find_payments(&[build_payment(0).reference]).await;
     let receipt = found.unwrap()[0].map(|found| found.receipt);
     assert_eq!(receipt, Some(first[0].receipt));
+}
+
+/// The first `holder_count` validators have the first payment in an archive, and the others have pruned it.
+async fn assert_archive_outage_is_no_gap(version: ProtocolVersion, holder_count: usize) {
+    let mut network = Network::generate(4, |spec| spec.protocol_version = version);
+    network.start_validators();
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    let first_height = first[0].receipt.cursor.height.next();
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    let is_archive_down = Arc::new(AtomicBool::new(true));
+    for (index, member) in genesis.validator_set().members().iter().enumerate() {
+        let (url, is_archive_down) = (member.api_url.clone(), is_archive_down.clone());
+        let handle_request = move |request: Request<Incoming>| {
+            let (url, is_down) = (url.clone(), is_archive_down.load(Ordering::SeqCst));
+            let cursor_height = parse_query_height(&request, "cursor=");
+            async move {
+                if index >= holder_count {
+                    return serve_pruned_history(url, request, first_height).await;
+                }
+                if is_down && cursor_height.is_some_and(|height| height < first_height) {
+                    let body = json!({ "code": "history_unavailable", "message": "outage" });
+                    let response = Response::builder().status(503);
+                    return Ok(response.body(body.to_string().into())?);
+                }
+                forward_request(url, request, false).await
+            }
+        };
+        options.endpoints[index].url = Some(start_proxy(handle_request).await);
+    }
+    let client = Client::new(genesis, options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        is_durable: false,
+        ..build_options(network.get_path("second"))
+    };
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let error = outbox.send_payment(build_payment(0)).await.unwrap_err();
+    assert!(error.to_string().contains("history_unavailable"), "{error}");
+    is_archive_down.store(false, Ordering::SeqCst);
+    // A call can share the failure of a read that began during the outage.
+    let result = match outbox.send_payment(build_payment(0)).await {
+        Err(_) => outbox.send_payment(build_payment(0)).await,
+        result => result,
+    };
+    assert_eq!(result.unwrap().receipt, first[0].receipt);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_of_the_only_archive_is_not_taken_for_pruned_history() {
+    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_of_two_archives_is_not_taken_for_pruned_history() {
+    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_of_two_archives_is_not_taken_for_pruned_history_without_guards() {
+    assert_archive_outage_is_no_gap(ProtocolVersion::V2, 2).await;
 }

@@ -1,0 +1,122 @@
+//! Searches for the payments that the count has revealed, and decides whether they are lost.
+//!
+//! A read reports `history_pruned` once enough validators have, although another one may have the
+//! blocks in an archive that is slow or down. So a gap needs the answer of each one that claims them.
+
+use futures_util::future::join_all;
+use saltmarsh_types::{Guard, Height, ValidatorId};
+
+use super::{FeedSource, Follower};
+use crate::outbox::OutboxError;
+use crate::outbox::record::Progress;
+use crate::{ClientError, SubmitError};
+
+/// Returns the error that keeps a gap from being recorded, if an honest `validator` can fail with
+/// `cause` and supply its blocks later.
+fn build_outage_error(validator: ValidatorId, cause: ClientError) -> Option<OutboxError> {
+    let is_permanent =
+        cause.is_definitive() || matches!(cause, ClientError::InvalidResponse { .. });
+    (!is_permanent).then_some(OutboxError::HistoryUnavailable { validator, cause })
+}
+
+impl Follower {
+    /// Reads the unconfirmed part of the log again, up to its `end`.
+    pub(super) async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
+        self.reset_position().await?;
+        let Some(pruned_height) = self.read_feed(end.height, FeedSource::Merged).await? else {
+            return Ok(());
+        };
+        if self.complete_by_count(end).await? || self.recount_payments(end).await? {
+            return Ok(());
+        }
+        // A single validator can have the payments that the record lacks.
+        self.reset_position().await?;
+        self.read_feed(end.height, FeedSource::Any).await?;
+        if self.recount_payments(end).await? {
+            return Ok(());
+        }
+        let mut outage_error = None;
+        for validator in self.list_holders(pruned_height).await {
+            self.reset_position().await?;
+            match self
+                .read_feed(pruned_height, FeedSource::Pinned(validator))
+                .await
+            {
+                Err(OutboxError::Submit(SubmitError::NotSent(cause))) => {
+                    outage_error = outage_error.or(build_outage_error(validator, cause));
+                }
+                Ok(_) | Err(OutboxError::HistoryPruned) => {}
+                Err(error) => return Err(error),
+            }
+            if self.recount_payments(end).await? {
+                return Ok(());
+            }
+        }
+        // A gap is permanent, so one validator's count must not cause it.
+        let log = self.client.get_reference_log(self.signer).await?;
+        if log.reference_count < end.reference_count {
+            return Err(OutboxError::IncompleteFeed);
+        }
+        if let Some(error) = outage_error {
+            return Err(error);
+        }
+        self.edit_progress(move |progress| {
+            if progress.position.height == end.height {
+                progress.gap_start.get_or_insert(progress.confirmed);
+                progress.gap_end = end.height;
+                progress.position = end;
+            }
+        })
+        .await
+    }
+
+    async fn reset_position(&self) -> Result<(), OutboxError> {
+        self.edit_progress(|progress: &mut Progress| progress.position = progress.confirmed)
+            .await
+    }
+
+    /// Returns whether the history, with all that it has read, has as many payments as the log at `end`.
+    async fn recount_payments(&self, end: Guard) -> Result<bool, OutboxError> {
+        self.reset_position().await?;
+        self.access_history(move |history, _| history.count_stored_payments(end.height))
+            .await?;
+        self.complete_by_count(end).await
+    }
+
+    /// Returns the validators that claim a block up to `height`. Each has the whole read timeout.
+    async fn list_holders(&self, height: Height) -> Vec<ValidatorId> {
+        let read_start = async |validator| {
+            let client = self.client.pin_validator(validator);
+            let (start_height, _) = client.list_history_starts().await.ok()?.pop()?;
+            (start_height <= height).then_some(validator)
+        };
+        let validators = self.client.list_confirming_validators();
+        let holders = join_all(validators.into_iter().map(read_start)).await;
+        holders.into_iter().flatten().collect()
+    }
+
+    /// Fails if enough validators for a merged page claim the block above `height`, and do not refuse it.
+    /// No count covers that block, so fewer could not show that it has no further payment.
+    pub(super) async fn confirm_pruning(&self, height: Height) -> Result<(), OutboxError> {
+        let required_count = self.client.get_confirmation_count();
+        let mut starts = self.client.list_history_starts().await?;
+        starts.retain(|&(start_height, _)| start_height <= height.next());
+        if starts.len() < required_count {
+            return Ok(());
+        }
+        let read_page = async |(_, validator)| {
+            let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
+            match feed.next_page(false).await {
+                Ok(_) => Some(Ok(())),
+                Err(cause) => build_outage_error(validator, cause).map(Err),
+            }
+        };
+        let results = join_all(starts.into_iter().map(read_page)).await;
+        let results = Vec::from_iter(results.into_iter().flatten());
+        if results.len() < required_count {
+            return Ok(());
+        }
+        let outage_error = results.into_iter().find_map(Result::err);
+        Err(outage_error.unwrap_or(OutboxError::IncompleteFeed))
+    }
+}

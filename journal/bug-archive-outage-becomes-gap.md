@@ -1,0 +1,19 @@
+# The outbox took an outage of an archive for pruned history
+
+**Found by** an independent test of operations, by a model.
+
+**Symptom.** One validator of four had an archive, which was down or took 6 s per request. A new host got `HistoryPruned`. With `accept_pruned_history` it paid a reference again, also after the outage.
+
+**Cause.** A read ends with `history_pruned` once f + 1 validators state it, although another one answers `history_unavailable`. The outbox then asked only the validators whose
+status was slow, which an archive does not affect, ignored their errors, and recorded a gap. Blocks without guards had the same defect with f + 1 archives.
+
+**Fix.** Before it records a gap, the outbox reads from every validator that claims one of the skipped blocks. If one fails in a way that can pass, the error is `HistoryUnavailable`, and no gap is recorded.
+Without guards, that applies if f + 1 validators claim the block, because fewer cannot complete it.
+
+**Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
+
+**Costs.** If a record does lack pruned payments, a faulty validator that claims them stops that host until its endpoint is omitted; the error names it. It could already [slow that search](bug-few-validators-hang-client.md) at will.
+
+**Limit.** A holder that is down still leaves a gap, because waiting for every endpoint would let one stopped validator block each new host.
+
+**Tests.** `an_outage_of_the_only_archive_is_not_taken_for_pruned_history`, `an_outage_of_two_archives_is_not_taken_for_pruned_history`, and the latter's variant `_without_guards`.
