@@ -19,10 +19,14 @@ read still exited with 1. And an unavailable archive blocked every new reference
 protocol version 4, the ledger's record of proposals also has each settled transfer with a reference, for at least an hour, and an equal proposal is
 rejected with `duplicate_reference`. The search covers the time before that. No format changed.
 
-**Costs.** A client with fewer than f + 1 endpoints needs `confirmation_count` to submit a transfer with a reference. Such a transfer takes two of the record's 16,384 entries.
+**A signed issuance and a proposal** still both settled if both were pending, as an independent test of the clients, by a model, found with an authority of one key. The record now has every settled
+transfer of the authority with a reference. In the other order, the guard stops the signed batch. The window of the reference log could not serve: it has neither contents nor outcomes, and is shorter than a batch's lifetime.
 
-**Limits.** The ledger does not compare proposals of several transfers, which the program does not write, or the signed batches of an authority with one key.
+**Costs.** Over 16,384 such transfers in an hour clear the record, which cancels the pending proposals. A client with fewer than f + 1 endpoints needs `confirmation_count` to submit a transfer with a reference. Such a transfer takes two of the record's 16,384 entries.
+
+**Limits.** The ledger does not reject proposals of several transfers, which the program does not write, or signed batches without a guard.
 
 **Tests.** `second_proposal_does_not_repeat_a_transfer_with_a_reference`, `equal_proposals_with_a_reference_settle_once_since_version_4`,
+`proposal_does_not_repeat_a_signed_transfer_with_a_reference_since_version_4`, `signed_transfers_that_overflow_the_record_start_a_new_revision`,
 `crates/saltmarsh/tests/cli/authority.rs`, and the exit code in
 `quorum_administers_the_ledger_and_validators_replace_it_under_load`.

@@ -1,12 +1,13 @@
 //! The authority's keys, and the record that lets each of its proposals execute once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
-    Authority, AuthorityError, Authorization, Batch, BatchId, DecodeError, Digest, Encode,
-    NetworkId, ProtocolVersion, Reader, impl_struct_codec,
+    Authority, AuthorityError, Authorization, Batch, BatchContent, BatchId, DecodeError, Digest,
+    Encode, NetworkId, Outcome, ProtocolVersion, Reader, Transfer, impl_struct_codec,
 };
 
 /// Bounds the record to 1 MB. Exceeding it starts a new revision, which needs no earlier entry.
@@ -17,14 +18,12 @@ const TRANSFER_TAG: &[u8; 8] = b"SM4:ATRF";
 /// for the reference to the execution of its batch.
 const MIN_TRANSFER_RETENTION_MS: u64 = 3_600_000;
 
-/// Returns the key under which the record has `batch` once it has settled, if it is a proposal of one
-/// transfer with a reference.
-pub(crate) fn compute_transfer_key(batch: &Batch, version: ProtocolVersion) -> Option<Digest> {
-    let (Some(_), [transfer]) = (batch.authorization(), batch.transfers()) else {
-        return None;
-    };
-    (version >= ProtocolVersion::V4 && transfer.reference.is_some())
-        .then(|| hash_parts(&[TRANSFER_TAG, &batch.content().to_bytes()]))
+/// Returns the key under which the record has `transfer` of the authority once it has settled, if it
+/// has a reference.
+fn compute_transfer_key(transfer: &Transfer) -> Option<Digest> {
+    transfer.reference?;
+    let content = BatchContent::Transfers(vec![*transfer]);
+    Some(hash_parts(&[TRANSFER_TAG, &content.to_bytes()]))
 }
 
 #[derive(Clone, Copy)]
@@ -44,7 +43,7 @@ pub struct AuthorityState {
     authority: Authority,
     revision: u64,
     /// By proposal digest. It includes every executed, unexpired proposal of `revision`.
-    /// Settled transfers have a second entry, by [`compute_transfer_key`].
+    /// Settled transfers have entries too, by [`compute_transfer_key`].
     executed_proposals: BTreeMap<Digest, ExecutedProposal>,
 }
 
@@ -112,17 +111,35 @@ impl AuthorityState {
         self.revision += u64::from(version >= ProtocolVersion::V3);
     }
 
-    pub(crate) fn record_transfer(
-        &mut self,
-        key: Digest,
-        batch_id: BatchId,
+    /// Whether `batch` is a proposal of one transfer that the record has as settled.
+    pub(crate) fn is_repeated_proposal(&self, batch: &Batch) -> bool {
+        let (Some(_), [transfer]) = (batch.authorization(), batch.transfers()) else {
+            return false;
+        };
+        compute_transfer_key(transfer).is_some_and(|key| self.executed_proposals.contains_key(&key))
+    }
+
+    /// Records the settled transfers with a reference in `batch` of the authority, whether it is
+    /// approved or signed. `outcomes` are those of its transfers.
+    pub(crate) fn record_transfers(
+        self: &mut Arc<Self>,
+        batch: &Batch,
+        outcomes: &[Outcome],
         parent_timestamp_ms: u64,
     ) {
         let entry = ExecutedProposal {
             valid_until_ms: parent_timestamp_ms.saturating_add(MIN_TRANSFER_RETENTION_MS),
-            batch_id,
+            batch_id: batch.key().id,
         };
-        self.executed_proposals.insert(key, entry);
+        let results = batch.transfers().iter().zip(outcomes);
+        let settled = results.filter(|(_, outcome)| outcome.is_settled());
+        for key in settled.filter_map(|(transfer, _)| compute_transfer_key(transfer)) {
+            Arc::make_mut(self).executed_proposals.insert(key, entry);
+        }
+    }
+
+    pub(crate) fn exceeds_limit(&self) -> bool {
+        self.executed_proposals.len() > MAX_EXECUTED_PROPOSALS
     }
 
     /// Records the proposals in `batches`, and removes those that expired before `parent_timestamp_ms`.

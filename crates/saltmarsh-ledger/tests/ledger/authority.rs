@@ -539,3 +539,69 @@ fn equal_proposals_with_a_reference_settle_once_since_version_4() {
         );
     }
 }
+
+fn build_referenced_issuance(number: u128) -> saltmarsh_types::Transfer {
+    saltmarsh_types::Transfer {
+        reference: Some(format!("{:032x}", number + 1).parse().unwrap()),
+        ..build_transfer(ISSUANCE, 0, 5)
+    }
+}
+
+fn sign_as_authority(fixture: &Fixture, transfers: &[saltmarsh_types::Transfer]) -> Batch {
+    let content = BatchContent::Transfers(transfers.to_vec());
+    fixture
+        .network
+        .sign_batch(ParticipantId::AUTHORITY, fixture.allocate_id(), &content)
+}
+
+#[test]
+fn proposal_does_not_repeat_a_signed_transfer_with_a_reference_since_version_4() {
+    for (protocol_version, repeated) in [
+        (ProtocolVersion::V3, Settled),
+        (
+            ProtocolVersion::V4,
+            saltmarsh_types::Outcome::DuplicateReference,
+        ),
+    ] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let (keys, transfers) = (
+            build_keys("first"),
+            [0, 1, 2].map(build_referenced_issuance),
+        );
+        let batches = [
+            sign_as_authority(&fixture, &transfers[..2]),
+            fixture.sign_operation(AUTHORITY, Operation::SetAuthority(keys.authority.clone())),
+        ];
+        assert_eq!(fixture.finalize_batches(&batches), [Settled; 3]);
+        let batches = transfers.map(|transfer| {
+            let content = BatchContent::Transfers(vec![transfer]);
+            keys.approve_batch(fixture.allocate_id(), build_context(&fixture), &content)
+        });
+        assert_eq!(
+            fixture.finalize_batches(&batches),
+            [repeated, repeated, Settled]
+        );
+    }
+}
+
+/// The new revision cancels the pending proposals, which the cleared entries no longer stop.
+#[test]
+fn signed_transfers_that_overflow_the_record_start_a_new_revision() {
+    let mut fixture = Fixture::new(&TestConfig {
+        protocol_version: ProtocolVersion::V4,
+        ..build_config()
+    });
+    let transfers = Vec::from_iter((0..16_385).map(build_referenced_issuance));
+    for chunk in transfers.chunks(4000) {
+        assert_eq!(build_context(&fixture).authority_revision, 0);
+        let batch = sign_as_authority(&fixture, chunk);
+        assert_eq!(
+            fixture.finalize_batches(&[batch]),
+            vec![Settled; chunk.len()]
+        );
+    }
+    assert_eq!(build_context(&fixture).authority_revision, 1);
+}
