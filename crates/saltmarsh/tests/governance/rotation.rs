@@ -285,6 +285,24 @@ fn applies_concurrent_updates() {
     }
 }
 
+/// The first batch to execute invalidates the others that were submitted within its block interval.
+#[test]
+fn reports_a_change_that_a_concurrent_submission_has_made_final() {
+    let mut network = crate::Network::run_ceremony(4, saltmarsh_types::Parameters::default());
+    network.start_validators();
+    let approvals = network.approve_proposal("--parameter max_accounts=5000000");
+    let workspace = &network.workspace;
+    let command = format!("governance submit proposal.json {}", approvals.join(" "));
+    let reports = std::thread::scope(|scope| {
+        let threads = [(); 4].map(|()| scope.spawn(|| workspace.run_json(&command)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    assert!(
+        reports.iter().all(|report| report["epoch"] == 1),
+        "{reports:?}"
+    );
+}
+
 #[test]
 fn refuses_unauthorized_and_premature_updates() {
     let network = start_network(1 << 20);

@@ -20,6 +20,7 @@ use crate::connection::ConnectionArguments;
 use crate::output::OutputArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const TRANSITION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,7 +38,7 @@ pub struct Arguments {
 }
 
 pub async fn submit_change(arguments: Arguments) -> Result<()> {
-    let mut change = read_change(&arguments.file)?;
+    let change = read_change(&arguments.file)?;
     ensure!(
         arguments.approvals.is_empty() || matches!(change, ValidatorChange::Membership { .. }),
         "{} is an update, which takes no approvals; submit one update at a time",
@@ -47,38 +48,19 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
     wait_for_shared_epoch(&client, &change).await?;
     let mut chain = client.sync_transitions().await?;
     let was_final = find_transition(&chain, &change).is_some();
+    let mut is_own = false;
     if !was_final {
-        let current = chain.latest_validator_set();
-        let height = client.get_finalized_height().await?.next();
-        let describe_failure = || describe_inapplicable(&arguments.file, current);
-        if let ValidatorChange::Membership { proposal, .. } = change {
-            proposal
-                .preview_validator_set(current, height)
-                .with_context(describe_failure)?;
-            let digest = proposal.compute_digest();
-            let approvals = read_approvals(&arguments.approvals, |approval| {
-                Ok(approval.verify(current, &digest)?)
-            })?;
-            change = ValidatorChange::assemble_membership(proposal, approvals);
-        }
-        let next = change
-            .apply(current, current.get_admission_height(height))
-            .with_context(describe_failure)?;
-        next.protocol_version().check_supported()?;
-        check_timing_change(current.parameters(), next.parameters())?;
-        check_retired_keys(&chain, &next)?;
-        check_account_limit(&client, current, &next).await?;
-        if !arguments.allow_stall {
-            check_measured_latency(&client, current, &next).await?;
-            check_next_quorum(&arguments.connection, &client, &chain, &next).await?;
-        }
-        client
-            .submit_batch(&change.build_batch(client.generate_batch_id().await?)?)
-            .await?;
-        chain = client
-            .sync_transitions()
-            .await
-            .context("the change is final, but its transition is unavailable")?;
+        let result = tokio::select! {
+            result = check_and_submit(&arguments, &client, &chain, change.clone()) => result.map(|()| true),
+            () = wait_for_transition(&client, &change) => Ok(false),
+        };
+        // A concurrent submission can also fail the checks, or make the validators refuse this batch.
+        let latest_chain = client.sync_transitions().await;
+        is_own = match (result, &latest_chain) {
+            (Err(_), Ok(chain)) if find_transition(chain, &change).is_some() => false,
+            (result, _) => result?,
+        };
+        chain = latest_chain.context("the change is final, but its transition is unavailable")?;
     }
     let transition = find_transition(&chain, &change)
         .context("the change is final, but no transition has its result")?;
@@ -86,7 +68,7 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
         transition.finalization.header.height,
         &transition.next_validators,
     );
-    if was_final {
+    if !is_own {
         check_authority(&client, &change, height).await?;
     }
     let (epoch, count) = (validators.epoch(), validators.validator_count());
@@ -95,6 +77,56 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
         let status = if was_final { "was already final" } else { "is final" };
         print_line!("The change {status} at height {height}. Epoch {epoch} has {count} validators with {} votes.", validators.scheme())
     })
+}
+
+/// Submits `change` to the latest epoch of `chain`, and waits until that batch is final.
+async fn check_and_submit(
+    arguments: &Arguments,
+    client: &Client,
+    chain: &TransitionChain,
+    mut change: ValidatorChange,
+) -> Result<()> {
+    let current = chain.latest_validator_set();
+    let height = client.get_finalized_height().await?.next();
+    let describe_failure = || describe_inapplicable(&arguments.file, current);
+    if let ValidatorChange::Membership { proposal, .. } = change {
+        proposal
+            .preview_validator_set(current, height)
+            .with_context(describe_failure)?;
+        let digest = proposal.compute_digest();
+        let approvals = read_approvals(&arguments.approvals, |approval| {
+            Ok(approval.verify(current, &digest)?)
+        })?;
+        change = ValidatorChange::assemble_membership(proposal, approvals);
+    }
+    let next = change
+        .apply(current, current.get_admission_height(height))
+        .with_context(describe_failure)?;
+    next.protocol_version().check_supported()?;
+    check_timing_change(current.parameters(), next.parameters())?;
+    check_retired_keys(chain, &next)?;
+    check_account_limit(client, current, &next).await?;
+    if !arguments.allow_stall {
+        check_measured_latency(client, current, &next).await?;
+        check_next_quorum(&arguments.connection, client, chain, &next).await?;
+    }
+    let batch = change.build_batch(client.generate_batch_id().await?)?;
+    client.submit_batch(&batch).await?;
+    Ok(())
+}
+
+/// Waits until `change` is final. If another batch had it, the own one stays pending until it expires.
+async fn wait_for_transition(client: &Client, change: &ValidatorChange) {
+    let mut is_final = false;
+    loop {
+        // The last pause lets the acknowledgement of the own batch arrive first.
+        tokio::time::sleep(TRANSITION_POLL_INTERVAL).await;
+        if is_final {
+            return;
+        }
+        let chain = client.sync_transitions().await;
+        is_final = chain.is_ok_and(|chain| find_transition(&chain, change).is_some());
+    }
 }
 
 /// Fails if `next` gives a member a key that it has replaced. Before protocol version 4, or with a new
