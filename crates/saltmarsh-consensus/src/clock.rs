@@ -25,6 +25,10 @@ impl Clock {
         self.now.unix_ms
     }
 
+    pub fn get_unix_s(&self) -> u32 {
+        (self.now.unix_ms / 1000).try_into().unwrap_or(u32::MAX)
+    }
+
     pub fn deadline(&self) -> Duration {
         self.deadline
     }

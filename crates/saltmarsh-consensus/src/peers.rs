@@ -269,9 +269,11 @@ impl PeerTable {
 
     /// Returns the latest Unix time that q - 1 peers, and at least f + 2, have advertised (V2).
     /// Faulty peers and one wrong clock cannot raise it above the reading of a correct clock.
-    pub fn get_attested_time_ms(&self) -> Option<u64> {
+    /// `own_unix_s` counts like a peer's time, which gives the time that is attested to the other validators.
+    pub fn get_attested_time_ms(&self, own_unix_s: Option<u32>) -> Option<u64> {
         let peer_count = (self.quorum - 1).max(self.validators.max_faulty() + 2);
-        let mut times_s = Vec::from_iter(self.list_statuses().map(|(_, status)| status.unix_s));
+        let peer_times_s = self.list_statuses().map(|(_, status)| status.unix_s);
+        let mut times_s = Vec::from_iter(peer_times_s.chain(own_unix_s));
         let index = times_s.len().checked_sub(peer_count)?;
         Some(u64::from(*times_s.select_nth_unstable(index).1) * 1000)
     }

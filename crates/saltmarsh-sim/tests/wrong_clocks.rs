@@ -5,7 +5,7 @@ use std::time::Duration;
 use saltmarsh_consensus::{FailureCause, Message};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, NodeIndex, Payload};
 use saltmarsh_types::testing::{build_batch_id, build_transfer};
-use saltmarsh_types::{Height, ParticipantId, VoteKind};
+use saltmarsh_types::{Height, ParticipantId, ProtocolVersion, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(200);
 
@@ -251,45 +251,126 @@ fn validator_with_a_slow_clock_admits_and_monitors_batches_of_the_attested_time(
     }
 }
 
-/// Starts 7 nodes with terms of 10 minutes. Returns the leader too.
-fn start_seven_nodes_with_long_terms() -> (Cluster, NodeIndex) {
-    let mut config = ClusterConfig::new(7);
+/// Starts a cluster with terms of 10 minutes. The clock of the node after the leader is 10 minutes
+/// behind. Returns the leader and the f nodes after the slow one too.
+fn start_cluster_with_slow_voter(
+    validator_count: usize,
+    protocol_version: ProtocolVersion,
+) -> (Cluster, NodeIndex, Vec<NodeIndex>) {
+    let mut config = ClusterConfig::new(validator_count);
+    config.genesis.protocol_version = protocol_version;
     config.genesis.parameters.term_duration_ms = 600_000;
     let mut cluster = Cluster::new(config);
     cluster.start_all_nodes();
-    cluster.wait_for_height(TIMEOUT, &[0, 1, 2, 3, 4, 5, 6], Height(3));
+    cluster.wait_for_height(TIMEOUT, &Vec::from_iter(cluster.list_nodes()), Height(3));
     let leader = cluster.get_leader(0).unwrap();
-    (cluster, leader)
+    cluster.set_clock_offset((leader + 1) % validator_count, -600_000);
+    let faulty_nodes =
+        (0..(validator_count - 1) / 3).map(|index| (leader + 2 + index) % validator_count);
+    (cluster, leader, faulty_nodes.collect())
 }
 
-/// The slow node has an attested time, but block time follows its clock, because f nodes are down.
+/// The slow node has an attested time, but block time follows its clock, because f nodes are down
+/// and it may run release 0.3.0.
 #[test]
 fn leader_keeps_its_term_while_it_follows_a_needed_slow_clock() {
-    let (mut cluster, leader) = start_seven_nodes_with_long_terms();
-    let slow_node = (leader + 1) % 7;
-    cluster.set_clock_offset(slow_node, -600_000);
-    cluster.kill_node((leader + 2) % 7);
-    cluster.kill_node((leader + 3) % 7);
+    let (mut cluster, leader, faulty_nodes) = start_cluster_with_slow_voter(7, ProtocolVersion::V3);
+    for node in faulty_nodes {
+        cluster.kill_node(node);
+    }
     cluster.run_for(Duration::from_secs(70));
-    settle_transfer_of_block_time(&mut cluster, slow_node);
+    settle_transfer_of_block_time(&mut cluster, (leader + 1) % 7);
     assert_eq!(cluster.get_leader(leader), Some(leader));
 }
 
-/// Expected failure: the leader lowers its timestamps for f + 1 peers, as release 0.3.0 would need.
-#[test]
-#[should_panic(expected = "false clocks hold block time")]
-fn block_time_advances_while_faulty_validators_advertise_the_time_of_a_slow_clock() {
-    let (mut cluster, leader) = start_seven_nodes_with_long_terms();
-    cluster.set_clock_offset((leader + 1) % 7, -600_000);
-    for recipient in 0..7 {
-        falsify_clock(&mut cluster, (leader + 2) % 7, recipient, 600);
-        falsify_clock(&mut cluster, (leader + 3) % 7, recipient, 600);
-    }
+/// Asserts that block time keeps up with the true time, and that `leader` finalizes a transfer of that
+/// time from itself and from the slow node, in the same term.
+fn assert_current_block_time(cluster: &mut Cluster, leader: NodeIndex) {
+    let term = cluster.get_consensus(leader).unwrap().get_leadership().term;
     cluster.run_for(Duration::from_secs(20));
-    let lag_ms = cluster.get_true_unix_ms() - get_block_time_ms(&cluster);
+    let lag_ms = cluster.get_true_unix_ms() - get_block_time_ms(cluster);
     let parameters = cluster.test_network().genesis.parameters();
     assert!(
         lag_ms < parameters.max_clock_skew_ms,
-        "false clocks hold block time {lag_ms} ms behind"
+        "a slow clock holds block time {lag_ms} ms behind"
     );
+    for node in [leader, (leader + 1) % cluster.list_nodes().len()] {
+        settle_transfer(cluster, node, Duration::from_secs(1));
+    }
+    let leadership = cluster.get_consensus(leader).unwrap().get_leadership();
+    assert_eq!(leadership.term, term);
+}
+
+fn assert_current_block_time_while_f_nodes_are_down(validator_count: usize) {
+    let (mut cluster, leader, faulty_nodes) =
+        start_cluster_with_slow_voter(validator_count, ProtocolVersion::V4);
+    for node in faulty_nodes {
+        cluster.kill_node(node);
+    }
+    assert_current_block_time(&mut cluster, leader);
+}
+
+#[test]
+fn block_time_advances_despite_a_slow_clock_while_f_validators_are_down() {
+    for validator_count in [5, 6, 7, 10] {
+        assert_current_block_time_while_f_nodes_are_down(validator_count);
+    }
+}
+
+/// Expected failure: the slow node cannot tell its two peers from a fast clock and a faulty validator.
+#[test]
+#[should_panic(expected = "a slow clock holds block time")]
+fn block_time_advances_despite_a_slow_clock_while_one_of_four_validators_is_down() {
+    assert_current_block_time_while_f_nodes_are_down(4);
+}
+
+#[test]
+fn block_time_advances_while_faulty_validators_advertise_the_time_of_a_slow_clock() {
+    for validator_count in [5, 6, 7, 10] {
+        let (mut cluster, leader, faulty_nodes) =
+            start_cluster_with_slow_voter(validator_count, ProtocolVersion::V4);
+        for sender in faulty_nodes {
+            for recipient in cluster.list_nodes() {
+                falsify_clock(&mut cluster, sender, recipient, 600);
+            }
+        }
+        assert_current_block_time(&mut cluster, leader);
+    }
+}
+
+/// The leader and one more faulty node have the slow node's time, and hear no other time.
+#[test]
+fn leader_cannot_hold_block_time_back_by_advertising_the_time_of_a_slow_clock() {
+    let (mut cluster, leader, faulty_nodes) = start_cluster_with_slow_voter(7, ProtocolVersion::V4);
+    for faulty_node in [leader, faulty_nodes[0]] {
+        cluster.set_clock_offset(faulty_node, -600_000);
+        for offset in 3..7 {
+            falsify_clock(&mut cluster, (leader + offset) % 7, faulty_node, 600);
+        }
+    }
+    cluster.wait_until(Duration::from_secs(40), |cluster| {
+        cluster.get_leader((leader + 3) % 7) != Some(leader)
+    });
+}
+
+/// The leader's clock is the fast one.
+#[test]
+fn one_fast_clock_and_f_faulty_validators_do_not_move_block_time_forward() {
+    for validator_count in [4, 5, 7, 10] {
+        let (mut cluster, leader, faulty_nodes) =
+            start_cluster_with_slow_voter(validator_count, ProtocolVersion::V4);
+        cluster.set_clock_offset((leader + 1) % validator_count, 0);
+        for node in faulty_nodes.into_iter().chain([leader]) {
+            cluster.set_clock_offset(node, 600_000);
+        }
+        let height = Height(cluster.chain().get_height().0 + 20);
+        cluster.wait_for_height(Duration::from_secs(10), &[leader], height);
+        let skew_ms = cluster
+            .test_network()
+            .genesis
+            .parameters()
+            .max_clock_skew_ms;
+        assert!(get_block_time_ms(&cluster) <= cluster.get_true_unix_ms() + skew_ms);
+        assert_eq!(cluster.get_leader(leader), Some(leader));
+    }
 }

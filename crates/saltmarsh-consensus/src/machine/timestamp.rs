@@ -1,6 +1,6 @@
 //! The time of this validator's blocks, given its peers' clocks (L5).
 
-use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
+use saltmarsh_types::{Header, ProtocolVersion, ValidatorIndex, VoteKind};
 
 use super::Consensus;
 use super::elect::SHORT_TERMS_BEFORE_ROTATION;
@@ -13,7 +13,16 @@ impl Consensus {
 
     /// Returns the Unix time that this validator's peers attest (V2), or 0 if too few are connected.
     pub fn get_attested_time_ms(&self) -> u64 {
-        self.peers.get_attested_time_ms().unwrap_or_default()
+        self.peers.get_attested_time_ms(None).unwrap_or_default()
+    }
+
+    /// Returns a Unix time that every voter accepts whatever its clock shows, because this validator and
+    /// its peers attest it (V2). It is 0 before protocol version 4, when a voter may run release 0.3.0.
+    fn get_min_timestamp_ms(&self) -> u64 {
+        self.peers
+            .get_attested_time_ms(Some(self.clock.get_unix_s()))
+            .filter(|_| self.config.validators.protocol_version() >= ProtocolVersion::V4)
+            .unwrap_or_default()
     }
 
     /// Returns the time that a quorum of voters accepts, whatever their clocks show (L5).
@@ -43,6 +52,7 @@ impl Consensus {
         .max(own_ms.saturating_sub(skew_ms * 4 / 5));
         get_accepted_ms(&|_, _| true)
             .min(get_accepted_ms(&|peer, _| self.is_live(peer)))
+            .max(self.get_min_timestamp_ms())
             .min(voter_ms)
             .max(parent.timestamp_ms)
     }
@@ -73,7 +83,7 @@ impl Consensus {
             && self
                 .peers
                 .estimate_quorum_time_ms(self.clock.now(), |peer, _| self.is_live(peer))
-                .is_some_and(|time_ms| time_ms > stale_at_ms)
+                .is_some_and(|time_ms| time_ms.max(self.get_min_timestamp_ms()) > stale_at_ms)
     }
 
     /// Returns by how much this validator's clock exceeds every timestamp that q - 1 peers accept.
