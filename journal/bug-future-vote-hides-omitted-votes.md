@@ -9,9 +9,9 @@ T stayed at 600 ms until twelve terms had failed, and transfers took up to 27 s,
 
 **Fix.** For L7, a vote for a term beyond the window (C6) counts as no vote. An honest peer that is so far ahead counts as omitting its votes until this validator catches up.
 
-**Still open.** A faulty validator that repeats an invalid vote for a nearby term has the same effect as one that votes too late. Verifying the vote and its digest was not tried.
+An invalid vote for a nearby term still counts, but [another rule](bug-needed-slow-disk.md#faulty-validators-evaded-the-rule-on-omitted-votes) then raises T.
 
 On a busy machine, the slowest transfer of the original case now took 5.0 to 12.8 s in five runs. Without that vote, it exceeded 10 s in 9 of 14 runs before the fix, and in 12 of 15
 after it, with medians of 10.1 and 12.2 s. The fix should not affect that case, but this sample does not exclude it.
 
-**Tests.** `vote_beyond_the_window_does_not_hide_omitted_votes`, and the expected failure `forged_vote_in_each_term_does_not_hide_omitted_votes`.
+**Tests.** `vote_beyond_the_window_does_not_hide_omitted_votes` and `forged_vote_in_each_term_does_not_hide_omitted_votes`.

@@ -46,8 +46,7 @@ The longest gap in finality with syncs of 1 s, over 48 simulated runs with 4, 7 
 **Failed attempts.** Exempting every peer that returned from an absence let silent faulty validators count again, with gaps of up to 18.5 s. Suspecting the leader once nullifiers and
 withholding peers exceed f changed nothing.
 
-**Open.** The last two rows exceed 10 s, as `finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify` shows. By reading, faulty validators that vote just too late
-still hide the slow one. Lossy links, which cause no late steps, raise T only after twelve terms.
+The last two rows exceeded 10 s until [T covered the wait for votes](#faulty-validators-evaded-the-rule-on-omitted-votes). Lossy links, which cause no late steps, raise T only after twelve terms.
 
 **Test.** `finality_continues_with_a_needed_slow_disk_while_faulty_validators_withhold_votes`.
 
@@ -60,3 +59,46 @@ The raise now ends when blocks have become final within `view_timeout_ms` for 3 
 That cost one more failed honest term in 2 of 18 simulated runs with a needed slow disk.
 
 **Tests.** `timeout_stops_following_a_slow_disk_that_no_quorum_needs` and `censor_is_suspected_within_2_s_while_the_timeout_follows_a_needed_slow_disk`.
+
+## Faulty validators evaded the rule on omitted votes
+
+Found by independent tests of consensus timing, by a model. Faulty validators that voted late, or forged one vote per term, counted as prompt. T then grew only after twelve terms.
+
+**Fix.** A validator looks at the leader instead of the voters. If it voted for a block in time and nothing keeps its peers from doing so, the leader has done its part. When that view
+times out, and its voters and the slow validators are a quorum, T covers the longest advertised delay until the view is final or f + 1 peers suspect the leader. Unless an honest validator
+is slow, f + 1 honest ones have then voted, so the others recover the block and a faulty leader cannot keep it from finality. Later terms start with the ordinary T.
+
+The slowest transfer in 60 s of simulated load, over 32 runs per row: 4 and 7 validators, syncs of 700 and 1,000 ms, and 8 seeds.
+
+| The faulty validators | Before, s | Runs over 10 s | After, s | Runs over 10 s |
+|---|---|---|---|---|
+| Are down | 8.2 | 0 | 7.2 | 0 |
+| Send no signatures | 8.9 | 0 | 8.9 | 0 |
+| Nullify only when honest ones do | 16.2 | 3 | 12.1 | 2 |
+| Nullify every view at once, and send no other vote | 13.2 | 4 | 7.2 | 0 |
+| Forge votes for a later view of the term | 38.8 | 32 | 13.0 | 3 |
+| Vote 1.2 s late | 26.2 | 32 | 6.4 | 0 |
+| Vote 3 s late | 30.7 | 22 | 7.9 | 0 |
+| Notarize, never finalize, and nullify every view | 14.2 | 3 | 11.2 | 1 |
+| Sign votes for other blocks | 38.8 | 32 | 39.5 | 32 |
+
+**Failed attempts.**
+
+- Requiring a decoded block: with four validators, the only other prompt voter had not decoded it in time.
+- Removing the rule on omitted votes: up to 4 more of 32 runs per row exceeded 10 s.
+- Applying the raise only after two failed terms left gaps of 13.4 s with terms of 4 s.
+- Longer timeouts for the slow validator alone changed little.
+- The raise moved the start of a first view's timer, and so undid itself. It is now latched for the view.
+- Without the condition on a quorum, a leader that fails as late as possible briefly raised T at the few validators that it served, which two attack tests caught.
+- Checking that quorum again for each following view failed five times as many terms, because finalize votes were in transit.
+
+**Rejected on paper.** A T that grows with any time without a finalization lets each faulty leader of a run use it. Four in a row could then stop finality for over 10 s, instead of eight, without any slow validator.
+
+**Open.** Votes for other blocks look exactly like an equivocating leader and f honest voters that it deceived. Telling them apart needs the leader's second vote to be relayed, which C6 forbids.
+`finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_other_blocks` is an expected failure.
+
+**Cost.** If one validator advertises a long delay, a timely block that a needed voter refuses for its slow clock takes up to 5 s to fail, instead of 0.75 s.
+
+**Tests.** `forged_vote_in_each_term_does_not_hide_omitted_votes`, `finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify`,
+`finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_late`, `timeout_covers_one_advertised_delay_while_a_timely_block_waits_for_votes` and
+`one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault`.

@@ -27,7 +27,7 @@ Validators still advertise their own clocks, so monitoring names the wrong one, 
 
 **Result.** Seven real validators, four of them of release 0.3.0, with two not voting and a needed clock 30 s behind: 37 terms ended in 30 s and batches took up to 20 s before the fix; afterwards none ended, and 0.2 s.
 
-**Cost.** From five validators on, moving block time forward takes q − 1 validators that are faulty or fast, instead of q. With f of them down, block time still follows a slow clock.
+**Cost.** From five validators on, moving block time forward takes q − 1 validators that are faulty or fast, instead of q. With f of them down, block time follows a slow clock [before protocol version 4](bug-false-clocks-hold-block-time.md).
 
 **Rejected.** Following f + 1 peers would let f faulty validators and one fast clock move block time forward for good.
 

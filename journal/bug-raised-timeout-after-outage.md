@@ -11,6 +11,15 @@ Each faulty leader then cost 6.5 s, and the service clock ran 24 times slower.
 These raises also slow the service clock only in proportion to T.
 
 **Cost.** Each peer has this effect once until a block is final without a raise. In a network that needs the raise, each faulty validator can thus postpone it by twelve terms.
-An honest validator's second outage within one stall does not undo it.
 
 **Tests.** `timeout_that_faulty_validators_raised_during_an_outage_ends_with_it` and `return_of_a_peer_undoes_the_raises_once_and_restarts_the_count_of_failed_terms`.
+
+## A second outage within one stall
+
+A lead of the test of that fix, by a model. T stayed at 4 s after the validator's second return, for two reasons. Each peer could undo the raises only once. And the returning validator
+took its two pauses for a recurring delay, which T then followed for 6 s.
+
+A peer now undoes the raises again if a whole term at the largest T has failed in its absence. Faulty validators cannot exploit that for long, because such a term succeeds under an honest leader.
+A validator also forgets its delays from before a pause of 9 s or more. A second outage that ends while T is still growing does not undo the raises.
+
+**Test.** `timeout_that_faulty_validators_raised_during_a_second_outage_ends_with_it`.

@@ -98,8 +98,13 @@ impl PeerTable {
         peer.status.replace(status)
     }
 
+    /// Returns when `peer` last advertised `can_lead`.
+    pub fn get_live_time(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.peers[peer.as_usize()].live_at
+    }
+
     pub fn is_absent(&self, now: Duration, peer: ValidatorIndex) -> bool {
-        let live_at = self.peers[peer.as_usize()].live_at;
+        let live_at = self.get_live_time(peer);
         live_at.is_none_or(|time| now >= time + MIN_ABSENCE)
     }
 

@@ -134,6 +134,7 @@ impl Consensus {
             .pacemaker
             .get_arrival_time(view)
             .unwrap_or(self.clock.now());
+        self.record_vote_lateness(view, arrived_at);
         let round_trip = self
             .leader()
             .and_then(|leader| self.peers.get_round_trip(leader));

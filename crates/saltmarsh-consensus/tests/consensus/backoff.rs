@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use saltmarsh_consensus::Body;
+use saltmarsh_consensus::{Body, FailureCause, Status};
+use saltmarsh_types::{Digest, Vote, VoteKind};
 
-use crate::fixture::{Fixture, build_nullify_vote};
+use crate::fixture::{Fixture, PAYLOAD, TestBlock, build_nullify_vote, build_status, get_view};
 
 fn get_timeout_ms(fixture: &Fixture) -> u128 {
     fixture.consensus.get_timeouts().view_timeout.as_millis()
@@ -131,5 +132,141 @@ fn return_of_a_peer_undoes_the_raises_once_and_restarts_the_count_of_failed_term
         fixture.advance_time(Duration::from_secs(3));
         fixture.deliver_body(peer, Body::Status);
         assert_eq!(get_timeout_ms(&fixture), expected_ms);
+    }
+}
+
+/// Returns a voter of seven that has seen `failed_term_count` terms fail, and the undelivered first block
+/// of the next one. The last peer other than its leader advertises a delay of 500 ms.
+fn start_with_slow_peer(failed_term_count: u64) -> (Fixture, TestBlock) {
+    let mut fixture = Fixture::start_leader(7, 0);
+    for term in 1..=failed_term_count {
+        fixture.deliver_quorum(build_nullify_vote(term));
+    }
+    let term = failed_term_count + 1;
+    fixture.peer_status = Status {
+        complete_view: fixture.genesis.view,
+        nullified_from: get_view(1, 0),
+        ..build_status(term)
+    };
+    fixture.deliver_from_all(Body::Status);
+    let slow_status = Status {
+        delay_ms: 500,
+        suspects_leader: true,
+        ..fixture.peer_status
+    };
+    fixture.deliver_message(fixture.list_voters(term)[4], slow_status, Body::Status);
+    let block = fixture.build_block_with_state(&fixture.genesis, term, PAYLOAD, |_| {});
+    (fixture, block)
+}
+
+/// Makes the first `accuser_count` voters of the current term suspect its leader.
+fn deliver_suspicions(fixture: &mut Fixture, accuser_count: usize) {
+    let status = Status {
+        suspects_leader: true,
+        ..fixture.peer_status
+    };
+    let voters = fixture.list_voters(fixture.consensus.get_leadership().term.0);
+    for peer in voters.into_iter().take(accuser_count) {
+        fixture.deliver_message(peer, status, Body::Status);
+    }
+}
+
+/// Delivers `vote` from the first `voter_count` voters of the current term, which do not include the slow peer.
+fn deliver_prompt_votes(fixture: &mut Fixture, block: &TestBlock, vote: Vote, voter_count: usize) {
+    let voters = fixture.list_voters(fixture.consensus.get_leadership().term.0);
+    for peer in voters.into_iter().take(voter_count) {
+        let message = match vote.kind {
+            VoteKind::Notarize => fixture.build_vote_with_shard(peer, block),
+            _ => fixture.build_vote(peer, vote),
+        };
+        fixture.deliver_body(peer, Body::Vote(message));
+    }
+}
+
+/// Delivers the proposal of `block`, and all the notarize votes that a quorum needs except the slow peer's.
+fn deliver_supported_block(fixture: &mut Fixture, block: &TestBlock) {
+    fixture.deliver_proposal(block);
+    deliver_prompt_votes(fixture, block, block.get_notarize_vote(), 2);
+}
+
+/// Delivers a notarization of `block`, and all the finalize votes that a quorum needs except the slow peer's.
+fn deliver_complete_block(fixture: &mut Fixture, block: &TestBlock) {
+    fixture.deliver_proposal(block);
+    deliver_prompt_votes(fixture, block, block.get_notarize_vote(), 3);
+    deliver_prompt_votes(fixture, block, block.get_finalize_vote(), 3);
+    assert!(fixture.own_votes.contains(&block.get_finalize_vote()));
+}
+
+#[test]
+fn timeout_covers_one_advertised_delay_while_a_timely_block_waits_for_votes() {
+    for is_complete in [false, true] {
+        let (mut fixture, block) = start_with_slow_peer(2);
+        if is_complete {
+            deliver_complete_block(&mut fixture, &block);
+        } else {
+            deliver_supported_block(&mut fixture, &block);
+            deliver_suspicions(&mut fixture, 2);
+        }
+        fixture.advance_time(Duration::from_millis(500));
+        assert_eq!(get_timeout_ms(&fixture), 600);
+        fixture.advance_time(Duration::from_millis(300));
+        fixture.run_step();
+        assert_eq!(get_timeout_ms(&fixture), 2500);
+        if is_complete {
+            fixture.deliver_quorum(block.get_finalize_vote());
+        } else {
+            assert_eq!(fixture.consensus.get_suspicion(), None);
+            deliver_suspicions(&mut fixture, 3);
+            let cause = fixture.consensus.get_suspicion();
+            assert_eq!(cause, Some(FailureCause::FinalizationTimeout));
+        }
+        assert_eq!(get_timeout_ms(&fixture), 600);
+    }
+}
+
+#[test]
+fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
+    type Script = fn(&mut Fixture, TestBlock);
+    let deliver_suspected_proposal: Script = |fixture, block| {
+        deliver_supported_block(fixture, &block);
+        deliver_suspicions(fixture, 2);
+    };
+    let deliver_withheld_proposal: Script = |fixture, block| {
+        fixture.deliver_proposal(&block);
+        deliver_prompt_votes(fixture, &block, block.get_notarize_vote(), 1);
+    };
+    let deliver_early_proposal: Script = |fixture, mut block| {
+        block.header.timestamp_ms += fixture.validators().parameters().max_clock_skew_ms + 400;
+        deliver_supported_block(fixture, &block);
+        fixture.advance_time(Duration::from_millis(400));
+        fixture.run_step();
+        assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+    };
+    let deliver_conflicting_vote: Script = |fixture, block| {
+        deliver_supported_block(fixture, &block);
+        let vote = Vote {
+            digest: Digest::default(),
+            ..block.get_notarize_vote()
+        };
+        fixture.deliver_vote(fixture.list_voters(3)[3], vote);
+    };
+    let deliver_nullified_block: Script = |fixture, block| {
+        deliver_complete_block(fixture, &block);
+        fixture.deliver_vote(fixture.list_voters(3)[3], build_nullify_vote(3));
+    };
+    let cases = [
+        (1, deliver_suspected_proposal),
+        (2, deliver_withheld_proposal),
+        (2, deliver_early_proposal),
+        (2, deliver_conflicting_vote),
+        (2, deliver_nullified_block),
+    ];
+    for (index, (failed_term_count, run_script)) in cases.into_iter().enumerate() {
+        let (mut fixture, block) = start_with_slow_peer(failed_term_count);
+        run_script(&mut fixture, block);
+        fixture.advance_time(Duration::from_millis(800));
+        fixture.run_step();
+        assert_eq!(get_timeout_ms(&fixture), 600, "case {index}");
+        assert!(fixture.consensus.get_suspicion().is_some(), "case {index}");
     }
 }

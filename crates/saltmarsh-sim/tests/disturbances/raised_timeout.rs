@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, FailureCause, Message, TermLayout};
+use saltmarsh_consensus::{Body, FailureCause, Message, TermLayout, VoteMessage};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, HostLoad, NodeIndex, Payload};
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Height, Parameters, View, VoteKind};
+use saltmarsh_types::{Digest, Height, Parameters, View, Vote, VoteKind};
 
 /// The nodes below `faulty_count` advertise `delay_ms`, and exchange no signatures of `withheld_kinds`.
 fn withhold_votes(
@@ -131,18 +131,14 @@ fn vote_beyond_the_window_does_not_hide_omitted_votes() {
     assert_finality_despite_forged_votes(|_, _| View(u64::MAX));
 }
 
-/// Expected failure: a vote for a nearby term counts without verification.
 #[test]
-#[should_panic(expected = "a slow disk stops finality")]
 fn forged_vote_in_each_term_does_not_hide_omitted_votes() {
     assert_finality_despite_forged_votes(|layout, view| {
         View(layout.get_next_term_start(view).0 - 1)
     });
 }
 
-/// Expected failure: terms fail before T grows, and each one that fails afterwards takes up to 5 s.
 #[test]
-#[should_panic(expected = "a slow disk stops finality")]
 fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify() {
     let mut config = ClusterConfig::new(7);
     (config.seed, config.genesis.network_name) = (7, "7".into());
@@ -158,6 +154,68 @@ fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nulli
         gap < Duration::from_secs(10),
         "a slow disk stops finality for {gap:?}"
     );
+}
+
+#[test]
+fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_late() {
+    for config in list_configs_of_seven_nodes() {
+        let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
+            withhold_votes(cluster, faulty_count, &[], 0);
+            cluster.add_filter(
+                move |envelope| match envelope.payload.get_signed_vote_kind() {
+                    Some(VoteKind::Notarize | VoteKind::Finalize)
+                        if envelope.sender < faulty_count =>
+                    {
+                        FilterAction::Delay(Duration::from_millis(1200))
+                    }
+                    _ => FilterAction::Deliver,
+                },
+            );
+        });
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
+}
+
+/// The nodes below `faulty_count` sign notarize votes for another block than the proposed one, and send no other signature.
+fn vote_for_other_blocks(cluster: &mut Cluster, faulty_count: usize) {
+    let network_id = *cluster.test_network().validators().network_id();
+    let keys = cluster.test_network().validator_keys.clone();
+    (0..faulty_count).for_each(|node| cluster.mark_byzantine(node));
+    withhold_votes(
+        cluster,
+        faulty_count,
+        &[VoteKind::Finalize, VoteKind::Nullify],
+        0,
+    );
+    cluster.add_filter(move |envelope| {
+        if envelope.sender >= faulty_count || envelope.payload.get_signed_vote_kind().is_none() {
+            return FilterAction::Deliver;
+        }
+        let mut message = envelope.payload.message.clone().unwrap();
+        let Body::Vote(VoteMessage { signed, shard }) = &mut message.body else {
+            return FilterAction::Drop;
+        };
+        let vote = Vote::notarize(signed.vote.epoch, signed.vote.view, Digest::default());
+        let key = &keys[envelope.sender].voting_key;
+        (*signed, *shard) = (vote.sign(&network_id, signed.signer, key), None);
+        FilterAction::Replace(Payload::from_message(message))
+    });
+}
+
+/// Expected failure: the honest voters cannot tell this from a leader that equivocates, which must not get a longer T.
+#[test]
+#[should_panic(expected = "a slow disk stops finality")]
+fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_other_blocks() {
+    for config in list_configs_of_seven_nodes() {
+        let gap = measure_gap_with_needed_slow_disk(config, vote_for_other_blocks);
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
 }
 
 fn get_timeout_ms(cluster: &Cluster, node: NodeIndex) -> u128 {
@@ -192,6 +250,34 @@ fn timeout_that_faulty_validators_raised_during_an_outage_ends_with_it() {
                 "seed {seed}, node {node}"
             );
         }
+        cluster.wait_for_height(Duration::from_secs(5), &[2, 3], Height(height.0 + 2));
+    }
+}
+
+/// Node 2 returns briefly while node 3 is paused, so no block is final between its two outages.
+#[test]
+fn timeout_that_faulty_validators_raised_during_a_second_outage_ends_with_it() {
+    for (seed, config) in list_configs_of_seven_nodes().enumerate() {
+        let mut cluster = Cluster::new(config);
+        cluster.start_all_nodes();
+        cluster.run_for(Duration::from_secs(5));
+        let withheld_kinds = &[VoteKind::Notarize, VoteKind::Finalize];
+        withhold_votes(&mut cluster, 2, withheld_kinds, 0);
+        cluster.pause_node(2);
+        cluster.run_for(Duration::from_secs(6));
+        let height = cluster.chain().get_height();
+        for (paused_node, resumed_node, duration_s) in [(3, 2, 2), (2, 3, 60)] {
+            cluster.pause_node(paused_node);
+            cluster.run_for(Duration::from_secs(1));
+            cluster.resume_node(resumed_node);
+            cluster.run_for(Duration::from_secs(duration_s));
+        }
+        assert_eq!(cluster.chain().get_height(), height, "seed {seed}");
+        assert_eq!(get_timeout_ms(&cluster, 4), 4000, "seed {seed}");
+        cluster.resume_node(2);
+        cluster.run_for(Duration::from_secs(1));
+        let timeouts_ms = [2, 3, 4, 5, 6].map(|node| get_timeout_ms(&cluster, node));
+        assert_eq!(timeouts_ms, [600; 5], "seed {seed}");
         cluster.wait_for_height(Duration::from_secs(5), &[2, 3], Height(height.0 + 2));
     }
 }
