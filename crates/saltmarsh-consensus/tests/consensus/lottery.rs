@@ -231,6 +231,53 @@ fn only_the_first_commitment_is_echoed_and_after_startup_only_before_its_seed_is
     }
 }
 
+/// Expected failure: a validator that has just started cannot know which commitments came before the seed.
+#[test]
+#[should_panic(expected = "a ground ticket wins")]
+fn ticket_that_is_ground_after_a_start_does_not_win() {
+    let (mut election, ranking) = Election::start(2);
+    let (grinder, ticket) = (ranking[5], grind_ticket());
+    let id = election.fixture.validators().members()[grinder.as_usize()].id;
+    election.deliver_echoes(&ranking[..5]);
+    // The seed of the first period is public.
+    let commitments = Commitments {
+        period: Period(0),
+        echoes: vec![Echo {
+            owner: grinder,
+            commitment: ticket.compute_commitment(id, Term(2)),
+        }],
+    };
+    for &peer in &ranking[2..6] {
+        let body = Body::Commitments(commitments.clone());
+        election.fixture.deliver_body(peer, body);
+    }
+    election.fail_terms_before(2);
+    election.deliver_tickets(2, &ranking[..5]);
+    election.deliver_ticket(2, grinder, ticket);
+    assert_ne!(election.get_leader(), Some(grinder), "a ground ticket wins");
+}
+
+/// Expected failure: f faulty entries and that of one honest validator with a brief suspicion are f + 1.
+#[test]
+#[should_panic(expected = "the ticket is revealed early")]
+fn one_honest_suspicion_reveals_no_other_ticket() {
+    let (mut fixture, chain) = Fixture::start_in_second_term(7, 1);
+    fixture.deliver_final_block(&chain[0]);
+    let entry = LotteryEntry {
+        term: Term(3),
+        ticket: None,
+    };
+    for peer in fixture.list_voters(2).into_iter().take(3) {
+        fixture.deliver_body(peer, Body::LotteryEntry(entry));
+    }
+    assert_eq!(fixture.consensus.get_suspicion(), None);
+    assert_eq!(
+        find_own_entry(&fixture, 3),
+        None,
+        "the ticket is revealed early"
+    );
+}
+
 #[test]
 fn ticket_stays_secret_until_the_term_seems_to_end() {
     let triggers: [fn(&mut Fixture, &Header); 3] = [

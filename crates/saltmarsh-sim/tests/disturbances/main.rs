@@ -1,5 +1,6 @@
 //! Honest validators on slow disks, busy hosts and poor networks.
 
+mod overload;
 mod raised_timeout;
 
 use std::time::Duration;

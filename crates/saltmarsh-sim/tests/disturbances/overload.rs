@@ -1,0 +1,97 @@
+//! Faulty validators together with starved threads or a saturated link.
+//!
+//! Each test with `should_panic` is an expected failure. `journal/bug-faults-during-overload.md` has the measured values.
+
+use std::time::Duration;
+
+use saltmarsh_engine::Lane;
+use saltmarsh_sim::{Cluster, ClusterConfig, Envelope, FilterAction, Payload, WanConfig};
+use saltmarsh_types::testing::build_transfer;
+
+use super::run_scenario;
+
+const MAX_LATENCY: Duration = Duration::from_secs(10);
+/// The faulty validators corrupt their messages, and the cores are contended from second 5 to 15.
+const CONTENTION_ARGUMENTS: &str =
+    "junk --onset-s 0 --disturbance-start-s 5 --disturbance-end-s 15";
+
+#[test]
+fn network_recovers_within_10_s_from_cpu_contention_with_invalid_messages() {
+    let report = run_scenario(&format!(
+        "{CONTENTION_ARGUMENTS} --transfers-per-s 5000 --cpu-percent 0.1"
+    ));
+    let timeline = report.format_timeline();
+    assert!(report.network_gap > Duration::from_secs(5), "{timeline}");
+    for second in &report.timeline[25..] {
+        assert!(second.max_latency < Duration::from_secs(1), "{timeline}");
+    }
+    assert_eq!(report.load.unacknowledged_count, 0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "honest terms failed")]
+fn cpu_contention_with_invalid_messages_replaces_no_honest_leader() {
+    let report = run_scenario(&format!("{CONTENTION_ARGUMENTS} --cpu-percent 0.5"));
+    assert_eq!(
+        report.count_failed_honest_terms(),
+        0,
+        "honest terms failed: {report}"
+    );
+}
+
+/// The service clock slows every tolerance by the same factor, here up to 17.
+#[test]
+#[should_panic(expected = "a censor delays a batch")]
+fn censor_delays_no_batch_by_10_s_while_batch_threads_are_late() {
+    let report = run_scenario("sustained-censor --faulty-leader --onset-s 5 --relay-delay-ms 600");
+    assert!(
+        report.load.max < MAX_LATENCY,
+        "a censor delays a batch: {report}"
+    );
+}
+
+/// Nodes 0 and 1 do not vote, and each sends node 2 `flood_bytes` per 100 ms, whatever it has read.
+/// Returns whether a transfer that is submitted after 15 s becomes final in time.
+fn is_transfer_final_during_flood(flood_bytes: usize) -> bool {
+    let mut config = ClusterConfig::new(7);
+    config.wan = Some(WanConfig::default());
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(3));
+    (0..2).for_each(|node| cluster.mark_byzantine(node));
+    cluster.add_filter(|envelope| match envelope.payload.get_signed_vote_kind() {
+        Some(_) if envelope.sender < 2 => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    let payload = Payload::from_bytes(Lane::Batch, vec![0; flood_bytes]);
+    let send_flood = |cluster: &mut Cluster, duration: Duration| {
+        let end_time = cluster.get_time() + duration;
+        while cluster.get_time() < end_time {
+            for sender in 0..2 {
+                let payload = payload.clone();
+                cluster.send_envelope(Envelope {
+                    sender,
+                    recipient: 2,
+                    payload,
+                });
+            }
+            cluster.run_for(Duration::from_millis(100));
+        }
+    };
+    send_flood(&mut cluster, Duration::from_secs(15));
+    let batch = cluster.build_batch(vec![build_transfer(0, 1, 1)]);
+    cluster.submit_batch(3, &batch).unwrap().unwrap();
+    send_flood(&mut cluster, MAX_LATENCY);
+    cluster.chain().find_batch(&batch.key()).is_some()
+}
+
+/// Each flood has the bandwidth of its victim's link, or a tenth of it.
+#[test]
+#[should_panic(expected = "a flood stops finality")]
+fn transfers_become_final_while_a_flood_ignores_flow_control() {
+    assert!(is_transfer_final_during_flood(125_000));
+    assert!(
+        is_transfer_final_during_flood(1_250_000),
+        "a flood stops finality"
+    );
+}
