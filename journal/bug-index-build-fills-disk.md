@@ -7,6 +7,7 @@ and started over with the next window, which it read from the archive. No build 
 
 **Fix.** A build starts only if its estimated size is free. Queries read the blocks meanwhile.
 
-**Not the cause of the delay.** The validator reads all 676 MB of that archive once, at the test's 4 MiB/s, which takes 161 s.
+**Not the cause of the delay.** The validator reads all 676 MB of that archive at the test's 4 MiB/s, which takes 161 s. Peers supply some of those blocks meanwhile,
+and each of their segments is read from the archive again before it is pruned.
 
 **Test.** `estimate_covers_the_disk_space_of_a_build` covers the estimate.

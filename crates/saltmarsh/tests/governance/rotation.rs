@@ -87,18 +87,20 @@ fn retirement_keeps_older_key_files_that_a_later_epoch_names() {
     network.submit_change(&format!("proposal.json {}", approvals.join(" ")));
     network.wait_until_voting(3, 2);
     network.cluster.stop_validators(&[3]);
-    for arguments in [
-        "backup later",
-        "retire-keys --validators rotated.json --backup earlier",
-    ] {
-        (network.workspace).run_command(&format!("{command} {arguments}"));
-        for name in ["voting", "transport"] {
-            let has_key = |generation| {
-                let path = format!("validators/3/keys/{name}-{generation}.key");
-                network.workspace.get_path(&path).exists()
-            };
-            assert_eq!([0, 1].map(has_key), [false, true], "{arguments}");
-        }
+    let workspace = &network.workspace;
+    for arguments in ["", "--backup earlier"] {
+        workspace.assert_failure(
+            &format!("{command} retire-keys --validators rotated.json {arguments}"),
+            "export the validators again",
+        );
+    }
+    workspace.run_command(&format!("{command} backup later"));
+    for name in ["voting", "transport"] {
+        let has_key = |generation| {
+            let path = format!("validators/3/keys/{name}-{generation}.key");
+            workspace.get_path(&path).exists()
+        };
+        assert_eq!([0, 1].map(has_key), [false, true]);
     }
 }
 

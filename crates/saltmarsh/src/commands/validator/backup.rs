@@ -60,8 +60,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
 }
 
 /// Fails unless a restart from the backup in `directory` needs no keys older than those that `member`
-/// has in `epoch`. Returns the entries of `member` at the tips of that backup and of the data
-/// directory, if they are after `epoch`: a replacement can make older key files current again.
+/// has in `epoch`. Returns the entries of `member` at the tip of that backup, if they are after `epoch`.
 pub fn check_keys(
     config: &NodeConfig,
     directory: &Path,
@@ -91,13 +90,22 @@ pub fn check_keys(
         tip.height,
         tip.epoch
     );
-    let mut entries = list_tip_entries(&store, member, epoch)?;
-    if config.data_directory.is_dir() {
-        let file_system = Arc::new(DiskFileSystem::open_read_only(&config.data_directory)?);
-        let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
-        entries.extend(list_tip_entries(&store, member, epoch)?);
+    list_tip_entries(&store, member, epoch)
+}
+
+/// Returns the entries of `member` at the tip of the data directory, if they are after `epoch`.
+pub fn list_current_entries(
+    config: &NodeConfig,
+    member: &Validator,
+    epoch: Epoch,
+) -> Result<Vec<Validator>> {
+    if !config.data_directory.is_dir() {
+        return Ok(Vec::new());
     }
-    Ok(entries)
+    let file_system = Arc::new(DiskFileSystem::open_read_only(&config.data_directory)?);
+    let genesis = read_json(&config.genesis_file)?;
+    let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
+    list_tip_entries(&store, member, epoch)
 }
 
 /// Returns the entries of `member` in the stored sets from the tip's on, and after `epoch`.

@@ -4,9 +4,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
-use saltmarsh_types::ValidatorSet;
+use saltmarsh_types::{Epoch, Validator, ValidatorSet};
 
 use super::{backup, find_own_entry};
 use crate::files::write_file;
@@ -23,15 +23,48 @@ pub fn retire_keys(
 ) -> Result<()> {
     let keys = KeyDirectory::new(&config.key_directory);
     let (member, epoch) = (find_own_entry(&keys, validators)?, validators.epoch());
-    let pending_file = get_pending_file(config);
-    let Some(directory) = backup_directory else {
-        write_file(&pending_file, &serde_json::to_vec(validators)?)?;
+    let later_entries = list_later_entries(config, member, epoch, backup_directory)?;
+    ensure!(
+        later_entries
+            .iter()
+            .all(|entry| entry.voting_key == member.voting_key
+                && entry.transport_key == member.transport_key),
+        "--validators is of epoch {epoch}, and the keys have changed since; export the validators again"
+    );
+    if backup_directory.is_none() {
+        write_file(&get_pending_file(config), &serde_json::to_vec(validators)?)?;
         return print_line!(
             "No key is deleted yet, because a restart from an older history backup needs them. The next `saltmarsh validator backup` deletes those retired before epoch {epoch}"
         );
+    }
+    delete_keys(config, member, epoch, &later_entries)
+}
+
+/// Returns the entries of `member` after `epoch` that the validator, or a restart from the backup,
+/// needs. A replacement can make older key files current again.
+fn list_later_entries(
+    config: &NodeConfig,
+    member: &Validator,
+    epoch: Epoch,
+    backup_directory: Option<&Path>,
+) -> Result<Vec<Validator>> {
+    let mut entries = match backup_directory {
+        Some(directory) => backup::check_keys(config, directory, member, epoch)?,
+        None => Vec::new(),
     };
-    let later_entries = backup::check_keys(config, directory, member, epoch)?;
-    let removed_files = keys.remove_retired_keys(member, &later_entries)?;
+    entries.extend(backup::list_current_entries(config, member, epoch)?);
+    Ok(entries)
+}
+
+fn delete_keys(
+    config: &NodeConfig,
+    member: &Validator,
+    epoch: Epoch,
+    later_entries: &[Validator],
+) -> Result<()> {
+    let keys = KeyDirectory::new(&config.key_directory);
+    let removed_files = keys.remove_retired_keys(member, later_entries)?;
+    let pending_file = get_pending_file(config);
     if pending_file.exists() && read_json::<ValidatorSet>(&pending_file)?.epoch() <= epoch {
         fs::remove_file(&pending_file)
             .with_context(|| format!("cannot remove {}", pending_file.display()))?;
@@ -49,10 +82,14 @@ pub fn finish_pending_retirement(config: &NodeConfig, backup_directory: &Path) {
     if !pending_file.exists() {
         return;
     }
-    let result = read_json(&pending_file)
-        .map_err(Into::into)
-        .and_then(|validators| retire_keys(config, &validators, Some(backup_directory)));
-    if let Err(error) = result {
+    let finish_retirement = || {
+        let validators: ValidatorSet = read_json(&pending_file)?;
+        let keys = KeyDirectory::new(&config.key_directory);
+        let (member, epoch) = (find_own_entry(&keys, &validators)?, validators.epoch());
+        let later_entries = list_later_entries(config, member, epoch, Some(backup_directory))?;
+        delete_keys(config, member, epoch, &later_entries)
+    };
+    if let Err(error) = finish_retirement() {
         print_diagnostic!("warning: `retire-keys` is still pending: {error:#}");
     }
 }
