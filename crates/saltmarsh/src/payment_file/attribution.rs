@@ -352,7 +352,7 @@ impl Rows<'_> {
     }
 
     /// Keeps the rejections of every version of the file final, because such a row may have been
-    /// paid in another way since.
+    /// paid in another way since. A later date in a new version asks for another attempt.
     pub fn retain_rejections(
         &mut self,
         history: &History,
@@ -361,6 +361,7 @@ impl Rows<'_> {
         let indexes = LazyCell::new(|| self.index_unpaid_rows(own));
         let (versions, mut rejections) = (history.files.values(), Vec::new());
         for earlier in versions.filter(|file| file.is_version) {
+            let is_own = own.is_some_and(|own| std::ptr::eq(own, earlier));
             // A killed run has not stored its rejections.
             let find_rejection = |index: usize| {
                 let &(height, state) = self.rejections.get(&index)?;
@@ -372,6 +373,7 @@ impl Rows<'_> {
             earlier.visit_rows(|row| {
                 if let Some(&index) = indexes.get(&row.reference)
                     && remove_reference(&self.file.transfers[index]) == row.transfer
+                    && (is_own || !self.file.execution_times[index].is_after(row.execution_time))
                 {
                     rejections.extend(match row.claim {
                         Claim::Rejected(receipt) => Some((index, RowState::Final(receipt))),

@@ -316,6 +316,9 @@ impl Columns {
             .clone()
             .filter(|&(_, index)| matches!(self.roles[index], Role::Condition(_)));
         file.condition_columns = conditions.map(|(column, _)| column).collect();
+        let dates =
+            (details.clone()).filter(|&(_, index)| self.roles[index] == Role::ExecutionDate);
+        file.date_columns = dates.map(|(column, _)| column).collect();
         for role in [Role::Reference, Role::ReferencePart] {
             let columns = details
                 .clone()

@@ -18,11 +18,12 @@ use super::old_results::describe_missing_results;
 use super::row::is_absent_reference;
 use super::source_rows::SourceRow;
 use super::spelling::Spelling;
+use super::stored_payments::StoredPayments;
 use super::unpaid_rows::{ReferenceKind, UnpaidRows, get_sort_key};
 
 const UNKNOWN_ROWS_HELP: &str =
     "or check with `saltmarsh statement` that the rows are unpaid, and pass --allow-duplicate";
-/// An export can list a rejected row again under a later title. The next month's date is at least this much later.
+/// An export can list a rejected row again with a later date. The next month's date is at least this much later.
 const MIN_PERIOD_AFTER_RETRY_MS: u64 = 25 * 24 * 60 * 60 * 1000;
 /// Among more rows with equal accounts and amounts, two text references can have a low index by chance.
 const MAX_LOW_INDEX_ROW_COUNT: usize = 64;
@@ -61,13 +62,21 @@ impl Rows<'_> {
                 journal.error
             );
         }
+        let stored = StoredPayments::load(&unpaid, history, &self.outbox).await?;
         let check_files = |rejections: &Rejections| {
             let mut files = history.files.iter();
             files.try_for_each(|(&id, earlier)| match id == instruction.first_reference {
                 true => Ok(()),
                 false => {
                     let is_previous = Some(id) == previous;
-                    unpaid.check_file(history, earlier, instruction, is_previous, rejections)
+                    unpaid.check_file(
+                        history,
+                        earlier,
+                        instruction,
+                        is_previous,
+                        &stored,
+                        rejections,
+                    )
                 }
             })
         };
@@ -87,6 +96,12 @@ impl Rows<'_> {
             false => check_files(&rejections),
         }
     }
+}
+
+/// Whether a reading of the dates can be those of one payment in a retry and in another export.
+fn is_same_period(time: TimeRange, other: TimeRange) -> bool {
+    let distance_ms = time.earliest_ms.abs_diff(other.earliest_ms);
+    distance_ms.min(time.latest_ms.abs_diff(other.latest_ms)) < MIN_PERIOD_AFTER_RETRY_MS
 }
 
 /// The stored rows that were rejected. Another host or command can have paid them since.
@@ -119,6 +134,17 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
         instruction.unordered_digest,
     ];
     for sibling in &history.siblings {
+        // If either file has references and only this one has dates, the comparison of the rows decides.
+        let is_undated = |earlier: &EarlierFile| {
+            earlier.entry.instruction.max_execution_time_ms == 0
+                && earlier.get_detail_names().is_some()
+        };
+        if (sibling.has_only_own_references || !instruction.has_generated_references)
+            && instruction.max_execution_time_ms > 0
+            && sibling.id.is_some_and(|id| is_undated(&history.files[&id]))
+        {
+            continue;
+        }
         ensure!(
             !digests
                 .iter()
@@ -135,9 +161,9 @@ fn check_siblings(history: &History, file: &PaymentFile, instruction: &Instructi
 }
 
 impl UnpaidRows<'_> {
-    /// Fails if two rows are equal and were copied from the results of different files.
+    /// Fails if two rows of one period are equal apart from their dates, and were copied from the results of different files.
     fn check_combined_retry(&self, rows: &Rows<'_>, history: &History) -> Result<()> {
-        let (file, mut first_rows) = (self.file, HashMap::new());
+        let (file, mut last_rows) = (self.file, HashMap::new());
         for &index in &self.row_indexes {
             let kind = ReferenceKind::Uuid;
             let row_count = self.find_rows(&file.transfers[index], kind, kind).len();
@@ -152,27 +178,26 @@ impl UnpaidRows<'_> {
             let Some(id) = reference.and_then(get_source_id) else {
                 continue;
             };
-            let columns = 0..file.get_detail_names().len();
-            let columns = columns.filter(|&column| self.can_distinguish_rows(column));
+            let columns = self.list_note_columns();
             let key = (
                 remove_reference(&file.transfers[index]),
-                self.get_execution_time(index).earliest_ms,
                 Vec::from_iter(columns.map(|column| file.get_detail(index, column))),
             );
-            let (first_id, first_index) = *first_rows.entry(key).or_insert((id, index));
+            let (last_id, last_index) = last_rows.insert(key, (id, index)).unwrap_or((id, index));
+            let [time, last_time] = [index, last_index].map(|index| self.get_execution_time(index));
             ensure!(
-                first_id == id,
+                last_id == id || !is_same_period(time, last_time),
                 "lines {} and {} are equal rows of two files, and can be one payment. Delete one of them, or pass --allow-duplicate to pay both",
-                file.line_numbers[first_index],
+                file.line_numbers[last_index],
                 file.line_numbers[index]
             );
         }
         Ok(())
     }
 
-    /// Whether the file can repeat `earlier`: most rows of either recur, paid or not, or several rows
-    /// that `earlier` has not paid under their generated references.
-    fn can_repeat_file(&self, earlier: &EarlierFile) -> bool {
+    /// Returns whether most rows of the file or of `earlier` recur, paid or not, and whether several
+    /// do that `earlier` has not paid under their generated references.
+    fn compare_source_file(&self, earlier: &EarlierFile) -> (bool, bool) {
         let (mut row_count, mut shared_count, mut retried_count) = (0, 0, 0);
         let result = earlier.visit_rows(|row| {
             let rows = self.find_rows(&row.transfer, ReferenceKind::Absent, ReferenceKind::Uuid);
@@ -182,9 +207,8 @@ impl UnpaidRows<'_> {
                 !row.claim.may_be_paid() || !earlier.entry.instruction.is_generated(row.reference);
             retried_count += usize::from(can_be_retried && !rows.is_empty());
         });
-        result.is_err()
-            || retried_count > 1
-            || 2 * shared_count > self.file.transfers.len().min(row_count)
+        let is_copy = 2 * shared_count > self.file.transfers.len().min(row_count);
+        (result.is_err() || is_copy, retried_count > 1)
     }
 
     /// Fails if `earlier` may have paid one of the rows.
@@ -194,6 +218,7 @@ impl UnpaidRows<'_> {
         earlier: &EarlierFile,
         instruction: &Instruction,
         is_previous: bool,
+        stored: &StoredPayments,
         rejections: &Rejections,
     ) -> Result<()> {
         let (file, name) = (self.file, earlier.get_name());
@@ -225,6 +250,7 @@ impl UnpaidRows<'_> {
             has_equal_titles: OnceCell::new(),
             running_numbers: OnceCell::new(),
             history,
+            stored,
             rejections,
         };
         let row_indexes = comparison
@@ -258,6 +284,7 @@ struct Comparison<'a> {
     /// By detail column of the earlier file: whether it numbers the rows from 1.
     running_numbers: OnceCell<Vec<bool>>,
     history: &'a History,
+    stored: &'a StoredPayments,
     rejections: &'a Rejections,
 }
 
@@ -281,7 +308,7 @@ impl Comparison<'_> {
         let (mut row_count, mut shares_references, mut has_similar_row) = (0, false, false);
         let mut copy_counts = HashMap::<Transfer, usize>::new();
         let mut candidates_by_source = HashMap::<_, Vec<usize>>::new();
-        let mut is_copy_by_source = HashMap::new();
+        let (mut results_by_source, has_references) = (HashMap::new(), !references.is_empty());
         // A retry has few rows, so a single recurring one shows a copy only together with the rows of its source.
         let mut can_show_copy = |row: &ManifestRow<'_>| {
             let source_height = unpaid.source_heights.get(&row.transfer).copied().flatten();
@@ -291,11 +318,16 @@ impl Comparison<'_> {
             }
             let source = self.find_source(row);
             source.is_none_or(|source| {
+                let (is_copy, has_several_rejections) = *results_by_source
+                    .entry(source.file.entry.instruction.first_reference)
+                    .or_insert_with(|| unpaid.compare_source_file(source.file));
+                // Once a later file has paid the content, its row is compared instead.
                 has_equal_contents
-                    || file.count_references() > 0
-                    || *is_copy_by_source
-                        .entry(source.file.entry.instruction.first_reference)
-                        .or_insert_with(|| unpaid.can_repeat_file(source.file))
+                    || is_copy
+                    || self.is_latest_retry(row)
+                        && (has_references
+                            || has_several_rejections
+                            || self.stored.retried_count > 1)
             })
         };
         self.earlier.visit_rows(|row| {
@@ -364,13 +396,15 @@ impl Comparison<'_> {
                         .copied()
                         .find(is_due)
                 {
-                    let is_similar = self.has_similar_details(row);
+                    let is_similar = self.has_similar_details(index, row);
                     if is_similar || has_equal_contents || self.has_equal_date(index, row) {
                         copied_rows.extend(can_show_copy(row).then_some(index));
                         *count += 1;
                     }
                     has_similar_row |= is_similar;
-                    if (is_similar && self.is_identified(index, row)) || self.is_renumbered(row) {
+                    if (is_similar && self.is_identified(index, row))
+                        || self.is_renumbered(index, row)
+                    {
                         duplicates.insert(index);
                     }
                 }
@@ -392,10 +426,11 @@ impl Comparison<'_> {
 
     /// Returns the row that `row` retries.
     fn find_source(&self, row: &ManifestRow<'_>) -> Option<SourceRow<'_>> {
-        match self.earlier.entry.instruction.is_generated(row.reference) {
-            true => None,
-            false => (self.unpaid.source_rows).find_row(row.reference, &row.transfer),
-        }
+        self.unpaid.find_source(self.earlier, row)
+    }
+
+    fn is_latest_retry(&self, row: &ManifestRow<'_>) -> bool {
+        (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns)
     }
 
     /// Returns the date of `row` or else of its source, and the file that states it.
@@ -409,25 +444,34 @@ impl Comparison<'_> {
     }
 
     /// Whether the row with `index` has a later execution date than `row`, and not only under
-    /// another `date_order`.
+    /// another `date_order`. For an undated `row`, the time of its payment counts.
     fn is_later(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let (file, time) = (self.unpaid.file, self.unpaid.get_execution_time(index));
         let (stored_time, stored_file) = self.find_stored_time(row);
+        let follows_retry =
+            |stored_time| is_same_period(time, stored_time) && self.is_latest_retry(row);
+        if stored_time.latest_ms == 0 {
+            let id = self.earlier.entry.instruction.first_reference;
+            return self
+                .stored
+                .payment_times_ms
+                .get(&id)
+                .is_some_and(|&time_ms| {
+                    time.earliest_ms > time_ms && !follows_retry(TimeRange::from_time(time_ms))
+                });
+        }
+        if follows_retry(stored_time) {
+            return false;
+        }
         let has_own_time = time == file.execution_times[index];
         if !has_own_time || stored_time != row.execution_time {
             let titles = match has_own_time {
                 true => Some(&file.detail_titles[..]),
                 false => self.unpaid.sources[&index].file.get_titles(),
             };
-            let is_stored_retry = stored_time != row.execution_time;
-            let is_other_period = if titles == stored_file.get_titles() {
-                has_own_time
-                    && (self.unpaid.source_rows).has_other_details(row.reference, file, index)
-            } else {
-                !is_stored_retry
-                    || time.earliest_ms.saturating_sub(stored_time.earliest_ms)
-                        >= MIN_PERIOD_AFTER_RETRY_MS
-            };
+            let is_other_period = titles != stored_file.get_titles()
+                || has_own_time
+                    && (self.unpaid.source_rows).has_other_details(row.reference, file, index);
             return time.is_after(stored_time) && is_other_period;
         }
         time.is_after(stored_time)
@@ -444,6 +488,24 @@ impl Comparison<'_> {
                 }))
     }
 
+    /// Whether another value in the detail `column` makes the row with `index` another payment than
+    /// `row`. A date does not if one of them is a retry, and the other is of its period.
+    fn can_distinguish_rows(&self, index: usize, row: &ManifestRow<'_>, column: usize) -> bool {
+        let (unpaid, file) = (self.unpaid, self.unpaid.file);
+        let is_retried = || {
+            let (time, stored_time) = (
+                unpaid.get_execution_time(index),
+                self.find_stored_time(row).0,
+            );
+            is_same_period(time, stored_time)
+                && (unpaid.sources.contains_key(&index)
+                    || self.stored.has_rejection(row.transfer, time)
+                    || self.is_latest_retry(row))
+        };
+        unpaid.can_distinguish_rows(column)
+            && !(file.date_columns.contains(&column) && is_retried())
+    }
+
     /// The row with `index` must not be later than `row`.
     fn has_equal_date(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let time = self.unpaid.get_execution_time(index);
@@ -452,7 +514,7 @@ impl Comparison<'_> {
 
     /// Whether `row` shares a value such as `Invoice 17` with an unpaid row, and differs only in
     /// columns that number the rows of the earlier file.
-    fn is_renumbered(&self, row: &ManifestRow<'_>) -> bool {
+    fn is_renumbered(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
         let is_running_number = |column: usize| {
             let running_numbers =
@@ -465,7 +527,7 @@ impl Comparison<'_> {
                 && value.contains(char::is_alphabetic)
                 && has_value(column, value)
         }) && self.list_shared_values(row).all(|(column, value)| {
-            !self.unpaid.can_distinguish_rows(column)
+            !self.can_distinguish_rows(index, row, column)
                 || has_value(column, value)
                 || is_running_number(column)
         })
@@ -525,10 +587,10 @@ impl Comparison<'_> {
 
     /// Whether no column distinguishes `row` from the unpaid rows with its content. A title cannot,
     /// because two exports of the same payments can differ in it.
-    fn has_similar_details(&self, row: &ManifestRow<'_>) -> bool {
+    fn has_similar_details(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let has_value = |column, value| self.unpaid.has_value(&row.transfer, column, value);
         self.list_shared_values(row)
-            .filter(|&(column, _)| self.unpaid.can_distinguish_rows(column))
+            .filter(|&(column, _)| self.can_distinguish_rows(index, row, column))
             .all(|(column, value)| has_value(column, value) || has_value(column, ""))
     }
 

@@ -15,7 +15,7 @@ use super::results::{format_optional, unescape_formula};
 use super::structure::Truncation;
 
 /// The earliest and the latest Unix time that an execution date can mean, or 0 without a date.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TimeRange {
     pub earliest_ms: u64,
     pub latest_ms: u64,
@@ -59,6 +59,8 @@ pub struct PaymentFile {
     pub has_reference_parts: bool,
     /// The details that permit a payment, such as a status.
     pub condition_columns: Vec<usize>,
+    /// The details that are execution dates.
+    pub date_columns: Vec<usize>,
     /// The index in `extra_names` of a column that [`Self::compute_details_digest`] omits.
     pub undigested_column: Option<usize>,
     /// `extra_names.len()` fields per transfer.

@@ -37,6 +37,7 @@ mod shared_references;
 mod source_rows;
 mod spelling;
 mod state;
+mod stored_payments;
 mod structure;
 mod table;
 #[cfg(test)]

@@ -7,9 +7,10 @@ use std::hash::{BuildHasher, RandomState};
 use saltmarsh_types::{Height, Reference, Transfer};
 
 use super::file::{PaymentFile, TimeRange, remove_reference};
-use super::history::History;
+use super::history::{EarlierFile, History};
 use super::instruction::get_source_id;
 use super::lookup::Rows;
+use super::manifest::ManifestRow;
 use super::mapping::normalize_name;
 use super::source_rows::{SourceRow, SourceRows};
 use super::spelling::{Format, Spelling};
@@ -124,6 +125,18 @@ impl<'a> UnpaidRows<'a> {
         get_execution_time(self.file, &self.sources, index)
     }
 
+    /// Returns the row that `row` of `earlier` retries.
+    pub fn find_source(
+        &self,
+        earlier: &EarlierFile,
+        row: &ManifestRow<'_>,
+    ) -> Option<SourceRow<'a>> {
+        match earlier.entry.instruction.is_generated(row.reference) {
+            true => None,
+            false => self.source_rows.find_row(row.reference, &row.transfer),
+        }
+    }
+
     /// Whether the file has a reference that the instruction with `id` can have generated.
     pub fn has_source(&self, id: Reference) -> bool {
         let references = self
@@ -138,6 +151,13 @@ impl<'a> UnpaidRows<'a> {
     /// Whether another value in the detail `column` means another payment.
     pub fn can_distinguish_rows(&self, column: usize) -> bool {
         !self.volatile_columns[column] && !self.file.condition_columns.contains(&column)
+    }
+
+    /// Returns the details, other than dates, in which another value means another payment.
+    pub fn list_note_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.file.get_detail_names().len()).filter(|column| {
+            self.can_distinguish_rows(*column) && !self.file.date_columns.contains(column)
+        })
     }
 
     /// Whether every run derives the same reference from the row, so that the chain alone shows that

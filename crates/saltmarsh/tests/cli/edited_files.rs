@@ -255,3 +255,23 @@ fn extends_a_file_whose_row_count_follows_a_period_word() {
     let exit_code = extend_file_with_footer("Payments this month: *");
     assert_eq!(exit_code, 0, "the extension is refused");
 }
+
+#[test]
+fn pays_a_row_that_is_dated_after_the_payment_of_an_undated_one() {
+    let network = Network::start(1);
+    pay_rows(&network, "first.csv", "0,700,1,,Salary,|0,700,2,,Salary,").assert_result(0, "");
+    pay_rows(&network, "fee.csv", "0,700,16,,Fee,").assert_result(0, "");
+    start_file(&network, "unfinished.csv", "0,700,8,,Invoice 17,");
+    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let time = jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap());
+    let later_time = time.unwrap().to_string();
+    for (date, expected_code) in [("2020-01-01", 1), (&later_time, 0)] {
+        let rows = format!("0,700,1,{UUID},Salary,{date}|0,700,2,,Salary,{date}|0,700,4,,,{date}");
+        pay_rows(&network, "second.csv", &rows).assert_result(expected_code, "");
+    }
+    let rows = format!("0,700,16,{}A1,Fee,{later_time}", &UUID[..34]);
+    pay_rows(&network, "dated-fee.csv", &rows).assert_result(0, "");
+    let rows = format!("0,700,8,,Invoice 17,{later_time}|0,701,1,,,");
+    pay_rows(&network, "third.csv", &rows).assert_result(1, "1 rows may be paid");
+    assert_paid_amount(&network, 42);
+}

@@ -111,7 +111,7 @@ fn refuses_a_large_retry_with_equal_rows_of_two_results_on_another_host() {
         .flat_map(|path| list_references(&network, path));
     let rows = references.map(|reference| format!("0,700,100001,{reference},Invoice 17,"));
     let rows = Vec::from_iter(rows).join("|");
-    pay_on_host(&network, "host", "b/retry.csv", &rows).assert_result(1, "lines 2 and 72");
+    pay_on_host(&network, "host", "b/retry.csv", &rows).assert_result(1, "lines 71 and 72");
 }
 
 #[test]
@@ -243,9 +243,7 @@ fn pays_the_next_month_after_a_retry_without_the_date_column() {
     pay_month_after_undated_retry("|1,701,MM,,2020-MM-28").assert_result(0, "");
 }
 
-/// Expected failure: the retry has the same payments and no date, so December's file counts as its copy.
 #[test]
-#[should_panic(expected = "the next month's rent is refused")]
 fn pays_the_next_month_of_one_row_after_a_retry_without_the_date_column() {
     let output = pay_month_after_undated_retry("");
     assert_eq!(output.exit_code, 0, "the next month's rent is refused");
@@ -264,4 +262,129 @@ fn accepts_a_large_retry_of_equal_rows_with_references_derived_from_text() {
         &Vec::from_iter(rows).join("|"),
     )
     .assert_result(0, "");
+}
+
+/// Has `Invoice 17` rejected in `monday.csv`, and then funds its payer.
+fn reject_dated_invoice(network: &Network) {
+    pay_rows(network, "monday.csv", &format_dated_rows(4)).assert_result(3, "");
+    fund_payer(network);
+}
+
+fn format_dated_rows(day: u32) -> String {
+    format!("0,700,100001,,Invoice 17,2020-01-{day:02}|1,701,{day},,,2020-01-{day:02}")
+}
+
+#[test]
+fn pays_a_retried_invoice_once_that_a_later_export_lists_with_its_own_date() {
+    for (is_retry_first, copies_results) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let network = Network::start(1);
+        reject_dated_invoice(&network);
+        let pay_retry = || match copies_results {
+            true => retry_rows(&network, "monday", "retry.csv"),
+            false => pay_rows(&network, "retry.csv", "0,700,100001,,Invoice 17,2020-01-04"),
+        };
+        let pay_export = || pay_rows(&network, "tuesday.csv", &format_dated_rows(5));
+        let outputs = match is_retry_first {
+            true => [pay_retry(), pay_export()],
+            false => [pay_export(), pay_retry()],
+        };
+        assert_eq!(outputs.map(|output| output.exit_code), [0, 1]);
+        assert_paid_amount(&network, 100_001);
+    }
+}
+
+#[test]
+fn refuses_a_retry_of_one_invoice_from_the_results_of_two_days() {
+    let network = Network::start(1);
+    pay_rows(&network, "tuesday.csv", &format_dated_rows(5)).assert_result(3, "");
+    reject_dated_invoice(&network);
+    let results = read_text(&network, "monday.results.csv");
+    let results = read_text(&network, "tuesday.results.csv") + results.lines().nth(1).unwrap();
+    fs::write(network.get_path("both.results.csv"), results).unwrap();
+    retry_rows(&network, "both", "retry.csv").assert_result(1, "equal rows of two files");
+}
+
+#[test]
+fn refuses_a_retried_invoice_if_any_reading_of_its_dates_is_close() {
+    let network = Network::start(1);
+    write_lines(&network, "erp.toml", "titles.'Due *' = 'execution_date'");
+    let pay_export = |day: u32| {
+        let lines = format!("Due 0{day}/11/2020|{HEADER}|0,700,100001,,Invoice 17,|1,701,{day},,,");
+        pay_lines(&network, &format!("{day}.csv --mapping erp.toml"), &lines)
+    };
+    pay_export(3).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "3", "retry.csv").assert_result(0, "");
+    pay_export(4).assert_result(1, "1 rows may be paid");
+}
+
+#[test]
+fn refuses_retried_rows_of_two_files_only_until_a_later_file_has_paid_them() {
+    let network = Network::start(1);
+    let rows = ["0,700,100001,,Rent,", "0,700,100002,,Power,"];
+    let pay_export = |number: usize, option: &str, rows: &str| {
+        let rows = format!("{rows}|1,701,{number},,,|1,702,{number},,,|1,703,{number},,,");
+        pay_rows(&network, &format!("{number}.csv {option}"), &rows)
+    };
+    for (number, row) in (1..).zip(rows) {
+        pay_export(number, "", row).assert_result(3, "");
+    }
+    fund_payer(&network);
+    for name in ["1", "2"] {
+        retry_rows(&network, name, &format!("retry-{name}.csv")).assert_result(0, "");
+    }
+    for (number, option, expected_code) in [(3, "", 1), (3, "--allow-duplicate", 0), (4, "", 0)] {
+        pay_export(number, option, &rows.join("|")).assert_result(expected_code, "");
+    }
+    assert_paid_amount(&network, 3 * 200_003);
+}
+
+#[test]
+fn pays_two_retried_standing_orders_again_once_a_later_file_has_paid_them() {
+    let network = Network::start(1);
+    let pay_month = |month: u32, option: &str| {
+        let rows = format!(
+            "0,700,100001,,Rent,|0,700,100002,,Power,|1,701,{month},,,|1,702,{month},,,|1,703,{month},,,"
+        );
+        pay_rows(&network, &format!("{month}.csv {option}"), &rows)
+    };
+    pay_month(1, "").assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "1", "retry.csv").assert_result(0, "");
+    pay_month(2, "--allow-duplicate").assert_result(0, "");
+    pay_month(3, "").assert_result(0, "");
+}
+
+#[test]
+fn sends_a_rejected_row_again_whose_date_is_later_in_a_new_version() {
+    let network = Network::start(1);
+    let pay_day = |day: u32, date: &str| {
+        let rows = format!("0,700,100001,INV-17,,{date}|1,701,{day},INV-{day},,{date}");
+        pay_rows(&network, "open.csv", &rows)
+    };
+    pay_day(1, "2020-01-04").assert_result(3, "");
+    fund_payer(&network);
+    pay_day(2, "2020-01-04").assert_result(3, "stay rejected");
+    for _ in 0..2 {
+        pay_day(3, "2020-01-05").assert_result(0, "");
+    }
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
+fn refuses_a_retried_invoice_until_a_later_file_has_paid_that_note() {
+    let network = Network::start(1);
+    reject_dated_invoice(&network);
+    retry_rows(&network, "monday", "retry.csv").assert_result(0, "");
+    for (day, number, option, expected_code) in [
+        (5, 18, "", 0),
+        (6, 17, "", 1),
+        (11, 17, "--allow-duplicate", 0),
+        (18, 17, "", 0),
+    ] {
+        let rows = format_dated_rows(day).replace("Invoice 17", &format!("Invoice {number}"));
+        pay_rows(&network, &format!("{day}.csv {option}"), &rows).assert_result(expected_code, "");
+    }
 }

@@ -1,0 +1,22 @@
+# Dates made a retried invoice new, and never made an undated payment old
+
+**Found by** an independent test of the clients, by a model.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| One undated file without references refused its recurring payments permanently, also with new dates and references. | No date was later than an absent one. | The time of the payment counts, from the payment record. A file that can still pay the row has none. | `pays_a_row_that_is_dated_after_the_payment_of_an_undated_one`, `pays_the_next_month_of_one_row_after_a_retry_without_the_date_column` |
+| A retry and the next day's export both paid an invoice, in either order. | The period after a retry covered only dates in titles, and only retries from results. | It covers date columns, and any row with the content and date of a rejected one. | `pays_a_retried_invoice_once_that_a_later_export_lists_with_its_own_date`, `refuses_a_retry_of_one_invoice_from_the_results_of_two_days` |
+| `03/11/2026` and `04/11/2026` counted as a month apart. | Only the earliest readings were compared. | The closest pair counts. | `refuses_a_retried_invoice_if_any_reading_of_its_dates_is_close` |
+| Two retried rows were paid again if two files had them rejected. | They were counted per source. | They are also counted over all sources. | `refuses_retried_rows_of_two_files_only_until_a_later_file_has_paid_them` |
+| Two retried standing orders refused every later month. | The rule had no end. | It ends when a later file has paid an equal row. | `pays_two_retried_standing_orders_again_once_a_later_file_has_paid_them` |
+| A rejected row with a reference stayed rejected under a later date. | Only its accounts and amount were compared. | A later date in a new version is another attempt. | `sends_a_rejected_row_again_whose_date_is_later_in_a_new_version` |
+
+**Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
+The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.
+
+**Costs.** A new file reads the stored rows once more, or twice if one with its content was rejected. The first weekly payroll without references after a retry needs `--allow-duplicate`, and so does the first month after
+two retried standing orders. Without `date_order`, so does `01/12/2026` after a retry of `01/11/2026`.
+
+**Open, and why no rule decides it.** After `Rent` is rejected and retried, the next export has `Rent` again: either the same open item, or the next month's rent. So it is with `Contract 17` under a date one month later.
+The files, the journals and the chain are equal in both histories, and release 0.3.0 pays the recurring payment. Expected to fail: `refuses_an_export_that_lists_one_retried_row_without_digits_again`,
+`refuses_a_retried_invoice_under_a_title_of_the_next_month`.
