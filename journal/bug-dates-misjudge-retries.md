@@ -10,6 +10,7 @@
 | Two retried rows were paid again if two files had them rejected. | They were counted per source. | They are also counted over all sources. | `refuses_retried_rows_of_two_files_only_until_a_later_file_has_paid_them` |
 | Two retried standing orders refused every later month. | The rule had no end. | It ends when a later file has paid an equal row. | `pays_two_retried_standing_orders_again_once_a_later_file_has_paid_them` |
 | A rejected row with a reference stayed rejected under a later date. | Only its accounts and amount were compared. | A later date in a new version is another attempt. | `sends_a_rejected_row_again_whose_date_is_later_in_a_new_version` |
+| After an upgrade, each retry of a salary was refused if release 0.3.0 had paid an equal retry. | Only this release's rows counted as compared with the retry's source. | So does a row whose batch precedes the payments that the source was compared with. | `retries_a_recurring_row_after_release_0_3_0_has_paid_an_equal_retry` |
 
 **Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
 The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.

@@ -311,8 +311,20 @@ impl Comparison<'_> {
         let (mut results_by_source, has_references) = (HashMap::new(), !references.is_empty());
         // A retry has few rows, so a single recurring one shows a copy only together with the rows of its source.
         let mut can_show_copy = |row: &ManifestRow<'_>| {
-            let source_height = unpaid.source_heights.get(&row.transfer).copied().flatten();
-            if row.claim == Claim::Open && self.earlier.get_start_height() < source_height {
+            let position = unpaid
+                .source_positions
+                .get(&row.transfer)
+                .copied()
+                .flatten();
+            if position.is_some_and(|position| {
+                self.earlier.get_start_height() < Some(position.height)
+                    && match row.claim {
+                        Claim::Position(batch_id, _) => {
+                            batch_id.timestamp_ms() <= position.timestamp_ms
+                        }
+                        claim => claim == Claim::Open,
+                    }
+            }) {
                 // The sources of the unpaid rows were admitted after their comparison with `row`.
                 return false;
             }

@@ -21,11 +21,11 @@ use super::state::RowState;
 use crate::output::format_timestamp;
 
 /// The end of the payments that a file was compared with.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChainPosition {
     pub height: Height,
     /// Of the last payment with the content of a row. A restart with data loss uses heights again.
-    timestamp_ms: u64,
+    pub timestamp_ms: u64,
 }
 
 impl ChainPosition {

@@ -22,10 +22,11 @@ pub enum Format {
 
 pub struct Spelling {
     pub format: Format,
-    /// Omits letter case, punctuation, leading zeros, and the order of a date's components.
+    /// Omits letter case, most punctuation, leading zeros, and the order of a date's components.
     pub key: String,
-    /// The keys of what rounding, a number format or a wrong encoding leaves of the value.
+    /// The keys of what rounding, a number format, a wrong encoding or removed punctuation leaves of the value.
     pub lossy_keys: Vec<String>,
+    is_convertible: bool,
 }
 
 impl Spelling {
@@ -46,16 +47,21 @@ impl Spelling {
         if !key.is_ascii() {
             lossy_keys.push(key.chars().filter(char::is_ascii).collect());
         }
+        let is_convertible = !lossy_keys.is_empty();
+        if key.contains('-') {
+            lossy_keys.push(key.replace('-', ""));
+        }
         Self {
             format,
             key,
             lossy_keys,
+            is_convertible,
         }
     }
 
     /// Whether a spreadsheet or an encoding can have produced the value from another one.
     pub fn is_convertible(&self) -> bool {
-        !self.lossy_keys.is_empty()
+        self.is_convertible
     }
 
     pub fn has_equal_key(&self, other: &Self) -> bool {
@@ -139,7 +145,17 @@ fn classify_text(text: &str) -> (Format, String) {
     let is_retained = |character: &char| {
         character.is_alphanumeric() && !('\u{80}'..'\u{370}').contains(character)
     };
-    (format, characters.into_iter().filter(is_retained).collect())
+    // No program regroups the digits within text, so `RUN-11-192` is not `RUN-111-92`.
+    let has_letters = text.contains(|character: char| character.is_ascii_alphabetic());
+    let mut key = String::new();
+    for part in characters.split(|character| !is_retained(character)) {
+        let is_digit = |character: char| character.is_ascii_digit();
+        if has_letters && key.ends_with(is_digit) && part.first().copied().is_some_and(is_digit) {
+            key.push('-');
+        }
+        key.extend(part);
+    }
+    (format, key)
 }
 
 #[cfg(test)]
@@ -168,6 +184,8 @@ mod tests {
             ("MÜLLER-1", "MÃœLLER-1", true),
             ("Счет-1", "????-1", true),
             ("'=A1", "=a1", true),
+            ("INV-2026-17", "INV202617", true),
+            ("Invoices 217; 218", "invoices 217,218", true),
             ("2026-12", "2027-01", false),
             ("9/2026", "10/2026", false),
             ("December 2026", "January 2027", false),
@@ -176,6 +194,7 @@ mod tests {
             ("INV-99", "INV-100", false),
             ("SEPA-99", "SEPA-100", false),
             ("RENT", "RENT-2", false),
+            ("RUN-11-192", "RUN-111-92", false),
             ("2026-0412", "88231", false),
             ("999", "1000", false),
             ("202601280000025678", "202601280000025679", false),

@@ -4,9 +4,10 @@ use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 
-use saltmarsh_types::{Height, Reference, Transfer};
+use saltmarsh_types::{Reference, Transfer};
 
 use super::file::{PaymentFile, TimeRange, remove_reference};
+use super::foreign_files::ChainPosition;
 use super::history::{EarlierFile, History};
 use super::instruction::get_source_id;
 use super::lookup::Rows;
@@ -38,8 +39,8 @@ pub struct UnpaidRows<'a> {
     pub source_rows: SourceRows<'a>,
     /// By row index, for the rows of a retry.
     pub sources: HashMap<usize, SourceRow<'a>>,
-    /// By content: the lowest start height of its rows' sources, or `None` if one is unknown.
-    pub source_heights: HashMap<Transfer, Option<Height>>,
+    /// By content: the lowest position up to which its rows' sources were compared, or `None` if one is unknown.
+    pub source_positions: HashMap<Transfer, Option<ChainPosition>>,
     /// By detail column: whether it is a status or a running number, which two exports of a row can differ in.
     volatile_columns: Vec<bool>,
     /// By detail column: the sorted hashes of each row's content and [`ValueKey`]s, with its index.
@@ -91,12 +92,13 @@ impl<'a> UnpaidRows<'a> {
             Some((index, source_rows.find_row(transfer.reference?, transfer)?))
         };
         let sources = HashMap::from_iter(row_indexes.iter().filter_map(find_source));
-        let mut source_heights = HashMap::new();
+        let mut source_positions = HashMap::new();
         for index in row_indexes.iter().filter(|_| !sources.is_empty()) {
-            let height = (sources.get(index)).and_then(|source| source.file.get_start_height());
-            let entry = source_heights.entry(remove_reference(&file.transfers[*index]));
-            let min_height = entry.or_insert(height);
-            *min_height = height.min(*min_height);
+            let source = sources.get(index);
+            let position = source.and_then(|source| source.file.entry.instruction.compared_until);
+            let entry = source_positions.entry(remove_reference(&file.transfers[*index]));
+            let min_position = entry.or_insert(position);
+            *min_position = position.min(*min_position);
         }
         row_indexes.sort_by_key(|&index| {
             let time = get_execution_time(file, &sources, index);
@@ -114,7 +116,7 @@ impl<'a> UnpaidRows<'a> {
             source_ids: OnceCell::new(),
             source_rows,
             sources,
-            source_heights,
+            source_positions,
             volatile_columns: names.map(is_volatile).collect(),
             columns: vec![OnceCell::new(); file.get_detail_names().len()],
             hasher: RandomState::new(),

@@ -4,6 +4,7 @@ use std::fs;
 
 use crate::earlier_files::{HEADER, pay_rows, write_lines};
 use crate::equal_files::{fund_payer, pay_on_host, retry_rows};
+use crate::file_sequences::downgrade_journal;
 use crate::payment_files::assert_paid_amount;
 use crate::repeated_files::{pay_lines, read_text};
 use crate::support::{Network, Output};
@@ -387,4 +388,20 @@ fn refuses_a_retried_invoice_until_a_later_file_has_paid_that_note() {
         let rows = format_dated_rows(day).replace("Invoice 17", &format!("Invoice {number}"));
         pay_rows(&network, &format!("{day}.csv {option}"), &rows).assert_result(expected_code, "");
     }
+}
+
+#[test]
+fn retries_a_recurring_row_after_release_0_3_0_has_paid_an_equal_retry() {
+    let network = Network::start(1);
+    for month in [1, 2] {
+        let rows = format!("0,700,2000000,,Salary {month},|1,701,{month},,,");
+        pay_rows(&network, &format!("{month}.csv"), &rows).assert_result(3, "");
+        (0..2).for_each(|_| fund_payer(&network));
+        retry_rows(&network, &month.to_string(), &format!("retry-{month}.csv"))
+            .assert_result(0, "");
+        for path in ["1.csv", "retry-1.csv"].iter().filter(|_| month == 1) {
+            downgrade_journal(&network, &network.get_path(path));
+        }
+    }
+    assert_paid_amount(&network, 4_000_000);
 }
