@@ -118,6 +118,12 @@ fn check_changes(
     }
     let is_unchanged = match contents.get_instruction() {
         Some(instruction) => instruction.details_digest == file.compute_details_digest(),
+        // A run that was killed before its first record has sent nothing.
+        None if contents.derive_old_id().is_none()
+            && !find_results_path(input_path)?.try_exists()? =>
+        {
+            return arguments.check_truncation(file);
+        }
         None => matches_old_run(input_path, file)?,
     };
     ensure!(

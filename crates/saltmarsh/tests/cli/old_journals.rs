@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use hyper::Request;
 use hyper::body::Incoming;
@@ -13,6 +13,7 @@ use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
 use serde_json::json;
 
+use crate::file_sequences::{MONTH, set_modification_time};
 use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxy};
 use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
 use crate::payment_files::assert_paid_amount;
@@ -695,4 +696,19 @@ async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer(
         .run_command("transfer --file copy.csv")
         .assert_result(1, "Run `saltmarsh import-journals` on this host");
     assert_paid_amount(&network, 3);
+}
+
+#[test]
+fn pays_a_file_that_was_written_again_after_a_kill_before_its_first_journal_record() {
+    let network = Network::start(1);
+    let (participant, transfers) = (load_participant(&network, 0), [build_transfer(0, 700, 1)]);
+    let journal_path = network.get_path("payments.csv.journal");
+    fs::write(&journal_path, encode_journal(&participant, &transfers, "")).unwrap();
+    set_modification_time(&journal_path, SystemTime::now() - MONTH);
+    let text = format_file("note", &[(0, "Rent")]);
+    fs::write(network.get_path("payments.csv"), text).unwrap();
+    for _ in 0..2 {
+        network.get_json("transfer --file payments.csv");
+    }
+    assert_paid_amount(&network, 1);
 }
