@@ -41,8 +41,11 @@ impl ObservedBlock {
             && verified.has_current_key(state)
             && match check_admission(state, batch, state.header.timestamp_ms) {
                 // A leader whose clock is behind can have refused a batch that has just become valid.
+                // A clock that is behind block time cannot tell, because validators admit batches by the later of the two.
                 Ok(()) => {
-                    id_time_ms.min(valid_from_ms + state.parameters().view_timeout_ms) <= now_ms
+                    now_ms < state.header.timestamp_ms
+                        || id_time_ms.min(valid_from_ms + state.parameters().view_timeout_ms)
+                            <= now_ms
                 }
                 // An honest leader's timestamp is at most `max_clock_skew_ms` after its peers' truncated clocks.
                 Err(BatchError::NotYetValid { .. }) => {

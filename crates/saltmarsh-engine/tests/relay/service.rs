@@ -8,7 +8,7 @@ use saltmarsh_crypto::{Scheme, SecretKey};
 use saltmarsh_engine::{BatchRequest, Pace, RelayMessage};
 use saltmarsh_ledger::Source;
 use saltmarsh_types::testing::{
-    TestNetwork, approve_proposal, build_key_rotation, build_transfer, derive_key,
+    TestNetwork, approve_proposal, build_batch_id, build_key_rotation, build_transfer, derive_key,
 };
 use saltmarsh_types::{
     Batch, BatchContent, BatchId, BatchKey, MembershipProposal, Operation, ParticipantId,
@@ -173,6 +173,27 @@ fn leader_does_not_escape_by_a_stale_timestamp() {
         (block.payload.len(), network.publish_block(&block)),
         (0, 15)
     );
+}
+
+/// Clients derive IDs from block time, which is constant until the clocks reach it.
+#[test]
+fn leader_is_judged_while_block_time_is_ahead_of_the_clocks() {
+    let mut network = Network::new(16);
+    let block_time_ms = network.now_ms + 600_000;
+    let block = network.build_block(block_time_ms, &[]);
+    network.publish_block(&block);
+    let skew_ms = network.keys.genesis.parameters().max_clock_skew_ms;
+    for (sequence, lead_ms) in [(1, 0), (2, skew_ms)] {
+        let id = build_batch_id(block_time_ms + lead_ms, sequence);
+        let transfers = vec![build_transfer(0, 1, 1)];
+        let batch = network.keys.sign_transfers(PARTICIPANT, id, transfers);
+        let mempool = &network.nodes[5].mempool;
+        mempool.submit_batch(&batch, network.now_ms).unwrap();
+        assert_eq!(network.propose_batches(500, &[]), 15, "lead_ms {lead_ms}");
+        network.start_term(0);
+        assert_eq!(network.propose_honestly(500), 0, "lead_ms {lead_ms}");
+        assert_eq!(network.count_holders(&batch), 0);
+    }
 }
 
 #[test]
