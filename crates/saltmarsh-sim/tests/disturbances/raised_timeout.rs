@@ -218,6 +218,22 @@ fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_o
     }
 }
 
+/// Expected failure: once T is 4 s, each term of the slow node or of a faulty one takes that long to fail.
+#[test]
+#[should_panic(expected = "a slow disk stops finality")]
+fn finality_continues_while_a_needed_slow_disk_and_a_faulty_validator_lead_in_turn() {
+    for config in list_configs_of_seven_nodes() {
+        let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
+            withhold_votes(cluster, faulty_count, &[], u16::MAX);
+            drop_votes(cluster, faulty_count);
+        });
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
+}
+
 fn get_timeout_ms(cluster: &Cluster, node: NodeIndex) -> u128 {
     let timeouts = cluster.get_consensus(node).unwrap().get_timeouts();
     timeouts.view_timeout.as_millis()
