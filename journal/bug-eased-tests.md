@@ -35,7 +35,7 @@ A model that had written none of the changes reviewed each changed or removed li
 | Weaker form | Now |
 |---|---|
 | The [status page's test](bug-status-page-test-races.md) tolerated two kills with any cause. | It repeats a kill only after a slow exit. |
-| The check of the procedures repeated `retire-keys` after any error. | Only after a backup that precedes the flush of the new epoch. |
+| The check of the procedures repeated `retire-keys` after any error. | It has one attempt again. The documented delay had equaled the flush interval, without a margin, and is now two intervals. |
 | The test of a replaced key's guard policy lost its order of batches with protocol version 4. | Version 3 has both orders. |
 | Tests of references no longer rewrote an unchanged file. | They do. |
 | February's undated payroll gained a row, so that it differs from January's. | The original input was refused: `pays_the_next_undated_payroll_whose_notes_name_its_month`. |

@@ -99,15 +99,8 @@ check_participant_keys() {
 
 # Usage: retire_keys VALIDATOR_INDEX
 retire_keys() {
-    local attempt_index
-    # On a busy machine, a flush can take longer than the documented delay. No other error is retried.
-    for attempt_index in {1..6}; do
-        sleep 5
-        BACKUP=backup-after-rotation-$attempt_index run_block 'A stolen voting or transport key' 2 "$1" \
-            2> retire-keys.log && break
-        cat retire-keys.log >&2
-        grep --quiet 'take a backup again' retire-keys.log
-    done
+    sleep 10 # The documented delay
+    BACKUP=backup-after-rotation run_block 'A stolen voting or transport key' 2 "$1"
     [[ ! -e bank-$1/keys/voting-0.key ]]
 }
 

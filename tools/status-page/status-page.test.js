@@ -96,7 +96,7 @@ async function waitForParticipation(isExpected) {
   for (;;) {
     const response = await fetch(`${url}/v1/status/validators`, { headers }).catch(() => undefined);
     const participation = await response?.json();
-    if (participation && isExpected(participation)) return participation;
+    if (participation && (await isExpected(participation))) return participation;
     assert.ok(Date.now() < deadline, JSON.stringify(participation));
     await new Promise((resolve) => setTimeout(resolve, 100));
   }
@@ -238,7 +238,9 @@ test("states who failed, when and why, and who leads now", async () => {
     await waitForText("#leader", /^validator-\d$/);
     // Before the first final block, validators wait for a disconnected leader until the timeout.
     ({ leader, term } = await waitForParticipation(
-      (status) => Number.isInteger(status.leader) && status.finalized_height > 0,
+      async (status) =>
+        status.finalized_height > 0 &&
+        (await page.locator("#leader").textContent()) === `validator-${status.leader}`,
     ));
     const killedAtMs = Date.now();
     await killValidators(leader);

@@ -85,7 +85,7 @@ pub fn check_keys(
     ensure!(
         entry.is_some_and(|entry| entry.voting_key == member.voting_key
             && entry.transport_key == member.transport_key),
-        "{} ends at height {}, in epoch {}, which does not have the keys that --validators names; export the validators and take a backup again, at least 5 s after the rotation",
+        "{} ends at height {}, in epoch {}, which does not have the keys that --validators names; export the validators and take a backup again, at least 10 s after the rotation",
         directory.display(),
         tip.height,
         tip.epoch
