@@ -12,6 +12,19 @@
 | A rejected row with a reference stayed rejected under a later date. | Only its accounts and amount were compared. | A later date in a new version is another attempt. | `sends_a_rejected_row_again_whose_date_is_later_in_a_new_version` |
 | After an upgrade, each retry of a salary was refused if release 0.3.0 had paid an equal retry. | Only this release's rows counted as compared with the retry's source. | So does a row whose batch precedes the payments that the source was compared with. | `retries_a_recurring_row_after_release_0_3_0_has_paid_an_equal_retry` |
 
+An independent review of these fixes, by a model, found more. They had introduced the first three.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An invoice was paid again after a retry without its date. | The retry needed the rejection's date. | No date matches any. | `refuses_an_invoice_whose_retry_was_copied_from_the_input_without_its_date` |
+| So was one after a retry without its reference. | Only rejections without references counted. | Either row may lack it. | `pays_a_rejected_row_once_whose_retry_lacks_its_reference` |
+| After a retry of two rows, three weekly files with other notes were refused. | A date in the retry's period counted as an equal one. | A later date with another note is new. | `pays_the_weeks_after_a_retry_whose_dates_and_notes_differ` |
+| An invoice was paid again after a retry with a new date. | As in the first case. | The first payment after a rejection is a retry, if its file has only rejected rows. | `refuses_an_invoice_whose_retry_has_a_new_date_but_no_later_period` |
+| The refusal of `01/12/2026` after a retry of `01/11/2026` named only `--allow-duplicate`. | | It names `date_order`, which suffices. Without that, the dates can be January 11 and 12. | `names_date_order_if_it_makes_the_month_after_a_retry_new` |
+
+Taking any row that follows a rejection for a retry would, by analysis, refuse the weekly payrolls after each rejection. So a retry with a new date stays unrecognized if its file has other rows, or if an export with an earlier date has paid
+the row first: the next week's payment leaves the same files.
+
 **Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
 The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.
 

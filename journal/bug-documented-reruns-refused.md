@@ -30,11 +30,21 @@ A file is paid again if it is exported again to another directory with other col
 A version whose rows have UUIDs may now gain titles that start with an earlier title's first word, and equal text is always equal. For a file of 0.3.0, the sums of other columns are replaced too.
 Tests: `extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week`, `extends_a_file_of_release_0_3_0_whose_total_sums_another_column`.
 Without that condition, the next section of a cumulative payroll was `settled` and unpaid: `does_not_settle_the_next_section_of_a_cumulative_payroll_with_recurring_references`.
-Expected to fail, because the next payroll leaves the same evidence: `extends_a_file_with_undated_text_references_by_a_subtotal`, `extends_a_file_of_release_0_3_0_by_a_section`, `extends_a_file_of_release_0_3_0_with_invalid_bytes`, `resumes_a_finished_payroll_in_a_copied_directory`.
+Release 0.3.0 stored only a digest of the titles. The titles around its rows are now tried against that, and the same condition applies:
+`extends_a_file_of_release_0_3_0_by_a_section`, `extends_a_file_of_release_0_3_0_by_a_subtotal_but_not_by_another_period`.
 
-**Open.** These inputs have two meanings, so they still need an option. An extended copy with undated text references under another name has the bytes of the next payroll
-with a new employee. The chain lacks notes, so on a host without the earlier journal, another invoice with an equal amount looks like a repeated one, and an undated payroll like a corrected copy.
+**Open.** These inputs have two meanings, with equal files, journals and chains, so they still need an option or an edit. Each test is expected to fail.
+
+| Test | Accepting its input would |
+|---|---|
+| `settles_an_extended_copy_with_undated_text_references_under_another_name` | Settle, and not pay, the next payroll with employee numbers and a new employee. |
+| `extends_a_file_with_undated_text_references_by_a_subtotal` | Do so if that payroll keeps its name, and the new employee has a subtotal. |
+| `extends_a_file_whose_row_count_follows_a_period_word` | Do so if its footer names month 2, and it has two rows. |
+| `extends_a_file_of_release_0_3_0_with_invalid_bytes` | Do so for a payroll with recurring UUIDs whose notes name the month in invalid bytes, which that release did not store. |
+| `resumes_a_finished_payroll_in_a_copied_directory` | Do so for the next equal payroll, exported into a copy of the previous month's directory. |
+| `pays_another_invoice_with_an_equal_amount_on_a_host_without_the_first_journal` | Pay the first invoice again from an export that repeats it, because the chain lacks notes. |
+| `pays_an_approved_total_of_skipped_rows` | Pay the approved subtotal of invoices that are held. |
+| `pays_a_large_first_row_with_a_total_word` | Pay the leading total of a file that has lost a row. |
 
 **Tests.** `tests/cli/repeated_files.rs`, `refuses_no_documented_repetition_and_pays_no_retried_row_twice`, `settles_an_equal_row_with_a_uuid_or_a_date_in_any_file`,
-`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`,
-`settles_an_extended_copy_with_undated_text_references_under_another_name`, `pays_another_invoice_with_an_equal_amount_on_a_host_without_the_first_journal`
+`omits_column_sums_and_row_counts_from_the_label_of_a_total`. Expected to fail: `does_not_settle_an_equal_payroll_that_replaces_one_within_an_hour`.

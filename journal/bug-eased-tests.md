@@ -39,7 +39,7 @@ A model that had written none of the changes reviewed each changed or removed li
 | The test of a replaced key's guard policy lost its order of batches with protocol version 4. | Version 3 has both orders. |
 | Tests of references no longer rewrote an unchanged file. | They do. |
 | February's undated payroll gained a row, so that it differs from January's. | The original input was refused: `pays_the_next_undated_payroll_whose_notes_name_its_month`. |
-| A file of one row gained a second, before the retry without its date. | The next month's original file was refused: `pays_the_next_month_of_one_row_after_a_retry_without_the_date_column`. |
+| A file of one row gained a second, before the retry without its date. | The original input passes since [a fix](bug-dates-misjudge-retries.md): `pays_the_next_month_of_one_row_after_a_retry_without_the_date_column`. |
 | Five expected failures of latency also accepted other violations, such as an unacknowledged batch. | They first assert that there is none. |
 
 Three changes proved as strict. The memory test with shorter terms fails if a request retains its state. The test that replaced a mutation fails with that mutation.

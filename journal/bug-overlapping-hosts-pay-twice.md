@@ -15,13 +15,28 @@ The references are chosen before the comparison with the chain; in the other ord
 | References from the content, without a key | A payee can test guesses of the other rows, such as a colleague's salary. |
 | A reference per row, from its content and the count of equal payments | The comparisons of retries and of unknown files need the common prefix. |
 | A transfer of 0 to the payer as a lock | It adds a round of consensus and a statement line to every file. |
-| A signature as the shared secret | Signatures are randomized. |
+| A signature as the shared secret | The signatures of key files are randomized. |
 
 **Costs.** A new file looks its references up once before it is sent. Another invoice with an equal amount, paid by another host while a file is unfinished, needs `--allow-duplicate`. A journal that
 lacks its last batches, on a host without their copy in the state directory, reports their rows as `unconfirmed`.
 
-**Open.** Hosts still generate different references if the files differ, if the key is in a hardware token, or if a record lacks pruned payments. Expected to fail:
-`pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files`.
+**Further cases.** An independent review of this fix, by a model, found the first four.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A host that started after the other's first batch paid an equal file again. | It took the next attempt number, and left the refusal to a heuristic. | A derived ID that an unknown file has used refuses the file, unless all rows were rejected. | `refuses_an_equal_file_whose_first_batch_another_host_had_rejected` |
+| So did one with a sorted copy of a mostly rejected file. | One later receipt, even a rejection, showed that the unknown file was larger. | Its settled payments are counted, up to the height of the comparison. | `refuses_a_copy_of_a_mostly_rejected_file_on_another_host` |
+| After `import-journals`, an unfinished file paid the other host's rows. | Every known file counted as compared with it. | Each manifest names the files that its admission saw (`compared_files.rs`). | `does_not_resume_a_file_after_the_import_of_another_host_that_has_paid_its_invoice`, `resumes_a_file_after_the_payments_of_files_that_were_compared_with_it` |
+| After `import-journals`, an `unconfirmed` payroll was `settled` by the other host's equal one. | Instructions with one ID shared their batches. | They also need the same random nonce. | `does_not_settle_a_payroll_after_the_import_of_an_equal_one_from_another_host` |
+| Hosts with a token generated random references. | The secret key is not in the process. | The hash of a deterministic signature replaces it. | `signs_with_participant_authority_and_administration_keys_in_a_token`, with Kryoptic |
+| So did hosts whose records lack pruned payments. | Those blocks can have the derived references. | A file with a date derives them anyway: an equal one is a copy. | `pays_one_of_two_dated_copies_that_two_hosts_with_incomplete_records_send_at_once` |
+
+A list of all compared files would grow quadratically, so a manifest has only those that no other member names, as a commit has parents. A host ID would be copied with the state directory, and separates two users of one directory.
+These fixes cost a token one signature per new file and per earlier equal one, and a second scan of the record if an unknown file has paid the accounts and amount of a row.
+
+**Open.** Hosts still generate different references if the files differ, or if a token refuses deterministic signatures. So they do for an undated file if a record lacks pruned payments: that host cannot tell the file from the next month's
+equal payroll, which would repeat the references of a pruned one. Expected to fail: `pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files`,
+`pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_send_at_once`.
 
 **Tests.** `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`, `generates_new_references_for_a_copy_of_a_rejected_file_on_any_host`,
 `does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices`.

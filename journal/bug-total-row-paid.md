@@ -34,3 +34,6 @@ Tests: `refuses_a_total_with_any_label_whose_amount_is_no_coincidence`, `pays_a_
 
 **Open.** Three invoices of 10, 20 and 30 have the bytes of two and their total under an unknown label. Two equal installments to one of several payees have those of an invoice and its subtotal.
 Expected to fail: `refuses_a_subtotal_of_one_invoice_that_is_labeled_as_an_outstanding_sum`, `refuses_a_total_with_both_accounts_and_an_unknown_label`, `pays_a_large_first_row_with_a_total_word`, `pays_an_approved_total_of_skipped_rows`.
+
+**A paid file was refused** after an upgrade if a row equaled the sum of the others, as an independent review, by a model, found. The rule for any label now applies only while a row is unpaid:
+`refuses_a_row_that_sums_the_others_only_while_the_file_is_unpaid`. An unfinished file stays refused, because that row can be a total.

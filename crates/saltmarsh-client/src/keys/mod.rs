@@ -32,11 +32,14 @@ pub trait Signer: Send + Sync + 'static {
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError>;
 
     /// Returns a digest of `input` that only the holders of the secret key can compute, or `None`
-    /// if that key is not in this process.
+    /// if this signer cannot.
     fn compute_keyed_digest(&self, _input: &Digest) -> Option<Digest> {
         None
     }
 }
+
+/// No message of the protocol starts with it.
+const KEYED_DIGEST_TAG: &[u8; 8] = b"SM1:KEYD";
 
 impl Signer for SecretKey {
     fn public_key(&self) -> &PublicKey {
@@ -49,7 +52,7 @@ impl Signer for SecretKey {
 
     fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
         // The fixed length of `input` excludes length extension.
-        Some(hash_parts(&[b"SM1:KEYD", &self.to_bytes(), &input.0]))
+        Some(hash_parts(&[KEYED_DIGEST_TAG, &self.to_bytes(), &input.0]))
     }
 }
 

@@ -15,9 +15,10 @@ use cryptoki::session::{Session, UserType};
 use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
-use saltmarsh_crypto::{PublicKey, Scheme};
+use saltmarsh_crypto::{PublicKey, Scheme, hash_parts};
+use saltmarsh_types::Digest;
 
-use super::{Pkcs11Uri, Signer, SignerError};
+use super::{KEYED_DIGEST_TAG, Pkcs11Uri, Signer, SignerError};
 use crate::ConfigError;
 
 type Result<T, E = SignerError> = std::result::Result<T, E>;
@@ -82,6 +83,20 @@ impl Pkcs11Signer {
         });
         signer.map_err(|reason| ConfigError::Key(format!("cannot use the PKCS#11 key: {reason}")))
     }
+
+    fn create_signature(&self, message: &[u8], hedge_type: HedgeType) -> Result<Vec<u8>> {
+        let create_token = || self.template.lock().clone_without_session();
+        run_on_temporary_thread(|| {
+            self.token
+                .use_value(SESSION_TIMEOUT, create_token, |token| {
+                    let had_session = token.session.is_some();
+                    match token.sign_message(message, hedge_type) {
+                        Err(_) if had_session => token.sign_message(message, hedge_type),
+                        result => result,
+                    }
+                })
+        })
+    }
 }
 
 impl Signer for Pkcs11Signer {
@@ -90,17 +105,14 @@ impl Signer for Pkcs11Signer {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
-        let create_token = || self.template.lock().clone_without_session();
-        run_on_temporary_thread(|| {
-            self.token
-                .use_value(SESSION_TIMEOUT, create_token, |token| {
-                    let had_session = token.session.is_some();
-                    match token.sign_message(message) {
-                        Err(_) if had_session => token.sign_message(message),
-                        result => result,
-                    }
-                })
-        })
+        self.create_signature(message, HedgeType::Preferred)
+    }
+
+    /// Hashes a deterministic signature, which is never published. A token may refuse to create one.
+    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+        let message = [&KEYED_DIGEST_TAG[..], &input.0].concat();
+        let signature = self.create_signature(&message, HedgeType::DeterministicRequired);
+        Some(hash_parts(&[KEYED_DIGEST_TAG, &signature.ok()?]))
     }
 }
 
@@ -244,9 +256,9 @@ impl Token {
         }
     }
 
-    fn sign_message(&mut self, message: &[u8]) -> Result<Vec<u8>> {
+    fn sign_message(&mut self, message: &[u8], hedge_type: HedgeType) -> Result<Vec<u8>> {
         let (session, secret_key) = self.take_session()?;
-        let mechanism = Mechanism::MlDsa(SignAdditionalContext::new(HedgeType::Preferred, None));
+        let mechanism = Mechanism::MlDsa(SignAdditionalContext::new(hedge_type, None));
         let signature = session.sign(&mechanism, secret_key, message)?;
         self.session = Some((session, secret_key));
         Ok(signature)

@@ -216,7 +216,14 @@ impl PaymentArguments {
         }
         // The authority has no payment files.
         if participant.id() != ParticipantId::AUTHORITY {
-            check_old_transfer(&outbox, &participant, payment, allow_duplicate).await?;
+            check_old_transfer(
+                &outbox,
+                &participant,
+                payment,
+                allow_duplicate,
+                self.outbox.accept_pruned_history,
+            )
+            .await?;
         }
         print_diagnostic!("Submitting; to retry safely, repeat this command");
         let result = match outbox.send_payment(payment).await {

@@ -83,11 +83,15 @@ pub async fn check_file(
             rows.find_payments(Some(id), Some(height)).await?;
             if let Some(start) = instruction.compared_until {
                 let history = History::load(input_path, participant)?;
-                rows.check_foreign_files(&history, Some(start)).await?;
+                rows.check_foreign_files(&history, Some((id, start)))
+                    .await?;
             }
         }
         let export = rows.find_export(contents)?;
         export.map_or(Ok(()), |export| rows.check_new_export(export))?;
+    }
+    if rows.count_sent_rows() < rows.states.len() {
+        file.check_unlabeled_total()?;
     }
     let result = rows.check_references();
     rows.close().await;
@@ -154,13 +158,12 @@ impl Rows<'_> {
                     .await?;
                 self.check_old_transfers(history)?;
                 self.check_pruned_transfers()?;
-                if let Some(id) = self.find_shared_id(history, &instruction).await? {
-                    (
-                        instruction.first_reference,
-                        instruction.has_shared_references,
-                    ) = (id, true);
-                }
+                let shared_id = self.find_shared_id(history, &instruction).await;
+                // Its error comes first, because it names the rows.
                 instruction.compared_until = Some(self.check_foreign_files(history, None).await?);
+                if let Some(id) = shared_id? {
+                    instruction.set_shared_id(id);
+                }
             }
         }
         Ok(instruction)

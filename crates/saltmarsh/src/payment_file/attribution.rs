@@ -16,7 +16,7 @@ use super::lookup::Rows;
 use super::manifest::{Claim, ManifestRow};
 use super::old_batches::OldBatches;
 use super::state::{RowReceipt, RowState};
-use super::title_labels::{extends_labels, parse_digits, replace_number};
+use super::title_labels::{extends_labels, list_original_titles, parse_digits, replace_number};
 use crate::output::format_timestamp;
 
 /// How firmly a stored row is tied to a transfer.
@@ -503,8 +503,6 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
                 };
                 Vec::from_iter(titles.iter().map(replace))
             };
-            let old_totals = replace_numbers(&file.titles, file.compute_total(), total);
-            let old_counts = replace_numbers(&old_totals, file.transfers.len() as u128, row_count);
             let replace_sums = |titles: &[String]| {
                 let sums = column_sums.iter().enumerate().filter(|&(_, &sum)| sum > 0);
                 sums.fold(titles.to_vec(), |titles, (column, &sum)| {
@@ -521,8 +519,18 @@ pub fn compare_titles(earlier: &EarlierFile, file: &PaymentFile) -> Option<bool>
             };
             let matches_titles =
                 |titles: &[String]| is_equal(titles) || is_equal(&replace_sums(titles));
-            (is_equal(&file.titles) || matches_titles(&old_totals) || matches_titles(&old_counts))
-                .then_some(true)
+            let matches_digest = |titles: &[String]| {
+                let old_totals = replace_numbers(titles, file.compute_total(), total);
+                let new_count = file.transfers.len() as u128;
+                let old_counts = replace_numbers(&old_totals, new_count, row_count as u128);
+                is_equal(titles) || matches_titles(&old_totals) || matches_titles(&old_counts)
+            };
+            let is_extension = || {
+                earlier.is_version
+                    && !file.can_be_next_period()
+                    && list_original_titles(file, row_count).any(|titles| matches_digest(&titles))
+            };
+            (matches_digest(&file.titles) || is_extension()).then_some(true)
         }
     }
 }

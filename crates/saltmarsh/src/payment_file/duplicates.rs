@@ -99,7 +99,7 @@ impl Rows<'_> {
 }
 
 /// Whether a reading of the dates can be those of one payment in a retry and in another export.
-fn is_same_period(time: TimeRange, other: TimeRange) -> bool {
+pub fn is_same_period(time: TimeRange, other: TimeRange) -> bool {
     let distance_ms = time.earliest_ms.abs_diff(other.earliest_ms);
     distance_ms.min(time.latest_ms.abs_diff(other.latest_ms)) < MIN_PERIOD_AFTER_RETRY_MS
 }
@@ -267,8 +267,9 @@ impl UnpaidRows<'_> {
             );
         }
         bail!(
-            "{} rows may be paid already; see the results of {name}, or `saltmarsh statement`. To resume that file, use its name, references and mapping. Otherwise delete the rows that are paid. If all are new payments, pass --allow-duplicate",
-            row_indexes.len()
+            "{} rows may be paid already; see the results of {name}, or `saltmarsh statement`. To resume that file, use its name, references and mapping. Otherwise delete the rows that are paid. {}If all are new payments, pass --allow-duplicate",
+            row_indexes.len(),
+            file.describe_ambiguous_dates(&row_indexes)
         )
     }
 }
@@ -310,7 +311,7 @@ impl Comparison<'_> {
         let mut candidates_by_source = HashMap::<_, Vec<usize>>::new();
         let (mut results_by_source, has_references) = (HashMap::new(), !references.is_empty());
         // A retry has few rows, so a single recurring one shows a copy only together with the rows of its source.
-        let mut can_show_copy = |row: &ManifestRow<'_>| {
+        let mut can_show_copy = |index: usize, row: &ManifestRow<'_>| {
             let position = unpaid
                 .source_positions
                 .get(&row.transfer)
@@ -336,7 +337,7 @@ impl Comparison<'_> {
                 // Once a later file has paid the content, its row is compared instead.
                 has_equal_contents
                     || is_copy
-                    || self.is_latest_retry(row)
+                    || self.is_latest_retry(index, row)
                         && (has_references
                             || has_several_rejections
                             || self.stored.retried_count > 1)
@@ -409,8 +410,15 @@ impl Comparison<'_> {
                         .find(is_due)
                 {
                     let is_similar = self.has_similar_details(index, row);
-                    if is_similar || has_equal_contents || self.has_equal_date(index, row) {
-                        copied_rows.extend(can_show_copy(row).then_some(index));
+                    // Soon after a retry, a later date alone makes no row new, but with another note it does.
+                    let stored_time = self.find_stored_time(row).0;
+                    let is_next_period = unpaid.get_execution_time(index).is_after(stored_time)
+                        && self.is_latest_retry(index, row);
+                    if is_similar
+                        || (!is_next_period
+                            && (has_equal_contents || self.has_equal_date(index, row)))
+                    {
+                        copied_rows.extend(can_show_copy(index, row).then_some(index));
                         *count += 1;
                     }
                     has_similar_row |= is_similar;
@@ -441,8 +449,9 @@ impl Comparison<'_> {
         self.unpaid.find_source(self.earlier, row)
     }
 
-    fn is_latest_retry(&self, row: &ManifestRow<'_>) -> bool {
-        (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns)
+    fn is_latest_retry(&self, index: usize, row: &ManifestRow<'_>) -> bool {
+        let time = self.unpaid.get_execution_time(index);
+        (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns, time)
     }
 
     /// Returns the date of `row` or else of its source, and the file that states it.
@@ -461,7 +470,7 @@ impl Comparison<'_> {
         let (file, time) = (self.unpaid.file, self.unpaid.get_execution_time(index));
         let (stored_time, stored_file) = self.find_stored_time(row);
         let follows_retry =
-            |stored_time| is_same_period(time, stored_time) && self.is_latest_retry(row);
+            |stored_time| is_same_period(time, stored_time) && self.is_latest_retry(index, row);
         if stored_time.latest_ms == 0 {
             let id = self.earlier.entry.instruction.first_reference;
             return self
@@ -511,8 +520,12 @@ impl Comparison<'_> {
             );
             is_same_period(time, stored_time)
                 && (unpaid.sources.contains_key(&index)
-                    || self.stored.has_rejection(row.transfer, time)
-                    || self.is_latest_retry(row))
+                    || self.stored.has_rejection(
+                        row.transfer,
+                        time,
+                        file.transfers[index].reference.is_some(),
+                    )
+                    || self.is_latest_retry(index, row))
         };
         unpaid.can_distinguish_rows(column)
             && !(file.date_columns.contains(&column) && is_retried())

@@ -73,12 +73,16 @@ pub struct PaymentFile {
     pub skipped_payments: Vec<(Option<u32>, i128)>,
     /// The text of the rows that match a title of the mapping.
     pub titles: Vec<String>,
+    /// By index in `titles`: the number of payments above that title.
+    pub title_row_counts: Vec<usize>,
     /// The [labels](super::title_labels) of `titles`.
     pub detail_titles: Vec<String>,
     /// The first line number and the line count of each title with bytes that decoding has replaced.
     pub invalid_title_lines: Vec<(usize, usize)>,
     /// By row index: a checksum of the bytes that decoding has replaced. It is empty if no row has any.
     pub raw_checksums: Vec<Option<u32>>,
+    /// The line of a row that can be a total by its amount alone.
+    pub unlabeled_total_line: Option<usize>,
     pub truncation: Option<Truncation>,
 }
 
@@ -155,6 +159,20 @@ impl PaymentFile {
             let payment = (Some(transfer.payee.0), transfer.amount.into());
             !self.has_uuid(index) || skipped_payments.contains(&payment)
         })
+    }
+
+    /// Returns a sentence for an error message if the date of one of the rows has several readings.
+    pub fn describe_ambiguous_dates<'a>(
+        &self,
+        row_indexes: impl IntoIterator<Item = &'a usize>,
+    ) -> &'static str {
+        let mut times = (row_indexes.into_iter()).map(|&index| self.execution_times[index]);
+        match times.any(|time| time.earliest_ms != time.latest_ms) {
+            true => {
+                "Their dates have several readings; if they are later ones, set date_order in the mapping. "
+            }
+            false => "",
+        }
     }
 
     /// Whether the row has a date, or a digit in a detail such as `Invoice 17`.

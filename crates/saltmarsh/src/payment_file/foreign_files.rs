@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
 use saltmarsh_client::outbox::PaymentReceipt;
 use saltmarsh_types::{Height, Reference, Transfer};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::build_error_reporter;
 use super::file::remove_reference;
 use super::history::History;
-use super::instruction::{generate_reference, has_low_index, split_generated_reference};
+use super::instruction::{get_source_id, has_low_index, split_generated_reference};
 use super::lookup::Rows;
 use super::state::RowState;
 use crate::output::format_timestamp;
@@ -39,13 +40,15 @@ type RowsByContent = HashMap<Transfer, Vec<usize>>;
 
 impl Rows<'_> {
     /// Compares the unpaid rows with the payments of unknown files, and returns the end of those. For a
-    /// file that resumes, `start` is the result of its first comparison. Such a file cannot lose a
-    /// row, so only a copy refuses it, and single rows are withheld.
+    /// file that resumes, `admission` has its ID and the result of its first comparison, and a file is
+    /// unknown unless one of the two was compared with the other. Such a file cannot lose a row, so only
+    /// a copy refuses it, and single rows are withheld.
     pub async fn check_foreign_files(
         &mut self,
         history: &History,
-        start: Option<ChainPosition>,
+        admission: Option<(Reference, ChainPosition)>,
     ) -> Result<ChainPosition> {
+        let (own_id, start) = admission.unzip();
         let list_contents = || {
             let indexes = (0..self.states.len()).filter(|&index| {
                 let reference = self.file.transfers[index].reference;
@@ -65,7 +68,10 @@ impl Rows<'_> {
         if contents.is_empty() {
             return Ok(start.unwrap_or_default());
         }
-        let known_ids: HashSet<_> = history.files.keys().copied().collect();
+        let known_ids = match own_id {
+            Some(own_id) => history.list_compared_files(own_id),
+            None => history.files.keys().copied().collect(),
+        };
         let is_allowed = self.arguments.allow_duplicate;
         let max_time_ms = Arc::new(AtomicU64::new(0));
         let shared_time_ms = max_time_ms.clone();
@@ -79,7 +85,16 @@ impl Rows<'_> {
                 && split_generated_reference(paid.payment.reference)
                     .is_some_and(|(id, _)| !known_ids.contains(&id))
         };
-        let (payments, height) = self.outbox.list_settled_payments(is_match).await?;
+        let (mut payments, height) = self.outbox.list_settled_payments(is_match).await?;
+        if let Some(own_id) = own_id {
+            let mut results_by_id = HashMap::new();
+            payments.retain(|paid| {
+                get_source_id(paid.payment.reference).is_some_and(|id| {
+                    let is_unknown = || !history.list_compared_files(id).contains(&own_id);
+                    *results_by_id.entry(id).or_insert_with(is_unknown)
+                })
+            });
+        }
         let mut rows =
             RowsByContent::from_iter(payments.iter().map(|paid| (get_content(paid), Vec::new())));
         for (content, index) in list_contents() {
@@ -90,7 +105,7 @@ impl Rows<'_> {
             indexes.sort_by_key(|&index| self.file.execution_times[index].earliest_ms);
         }
         let (duplicates, is_copy) = self
-            .find_foreign_duplicates(history, &rows, &payments)
+            .find_foreign_duplicates(history, &rows, &payments, height)
             .await?;
         let mut report_error = build_error_reporter();
         for (&index, PaymentReceipt { receipt, .. }) in &duplicates {
@@ -100,11 +115,19 @@ impl Rows<'_> {
                 anyhow!("batch {batch_id} paid this payer, payee and amount, at {time}"),
             );
         }
+        let (journal_state, import_help) = match start {
+            Some(_) => (" or has imported since", ""),
+            None => (
+                "",
+                "`saltmarsh import-journals` makes the journals of another directory known. ",
+            ),
+        };
         ensure!(
             duplicates.is_empty() || (start.is_some() && !is_copy),
-            "{} rows may be paid already, by a file whose journal this host lacks; see `saltmarsh statement`. Resume that file beside its journal, or delete the rows that are paid. \
-             `saltmarsh import-journals` makes the journals of another directory known. If all are new payments, pass --allow-duplicate",
-            duplicates.len()
+            "{} rows may be paid already, by a file whose journal this host lacks{journal_state}; see `saltmarsh statement`. Resume that file beside its journal, or delete the rows that are paid. \
+             {import_help}{}If all are new payments, pass --allow-duplicate",
+            duplicates.len(),
+            self.file.describe_ambiguous_dates(duplicates.keys())
         );
         for index in duplicates.into_keys() {
             self.states[index] = RowState::Withheld;
@@ -116,12 +139,13 @@ impl Rows<'_> {
     }
 
     /// Returns, by row index, one of `payments` that can be that row's, and whether most rows of the
-    /// file or of an unknown one recur.
+    /// file, or most payments of an unknown one up to `height`, recur.
     async fn find_foreign_duplicates(
         &self,
         history: &History,
         rows_by_content: &RowsByContent,
         payments: &[PaymentReceipt],
+        height: Height,
     ) -> Result<(BTreeMap<usize, PaymentReceipt>, bool)> {
         if payments.is_empty() {
             return Ok(Default::default());
@@ -156,25 +180,58 @@ impl Rows<'_> {
                 matches.entry(id).or_default().push((index, paid));
             }
         }
-        // The first reference tells a file from a UUID that only resembles a generated one. The
-        // second exists if at most half of that file's rows recur.
-        let references: Vec<_> = matches
-            .iter()
-            .flat_map(|(&id, rows)| [id, generate_reference(id, 2 * rows.len() - 1)])
-            .collect();
-        let found = self.outbox.find_payments(&references).await?;
+        // The first reference tells a file from a UUID that only resembles a generated one.
+        let ids = Vec::from_iter(matches.keys().copied());
+        let found = self.outbox.find_payments(&ids).await?;
+        let mut found = found.iter();
+        matches.retain(|_, rows| {
+            found.next().is_some_and(Option::is_some)
+                || rows.len() > 1
+                || has_low_index(rows[0].1.payment.reference)
+        });
+        let min_counts = matches.iter().map(|(&id, rows)| (id, 2 * rows.len()));
+        let min_counts = min_counts.filter(|&(_, count)| count <= file.transfers.len());
+        let larger_ids = self.find_files_with_payments(min_counts, height).await?;
         let (mut duplicates, mut has_copy) = (BTreeMap::new(), false);
-        for (rows, [first, later]) in matches.values().zip(found.as_chunks().0) {
-            if rows.len() > 1 || first.is_some() || has_low_index(rows[0].1.payment.reference) {
-                let is_copy = later.is_none() || 2 * rows.len() > file.transfers.len();
-                has_copy |= is_copy;
-                let rows = rows
-                    .iter()
-                    .filter(|&&(index, _)| is_copy || file.has_number(index));
-                duplicates.extend(rows.map(|&(index, paid)| (index, *paid)));
-            }
+        for (id, rows) in &matches {
+            let is_copy = !larger_ids.contains(id);
+            has_copy |= is_copy;
+            let rows = rows
+                .iter()
+                .filter(|&&(index, _)| is_copy || file.has_number(index));
+            duplicates.extend(rows.map(|&(index, paid)| (index, *paid)));
         }
         Ok((duplicates, has_copy))
+    }
+
+    /// Returns each ID in `min_counts` whose instruction has at least that many settled payments up to `height`.
+    async fn find_files_with_payments(
+        &self,
+        min_counts: impl Iterator<Item = (Reference, usize)>,
+        height: Height,
+    ) -> Result<HashSet<Reference>> {
+        // A scan can pass a payment again, so each file has the set of its row indexes.
+        let files: HashMap<_, _> = min_counts
+            .map(|(id, min_count)| (id, (min_count, Mutex::new(HashSet::new()))))
+            .collect();
+        let files = Arc::new(files);
+        let shared_files = files.clone();
+        let add_payment = move |paid: &PaymentReceipt| {
+            if let Some((id, index)) = split_generated_reference(paid.payment.reference)
+                && let Some((min_count, indexes)) = shared_files.get(&id)
+                && paid.receipt.cursor.height <= height
+                && indexes.lock().len() < *min_count
+            {
+                indexes.lock().insert(index);
+            }
+            false
+        };
+        if !files.is_empty() {
+            self.outbox.list_settled_payments(add_payment).await?;
+        }
+        let files = files.iter();
+        let files = files.filter(|(_, (min_count, indexes))| indexes.lock().len() >= *min_count);
+        Ok(files.map(|(&id, _)| id).collect())
     }
 }
 

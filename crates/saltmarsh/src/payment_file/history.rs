@@ -219,7 +219,7 @@ impl History {
 
     fn add_journal(&mut self, path: &Path, contents: &Contents, is_own: bool) -> Result<()> {
         for entry in &contents.entries {
-            self.add_entry(path, entry.clone());
+            self.add_entry(path, entry.clone(), is_own);
         }
         if path.starts_with(&self.copy_directory) {
             return Ok(());
@@ -234,8 +234,16 @@ impl History {
         Ok(())
     }
 
-    fn add_entry(&mut self, journal_path: &Path, mut entry: Entry) {
-        let id = entry.instruction.first_reference;
+    /// Another host's equal file has the same ID, but its batches can be other payments. So only one
+    /// of the two is kept: that of the current file's journal, or else the first.
+    fn add_entry(&mut self, journal_path: &Path, mut entry: Entry, is_own: bool) {
+        let (id, nonce) = (entry.instruction.first_reference, entry.instruction.nonce);
+        if (self.files.get(&id)).is_some_and(|file| file.entry.instruction.nonce != nonce) {
+            if !is_own {
+                return;
+            }
+            self.files.remove(&id);
+        }
         let Some(file) = self.files.get_mut(&id) else {
             let file = EarlierFile {
                 entry,
@@ -315,7 +323,7 @@ impl History {
         journal.commit_entry(entry, encoding)?;
         journal.rename_file(&path)?;
         sync_parent_directory(&self.copy_directory)?;
-        self.add_entry(&path, journal.contents().entries[0].clone());
+        self.add_entry(&path, journal.contents().entries[0].clone(), false);
         Ok(journal)
     }
 }

@@ -134,7 +134,7 @@ pub fn parse_payments(
     parser.title_checker.check_end()?;
     parser
         .total_candidates
-        .check_end(&file, parser.title_checker.file_sums)?;
+        .check_end(&mut file, parser.title_checker.file_sums)?;
     Ok(file)
 }
 
@@ -222,6 +222,7 @@ impl<'a> FileParser<'a> {
                     self.file.invalid_title_lines.push(lines);
                 }
                 self.file.titles.push(join_words(record));
+                self.file.title_row_counts.push(self.file.transfers.len());
             }
             if *title.role == Role::ExecutionDate
                 && title.pattern.is_some_and(|pattern| pattern.ends_with('*'))

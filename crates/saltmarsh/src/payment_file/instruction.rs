@@ -33,6 +33,9 @@ pub struct Instruction {
     /// Whether an equal file on another host [generates the same references](super::shared_references).
     #[serde(default)]
     pub has_shared_references: bool,
+    /// Random if it has shared references, so that it differs from the instruction of another host.
+    #[serde(default)]
+    pub nonce: u64,
 }
 
 impl Instruction {
@@ -49,7 +52,14 @@ impl Instruction {
             records_batches: true,
             compared_until: None,
             has_shared_references: false,
+            nonce: 0,
         }
+    }
+
+    pub fn set_shared_id(&mut self, id: Reference) {
+        let seed = saltmarsh_crypto::generate_seed();
+        (self.first_reference, self.has_shared_references) = (id, true);
+        self.nonce = u64::from_le_bytes(std::array::from_fn(|index| seed[index]));
     }
 
     pub fn generate_reference(&self, row_index: usize) -> Reference {

@@ -64,6 +64,7 @@ impl Identity {
             is_retry: file.results_column_count > 0,
             rejection_heights: file.list_rejection_heights(),
             input_versions: Vec::new(),
+            compared_files: Default::default(),
             size_bytes: encoding.len() as u64,
             checksum: crc32fast::hash(encoding),
         }

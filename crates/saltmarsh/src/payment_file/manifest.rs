@@ -8,6 +8,7 @@ use csv::StringRecord;
 use saltmarsh_types::{BatchId, Digest, Height, NetworkId, ParticipantId, Reference, Transfer};
 use serde::{Deserialize, Serialize};
 
+use super::compared_files::ComparedFiles;
 use super::file::{PaymentFile, TimeRange};
 use super::input_version::InputVersion;
 use super::results::format_optional;
@@ -47,6 +48,9 @@ pub struct Manifest {
     /// Those that its runs have read. Earlier releases stored none.
     #[serde(default)]
     pub input_versions: Vec<InputVersion>,
+    /// Earlier releases stored none.
+    #[serde(default)]
+    pub compared_files: ComparedFiles,
     pub size_bytes: u64,
     pub checksum: u32,
 }

@@ -9,6 +9,7 @@ mod amount;
 mod arguments;
 mod attribution;
 mod columns;
+mod compared_files;
 mod date;
 mod draft;
 mod duplicates;
@@ -135,7 +136,7 @@ impl FileArguments {
         }
         if counts.withheld_count > 0 {
             print_diagnostic!(
-                "error: nothing was sent for {} unconfirmed rows: since this file started, a file whose journal this host lacks has paid their accounts and amounts. \
+                "error: nothing was sent for {} unconfirmed rows: since this file started, another host's file has paid their accounts and amounts. \
                  Compare them with that file. If all are other payments, pass --allow-duplicate; otherwise pay those that are from a file with another name, with that option",
                 counts.withheld_count
             );

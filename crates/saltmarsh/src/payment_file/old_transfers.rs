@@ -75,6 +75,21 @@ impl OldTransfers {
         )?)
     }
 
+    /// Fails if a reference that is due at `time_ms` can have been ignored in a pruned block. With
+    /// `accept_pruned_history`, those blocks no longer count, and it returns whether that is a change.
+    fn check_gap(&mut self, time_ms: u64, accept_pruned_history: bool) -> Result<bool> {
+        if self.gap_end_ms == 0 || time_ms > self.gap_end_ms {
+            return Ok(false);
+        }
+        ensure!(
+            accept_pruned_history,
+            "the validators have pruned blocks in which release 0.1.0 or 0.2.0 may have made these payments from a file, without their references. \
+             If those releases paid files, run `saltmarsh import-journals` on this host for their directories. Then pass --accept-pruned-history once"
+        );
+        self.gap_end_ms = 0;
+        Ok(true)
+    }
+
     fn can_exist(participant: &Participant) -> bool {
         let validators = participant.client().genesis().validator_set();
         validators.protocol_version() < ProtocolVersion::V3
@@ -214,28 +229,20 @@ impl Rows<'_> {
         Ok(())
     }
 
-    /// Fails if an unpaid row has a reference that an earlier release can have ignored in a pruned
-    /// block. With `--accept-pruned-history`, those blocks no longer count, also for later files.
+    /// Applies [`OldTransfers::check_gap`] to the unpaid rows with references.
     pub fn check_pruned_transfers(&mut self) -> Result<()> {
         let (file, cache) = (self.file, &mut self.old_transfers);
-        let can_be_pruned = |index: usize| {
-            self.states[index].can_be_sent()
-                && file.transfers[index].reference.is_some()
-                && file.execution_times[index].earliest_ms <= cache.gap_end_ms
-        };
-        if cache.gap_end_ms == 0 || !(0..self.states.len()).any(can_be_pruned) {
-            return Ok(());
+        let indexes = (0..self.states.len()).filter(|&index| {
+            self.states[index].can_be_sent() && file.transfers[index].reference.is_some()
+        });
+        let times_ms = indexes.map(|index| file.execution_times[index].earliest_ms);
+        if let Some(time_ms) = times_ms.min()
+            && cache.check_gap(time_ms, self.accept_pruned_history)?
+            && !self.arguments.check
+        {
+            cache.write_file()?;
         }
-        ensure!(
-            self.accept_pruned_history,
-            "the validators have pruned blocks in which release 0.1.0 or 0.2.0 may have paid these rows without their references. \
-             If those releases paid files, run `saltmarsh import-journals` on this host for their directories. Then pass --accept-pruned-history once"
-        );
-        cache.gap_end_ms = 0;
-        match self.arguments.check {
-            true => Ok(()),
-            false => cache.write_file(),
-        }
+        Ok(())
     }
 
     /// Fails if an unpaid row can be an old transfer whose journal is unknown.
@@ -318,13 +325,14 @@ fn remove_known_batches<'a>(
     }
 }
 
-/// Like [`Rows::check_old_transfers`], for a single `payment`. Only an imported journal accounts for
-/// a batch, because the record lacks the references of the others.
+/// Like [`Rows::check_pruned_transfers`] and [`Rows::check_old_transfers`], for a single `payment`. Only
+/// an imported journal accounts for a batch, because the record lacks the references of the others.
 pub async fn check_old_transfer(
     outbox: &Outbox,
     participant: &Participant,
     payment: Payment,
     allow_duplicate: bool,
+    accept_pruned_history: bool,
 ) -> Result<()> {
     if !OldTransfers::can_exist(participant)
         || outbox.has_recorded_payment(payment.reference).await?
@@ -339,6 +347,9 @@ pub async fn check_old_transfer(
         OldTransfers::load(participant).await?,
         remove_reference(&payment.into()),
     );
+    if cache.check_gap(0, accept_pruned_history)? {
+        cache.write_file()?;
+    }
     let matches = cache.transfers.iter().filter(|old| old.transfer == content);
     let mut batch_ids: HashSet<_> = matches.map(|old| old.batch_id).collect();
     if batch_ids.is_empty() {

@@ -14,6 +14,7 @@ use saltmarsh_client::outbox::{OutboxError, OutboxOptions, PAYMENTS_PER_BATCH};
 
 use super::admission::{check_journal_absence, lock_journal};
 use super::arguments::FileArguments;
+use super::compared_files::ComparedFiles;
 use super::file::PaymentFile;
 use super::history::{History, lock_input_directory};
 use super::import::{build_payment, check_executions};
@@ -101,11 +102,14 @@ impl<'a> Run<'a> {
         rows.attribute_receipts(&history, own, &old_batches)?;
         rows.retain_rejections(&history, own)?;
         let has_unpaid_rows = rows.states.iter().any(RowState::can_be_sent);
+        if has_unpaid_rows {
+            file.check_unlabeled_total()?;
+        }
         rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
         // Another host can have paid a copy while this file was unfinished.
-        let copy_result = match instruction.and_then(|instruction| instruction.compared_until) {
-            Some(start) => rows
-                .check_foreign_files(&history, Some(start))
+        let copy_result = match own_id.zip(instruction.and_then(|own| own.compared_until)) {
+            Some(admission) => rows
+                .check_foreign_files(&history, Some(admission))
                 .await
                 .map(drop),
             None => Ok(()),
@@ -203,6 +207,9 @@ impl<'a> Run<'a> {
         let mut manifest = identity.build_manifest(input_path, file, &encoding);
         if let Some(stored) = &entry.manifest {
             manifest.input_versions.clone_from(&stored.input_versions);
+            manifest.compared_files.clone_from(&stored.compared_files);
+        } else if instruction.compared_until.is_some() {
+            manifest.compared_files = ComparedFiles::from_history(history);
         }
         if !manifest.input_versions.contains(&file.input_version) {
             manifest.input_versions.push(file.input_version);

@@ -3,7 +3,7 @@
 //! Its generated references are derived from its rows, so each host sends the same ones, and the
 //! outbox pays them once. The derivation is keyed, so that a payee cannot test guesses of other rows.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::{Encode, Height, Reference};
 
@@ -17,6 +17,8 @@ impl Rows<'_> {
     /// Returns the first unused `first_reference` that is derived from `instruction`, or `None` if it
     /// needs a random one. It must precede the comparison with other hosts' files: a payment that is
     /// final before that refuses the file, and a later one has these references.
+    ///
+    /// Fails if an unknown equal file has used them, unless all of its rows were rejected.
     pub async fn find_shared_id(
         &self,
         history: &History,
@@ -39,26 +41,49 @@ impl Rows<'_> {
                 break;
             };
             let id = derive_first_reference(&seed.0);
-            if !history.files.contains_key(&id) && !self.has_generated_payment(id).await? {
-                // Pruned blocks can have the references.
-                return Ok((self.outbox.get_gap_end().await? == Height(0)).then_some(id));
+            if history.files.contains_key(&id) {
+                continue;
             }
+            let (final_count, rejected_count) = self.count_generated_payments(id).await?;
+            if final_count == 0 {
+                // Pruned blocks can have the references, from an equal file. Only with a date does
+                // that file have the same payments, and not those of an earlier period.
+                let is_usable = instruction.max_execution_time_ms > 0
+                    || self.outbox.get_gap_end().await? == Height(0);
+                return Ok(is_usable.then_some(id));
+            }
+            let row_count = self.states.len() - self.file.count_references();
+            ensure!(
+                rejected_count == row_count,
+                "{} rows may be paid already, by an equal file whose journal this host lacks; see `saltmarsh statement`. \
+                 Resume that file beside its journal. If all are new payments, pass --allow-duplicate",
+                row_count - rejected_count
+            );
         }
         Ok(None)
     }
 
-    /// Whether the chain has a reference that the instruction with `id` generates for the file.
-    async fn has_generated_payment(&self, id: Reference) -> Result<bool> {
+    /// Returns how many references that the instruction with `id` generates for the file are final,
+    /// and how many of those were rejected.
+    async fn count_generated_payments(&self, id: Reference) -> Result<(usize, usize)> {
+        let (mut final_count, mut rejected_count) = (0, 0);
         let indexes = 0..self.states.len();
         for start_index in indexes.clone().step_by(LOOKUP_ROW_COUNT) {
-            let chunk = indexes.clone().skip(start_index).take(LOOKUP_ROW_COUNT);
+            let chunk = (indexes.clone().skip(start_index).take(LOOKUP_ROW_COUNT))
+                .filter(|&index| self.file.transfers[index].reference.is_none());
             let references = Vec::from_iter(chunk.map(|index| generate_reference(id, index)));
-            let payments = self.outbox.find_payments(&references).await?;
-            if payments.iter().any(Option::is_some) {
-                return Ok(true);
+            for paid in self
+                .outbox
+                .find_payments(&references)
+                .await?
+                .iter()
+                .flatten()
+            {
+                final_count += 1;
+                rejected_count += usize::from(!paid.receipt.outcome.is_settled());
             }
         }
-        Ok(false)
+        Ok((final_count, rejected_count))
     }
 
     /// Makes each row whose generated reference has settled either final or unconfirmed. Another

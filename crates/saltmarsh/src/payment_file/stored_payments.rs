@@ -1,12 +1,13 @@
 //! What the earlier files together show about the contents of the unpaid rows: which were rejected,
 //! which retries no later file has followed, and when undated rows were paid.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use saltmarsh_client::outbox::Outbox;
 use saltmarsh_types::{Height, Reference, Transfer};
 
+use super::duplicates::is_same_period;
 use super::file::TimeRange;
 use super::history::{EarlierFile, History};
 use super::lookup::LOOKUP_ROW_COUNT;
@@ -17,16 +18,29 @@ use super::unpaid_rows::UnpaidRows;
 /// A content, and the values that tell its payments of one date apart.
 type RowKey = (Transfer, Vec<String>);
 
+/// What the earlier files show about one [`RowKey`].
+#[derive(Default)]
+struct Attempts {
+    /// The height and the execution date of each rejection.
+    rejections: BTreeSet<(Height, TimeRange)>,
+    /// The start height of each file that may have paid it, and whether its row was copied from results.
+    payments: BTreeSet<(Option<Height>, bool)>,
+}
+
 #[derive(Default)]
 pub struct StoredPayments {
-    /// The content and the date of each rejected row without a reference.
-    rejected_rows: HashSet<(Transfer, TimeRange)>,
+    /// The content of each rejected row, with its date and again with none, because a retry can omit
+    /// the date. The value tells whether such a row had no reference.
+    rejected_rows: HashMap<(Transfer, TimeRange), bool>,
     /// The contents of those rows and of their retries.
     retried_contents: HashSet<Transfer>,
-    /// For those contents: the start height of the last file that may have paid such a row, and
-    /// whether it was copied from results.
-    latest_rows: HashMap<RowKey, (Option<Height>, bool)>,
-    /// The number of `latest_rows` that were copied from results.
+    /// For those contents.
+    attempts: HashMap<RowKey, Attempts>,
+    /// The contents of all rejected rows, and not only of those that recur.
+    all_rejected_contents: HashSet<Transfer>,
+    /// The instructions that have only `all_rejected_contents`, as a retry does.
+    retry_ids: HashSet<Reference>,
+    /// The number of `attempts` whose last payment was copied from results.
     pub retried_count: usize,
     /// By instruction: the time of the last payment of its undated rows with the content of a dated
     /// unpaid row. It is absent if one of them can still be paid.
@@ -44,10 +58,14 @@ impl StoredPayments {
         }
         if !stored.retried_contents.is_empty() {
             for earlier in history.files.values() {
-                stored.add_latest_rows(unpaid, earlier);
+                stored.add_attempts(unpaid, earlier);
             }
         }
-        stored.retried_count = stored.latest_rows.values().filter(|row| row.1).count();
+        let last_payments = stored
+            .attempts
+            .values()
+            .filter_map(|row| row.payments.last());
+        stored.retried_count = last_payments.filter(|payment| payment.1).count();
         Ok(stored)
     }
 
@@ -59,6 +77,8 @@ impl StoredPayments {
     ) -> Vec<(Reference, Claim)> {
         let mut undated_rows = Vec::new();
         let _ = earlier.visit_rows(|row| {
+            let is_rejected = matches!(row.claim, Claim::Rejected(_));
+            (self.all_rejected_contents).extend(is_rejected.then_some(row.transfer));
             if row.claim == Claim::Unpaid
                 || unpaid.find_rows(&row.transfer, Absent, Uuid).is_empty()
             {
@@ -73,9 +93,11 @@ impl StoredPayments {
             {
                 undated_rows.push((row.reference, row.claim));
             }
-            if !row.claim.may_be_paid() && earlier.entry.instruction.is_generated(row.reference) {
-                self.rejected_rows
-                    .insert((row.transfer, row.execution_time));
+            if is_rejected {
+                let is_generated = earlier.entry.instruction.is_generated(row.reference);
+                for time in [row.execution_time, TimeRange::default()] {
+                    *self.rejected_rows.entry((row.transfer, time)).or_default() |= is_generated;
+                }
                 self.retried_contents.insert(row.transfer);
             } else if unpaid.find_source(earlier, row).is_some() {
                 self.retried_contents.insert(row.transfer);
@@ -84,36 +106,67 @@ impl StoredPayments {
         undated_rows
     }
 
-    fn add_latest_rows(&mut self, unpaid: &UnpaidRows<'_>, earlier: &EarlierFile) {
+    fn add_attempts(&mut self, unpaid: &UnpaidRows<'_>, earlier: &EarlierFile) {
         let columns = unpaid.file.match_columns(earlier.get_detail_names());
+        let mut is_retry = true;
         let _ = earlier.visit_rows(|row| {
-            if row.claim.may_be_paid() && self.retried_contents.contains(&row.transfer) {
+            is_retry &= self.all_rejected_contents.contains(&row.transfer);
+            if !self.retried_contents.contains(&row.transfer) {
+                return;
+            }
+            let entry = self.attempts.entry(build_key(unpaid, row, &columns));
+            let attempts = entry.or_default();
+            if let Claim::Rejected(receipt) = row.claim {
+                (attempts.rejections).insert((receipt.height, row.execution_time));
+            } else if row.claim.may_be_paid() {
                 let has_source = unpaid.find_source(earlier, row).is_some();
-                let entry = self.latest_rows.entry(build_key(unpaid, row, &columns));
-                let latest_row = entry.or_default();
-                *latest_row = (*latest_row).max((earlier.get_start_height(), has_source));
+                (attempts.payments).insert((earlier.get_start_height(), has_source));
             }
         });
+        let id = earlier.entry.instruction.first_reference;
+        self.retry_ids.extend(is_retry.then_some(id));
     }
 
-    /// Whether a row without a reference, with `content` and the date `time`, was rejected.
-    pub fn has_rejection(&self, content: Transfer, time: TimeRange) -> bool {
-        self.rejected_rows.contains(&(content, time))
+    /// Whether a row with `content` and the date `time` repeats a rejected one, and one of the two has
+    /// no reference. Otherwise the chain recognizes it.
+    pub fn has_rejection(&self, content: Transfer, time: TimeRange, has_reference: bool) -> bool {
+        let rejection = self.rejected_rows.get(&(content, time));
+        rejection.is_some_and(|&is_generated| is_generated || !has_reference)
     }
 
     /// Whether `row` of `earlier` repeats a rejected one, from its results or its input, and no later
     /// file has paid an equal row. `columns` match those of the unpaid rows with those of `earlier`.
+    /// A retry with a new date counts only if `time` is of the period of the rejected row.
     pub fn is_latest_retry(
         &self,
         unpaid: &UnpaidRows<'_>,
         earlier: &EarlierFile,
         row: &ManifestRow<'_>,
         columns: &[Option<usize>],
+        time: TimeRange,
     ) -> bool {
-        (self.has_rejection(row.transfer, row.execution_time)
-            || unpaid.find_source(earlier, row).is_some())
-            && (self.latest_rows.get(&build_key(unpaid, row, columns)))
-                .is_none_or(|&(height, _)| height <= earlier.get_start_height())
+        let is_retried = self.retried_contents.contains(&row.transfer);
+        let key = is_retried.then(|| build_key(unpaid, row, columns));
+        let Some(attempts) = key.and_then(|key| self.attempts.get(&key)) else {
+            return unpaid.find_source(earlier, row).is_some();
+        };
+        let (instruction, start_height) = (earlier.entry.instruction, earlier.get_start_height());
+        let has_reference = !instruction.is_generated(row.reference);
+        let is_first_after_rejection = || {
+            let previous = attempts.payments.range(..(start_height, false)).next_back();
+            let previous_height = previous.and_then(|payment| payment.0);
+            attempts.rejections.iter().any(|&(height, rejected_time)| {
+                previous_height < Some(height)
+                    && Some(height) <= start_height
+                    && is_same_period(time, rejected_time)
+            })
+        };
+        (attempts.payments.last()).is_none_or(|&(height, _)| height <= start_height)
+            && (self.has_rejection(row.transfer, row.execution_time, has_reference)
+                || unpaid.find_source(earlier, row).is_some()
+                || (!has_reference
+                    && self.retry_ids.contains(&instruction.first_reference)
+                    && is_first_after_rejection()))
     }
 }
 

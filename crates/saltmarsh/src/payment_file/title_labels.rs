@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use csv::StringRecord;
 
 use super::amount::AmountFormat;
+use super::file::PaymentFile;
 use super::mapping::{Mapping, Role};
 use super::titles::{Sums, join_words};
 use super::total_candidates::contains_word;
@@ -17,6 +18,9 @@ const COUNT_WORDS: &str = "COUNT RECORD RECORDS ROW ROWS LINE LINES ITEM ITEMS E
 /// A number after one of these is no row count.
 const PERIOD_WORDS: &str = "DAY WEEK MONTH QUARTER PERIOD RUN KW WOCHE MONAT SEMAINE MOIS SEMANA MES \
     SETTIMANA MESE MAAND";
+
+/// Bounds the candidates of [`list_original_titles`], each of which costs passes over the stored rows.
+const MAX_FOOTER_COUNT: usize = 3;
 
 /// Reads the rows of one file in order.
 pub struct TitleLabels<'a> {
@@ -145,6 +149,25 @@ pub fn extends_labels(old_labels: &[String], labels: &[String]) -> bool {
     let first_words = BTreeSet::from_iter(old_labels.iter().map(|label| label.split(' ').next()));
     (old_labels.iter()).all(|label| labels.binary_search(label).is_ok())
         && (labels.iter()).all(|label| first_words.contains(&label.split(' ').next()))
+}
+
+/// Returns the titles that `file` can have had before sections were appended to its first `row_count`
+/// payments: all titles above the last of those, some that directly follow it, and some final ones.
+pub fn list_original_titles(
+    file: &PaymentFile,
+    row_count: usize,
+) -> impl Iterator<Item = Vec<String>> {
+    let (titles, row_counts) = (&file.titles, &file.title_row_counts);
+    let count_titles = |row_count| row_counts.partition_point(|&count| count < row_count);
+    let prefix_lengths = count_titles(row_count)..=count_titles(row_count + 1);
+    let suffix_indexes = (count_titles(file.transfers.len())..=titles.len()).rev();
+    let candidates = (prefix_lengths.take(MAX_FOOTER_COUNT + 1)).flat_map(move |length| {
+        let indexes = suffix_indexes.clone().take(MAX_FOOTER_COUNT + 1);
+        indexes.map(move |index| [&titles[..length], &titles[index..]].concat())
+    });
+    let sort_titles = |titles: &[String]| Vec::from_iter(BTreeSet::from_iter(titles.to_vec()));
+    let (sorted_titles, has_new_rows) = (sort_titles(titles), row_count < file.transfers.len());
+    candidates.filter(move |old| has_new_rows && extends_labels(&sort_titles(old), &sorted_titles))
 }
 
 /// Returns the digits of the decimal number `value` as an integer, or 0 for any other text.

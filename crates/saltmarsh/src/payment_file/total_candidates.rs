@@ -226,14 +226,10 @@ impl<'a> TotalCandidateChecker<'a> {
     }
 
     /// Checks what depends on the whole `file`, whose rows have `file_sums`.
-    pub fn check_end(&self, file: &PaymentFile, file_sums: Sums) -> Result<()> {
+    pub fn check_end(&self, file: &mut PaymentFile, file_sums: Sums) -> Result<()> {
         if !self.has_distinct_total {
             self.check_summary(file)?;
-            if let Some(line_number) = find_unlabeled_total(file, &self.labeled_lines) {
-                bail!(
-                    "line {line_number}: the row can be a payment or the total of other rows, whose sum it equals; if it is a total, empty its payee field; if it is a payment, put it in another file, or add a last row `Total` with the sum of all payments"
-                );
-            }
+            file.unlabeled_total_line = find_unlabeled_total(file, &self.labeled_lines);
         }
         // A checked total covers every payment, so none of them is another total.
         let outer_rows = self.first_row.iter().chain(&self.last_row);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use anyhow::{Result, bail};
 use num_integer::Integer;
 
 use super::file::PaymentFile;
@@ -9,6 +10,18 @@ use super::file::PaymentFile;
 /// Round amounts often add up by chance, as 10, 20 and 30 do. A row is unlikely to equal a sum that is
 /// at least this many times the greatest common divisor of its terms.
 const MIN_DIVISOR_MULTIPLE: u64 = 100;
+
+impl PaymentFile {
+    /// Applies only if a row is unpaid, because an earlier release can have paid the file.
+    pub fn check_unlabeled_total(&self) -> Result<()> {
+        if let Some(line_number) = self.unlabeled_total_line {
+            bail!(
+                "line {line_number}: the row can be a payment or the total of other rows, whose sum it equals; if it is a total, empty its payee field; if it is a payment, put it in another file, or add a last row `Total` with the sum of all payments"
+            );
+        }
+        Ok(())
+    }
+}
 
 /// Returns the line of a row that can be a total. `labeled_lines` are the sorted lines with a total word.
 pub fn find_unlabeled_total(file: &PaymentFile, labeled_lines: &[usize]) -> Option<usize> {

@@ -135,15 +135,45 @@ fn extends_a_file_of_release_0_3_0_whose_total_sums_another_column() {
     assert_eq!(exit_code, 0);
 }
 
-/// That release stored only a digest of the titles.
 #[test]
-#[should_panic(expected = "the extension is unconfirmed")]
 fn extends_a_file_of_release_0_3_0_by_a_section() {
     let old_text = format!("{HEADER}\nSection A\n0,700,1,{UUID},,\n");
     let new_text = format!("{old_text}Section B\n0,700,2,{}A1,,\n", &UUID[..34]);
     let mapping = "titles.'Section *' = 'ignore'";
     let exit_code = extend_old_file(mapping, old_text.as_bytes(), new_text.as_bytes());
     assert_eq!(exit_code, 0, "the extension is unconfirmed");
+}
+
+#[test]
+fn extends_a_file_of_release_0_3_0_by_a_subtotal_but_not_by_another_period() {
+    for (old_lines, new_lines, expected_code) in [
+        (
+            "A|Total ACME,,1,,,|Sum all,,1,,,",
+            "A|Total ACME,,1,,,|B|Total Beta,,2,,,|Sum all,,3,,,",
+            0,
+        ),
+        ("Month May|A", "Month May|Month June|A|B", 8),
+        ("Month May|A", "Month June|A|Month May|B", 8),
+        ("Month May|A", "Month May|A|Run 2|B", 8),
+        ("Month May|T", "Month May|T|Month June|B", 8),
+    ] {
+        let format_file = |lines: &str| {
+            let lines = lines.split('|').map(|line| match line {
+                "A" => format!("0,700,1,{UUID},,\n"),
+                "B" => format!("0,700,2,{}A1,,\n", &UUID[..34]),
+                "T" => "0,700,1,EMP-1,,\n".into(),
+                _ => format!("{line}\n"),
+            });
+            format!("{HEADER}\n{}", String::from_iter(lines)).into_bytes()
+        };
+        let mapping = match old_lines.contains("Total") {
+            true => "[titles]|'Total *' = 'total'|'Sum *' = 'total'",
+            false => "[titles]|'Month *' = 'ignore'|'Run *' = 'ignore'",
+        };
+        let (old_text, new_text) = (format_file(old_lines), format_file(new_lines));
+        let exit_code = extend_old_file(mapping, &old_text, &new_text);
+        assert_eq!(exit_code, expected_code, "{new_lines}");
+    }
 }
 
 /// That release stored no invalid bytes, so a note that names another month in them looks the same.
@@ -190,6 +220,56 @@ fn does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices() {
         assert_eq!(results.matches(",settled,").count(), 2);
     }
     assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn does_not_resume_a_file_after_the_import_of_another_host_that_has_paid_its_invoice() {
+    let rows = "0,700,1,,Invoice 17,|0,701,2,,Invoice 18,|0,701,4,,Invoice 19,";
+    for (other_rows, expected_code) in [
+        (
+            "0,701,4,,Invoice 19,|0,701,2,,Invoice 18,|0,700,1,,Invoice 17,",
+            1,
+        ),
+        (
+            "0,700,1,,Invoice 17,|0,701,8,,Invoice 32,|0,701,16,,Invoice 33,",
+            8,
+        ),
+    ] {
+        let network = Network::start(1);
+        start_file(&network, "a/payments.csv", rows);
+        pay_on_host(&network, "host", "b/other.csv", other_rows).assert_result(0, "");
+        network
+            .run_command("import-journals b")
+            .assert_result(0, "");
+        // A later file is compared with both, which does not compare them with each other.
+        pay_rows(&network, "c/later.csv", "0,702,1,,,").assert_result(0, "");
+        pay_rows(&network, "b/other.csv", other_rows).assert_result(0, "");
+        pay_rows(&network, "a/payments.csv", rows).assert_result(expected_code, "line 2: batch ");
+        assert_paid_amount(&network, 1);
+    }
+}
+
+#[test]
+fn resumes_a_file_after_the_payments_of_files_that_were_compared_with_it() {
+    let network = Network::start(1);
+    let format_rows = |number: u32| format!("0,700,1,,Invoice {number},|0,701,{number},,,");
+    for (path, number) in [("a/earlier.csv", 16), ("a/payments.csv", 17)] {
+        start_file(&network, path, &format_rows(number));
+    }
+    for (path, number) in [("b/later.csv", 18), ("c/latest.csv", 19)] {
+        pay_rows(&network, path, &format_rows(number)).assert_result(0, "");
+    }
+    pay_on_host(
+        &network,
+        "user",
+        "a/other-user.csv --allow-duplicate",
+        &format_rows(20),
+    )
+    .assert_result(0, "");
+    for (path, number) in [("a/earlier.csv", 16), ("a/payments.csv", 17)] {
+        pay_rows(&network, path, &format_rows(number)).assert_result(0, "");
+    }
+    assert_paid_amount(&network, 5);
 }
 
 #[test]
@@ -256,15 +336,20 @@ fn extends_a_file_whose_row_count_follows_a_period_word() {
     assert_eq!(exit_code, 0, "the extension is refused");
 }
 
+/// Returns the time of a new block, which follows all earlier payments.
+pub fn generate_later_time(network: &Network) -> String {
+    let block = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let time = jiff::Timestamp::from_millisecond(block["timestamp_ms"].as_i64().unwrap());
+    time.unwrap().to_string()
+}
+
 #[test]
 fn pays_a_row_that_is_dated_after_the_payment_of_an_undated_one() {
     let network = Network::start(1);
     pay_rows(&network, "first.csv", "0,700,1,,Salary,|0,700,2,,Salary,").assert_result(0, "");
     pay_rows(&network, "fee.csv", "0,700,16,,Fee,").assert_result(0, "");
     start_file(&network, "unfinished.csv", "0,700,8,,Invoice 17,");
-    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
-    let time = jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap());
-    let later_time = time.unwrap().to_string();
+    let later_time = generate_later_time(&network);
     for (date, expected_code) in [("2020-01-01", 1), (&later_time, 0)] {
         let rows = format!("0,700,1,{UUID},Salary,{date}|0,700,2,,Salary,{date}|0,700,4,,,{date}");
         pay_rows(&network, "second.csv", &rows).assert_result(expected_code, "");

@@ -1,11 +1,18 @@
 //! A file whose rows equal earlier payments is neither paid again nor reported as paid on a guess.
 
 use std::fs;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
+
+use hyper::body::Body;
+use saltmarsh_client::outbox::PAYMENTS_PER_BATCH;
+use saltmarsh_types::Height;
 
 use crate::earlier_files::{HEADER, pay_rows, write_lines, write_retry};
 use crate::file_sequences::{MONTH, downgrade_journal, set_modification_time};
+use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxies};
 use crate::payment_files::assert_paid_amount;
 use crate::repeated_files::start_file;
 use crate::support::{Network, Output, STATE_DIRECTORY, build_command, collect_output, wait_until};
@@ -355,6 +362,13 @@ fn pay_on_two_hosts(network: &mut Network, rows: [&str; 2]) -> [i32; 2] {
     network.get_json("transfer --from 0 --to 0 --amount 0");
     // The two remaining validators answer reads, and finalize nothing.
     (2..4).for_each(|index| network.cluster.pause_validator(index));
+    let runs = start_on_two_hosts(network, rows);
+    (2..4).for_each(|index| network.cluster.resume_validator(index));
+    runs.map(|mut run| run.wait().unwrap().code().unwrap())
+}
+
+/// Returns when each run has admitted or refused its file.
+fn start_on_two_hosts(network: &Network, rows: [&str; 2]) -> [Child; 2] {
     let mut runs = [("a", rows[0]), ("b", rows[1])].map(|(name, rows)| {
         let path = format!("{name}/payments.csv");
         write_lines(network, &path, &format!("{HEADER}|{rows}"));
@@ -365,8 +379,7 @@ fn pay_on_two_hosts(network: &mut Network, rows: [&str; 2]) -> [i32; 2] {
         let results_path = network.get_path(&format!("{name}/payments.results.csv"));
         wait_until(|| results_path.exists() || run.try_wait().unwrap().is_some());
     }
-    (2..4).for_each(|index| network.cluster.resume_validator(index));
-    runs.map(|(_, mut run)| run.wait().unwrap().code().unwrap())
+    runs.map(|(_, run)| run)
 }
 
 #[test]
@@ -389,6 +402,43 @@ fn pays_one_of_two_copies_without_references_that_two_hosts_send_at_once() {
     assert_paid_amount(&network, 1);
 }
 
+/// Like [`pay_on_two_hosts`], while the validator appears to have pruned a payment with a reference.
+async fn pay_with_incomplete_records(network: &Network, row: &str) -> [i32; 2] {
+    let report = network.get_json("transfer --from 0 --to 0 --amount 1 --reference INV-1");
+    let first_height = Height(report["height"].as_u64().unwrap()).next();
+    let (sender, receiver) = tokio::sync::watch::channel(false);
+    let config = start_proxies(network, move |_, url, request| {
+        let mut receiver = receiver.clone();
+        async move {
+            if request.uri().path() == "/v1/batches" {
+                receiver.wait_for(|&is_admitted| is_admitted).await?;
+            }
+            serve_pruned_history(url, request, first_height).await
+        }
+    });
+    fs::write(network.get_path("client.toml"), config.await).unwrap();
+    let runs = start_on_two_hosts(network, [row; 2]);
+    sender.send_replace(true);
+    runs.map(|mut run| run.wait().unwrap().code().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pays_one_of_two_dated_copies_that_two_hosts_with_incomplete_records_send_at_once() {
+    let network = Network::start(1);
+    let mut exit_codes = pay_with_incomplete_records(&network, "0,700,1,,,2020-01-01").await;
+    exit_codes.sort_unstable();
+    assert_eq!(exit_codes, [0, 8]);
+    assert_paid_amount(&network, 1);
+}
+
+/// The pruned blocks can have the derived references, from an equal payroll of an earlier month.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the row was paid twice")]
+async fn pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_send_at_once() {
+    let exit_codes = pay_with_incomplete_records(&Network::start(1), "0,700,1,,,").await;
+    assert_ne!(exit_codes, [0, 0], "the row was paid twice");
+}
+
 /// Files with other rows generate other references.
 #[test]
 #[should_panic(expected = "the shared row was paid twice")]
@@ -396,6 +446,77 @@ fn pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_
     let rows = ["0,700,1,,Invoice 17,", "0,700,1,,Invoice 17,|0,701,1,,,"];
     let exit_codes = pay_on_two_hosts(&mut Network::start(4), rows);
     assert_ne!(exit_codes, [0, 0], "the shared row was paid twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn does_not_settle_a_payroll_after_the_import_of_an_equal_one_from_another_host() {
+    let (network, row) = (Network::start(1), "0,700,1,,Salary,");
+    let config = start_proxies(&network, |_, url, request| async move {
+        anyhow::ensure!(request.uri().path() != "/v1/batches");
+        forward_request(url, request, false).await
+    });
+    fs::write(network.get_path("proxy.toml"), config.await).unwrap();
+    write_lines(&network, "a/january.csv", &format!("{HEADER}|{row}"));
+    let arguments = "a/january.csv --config proxy.toml";
+    let mut command = build_host_command(&network, STATE_DIRECTORY, arguments);
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until(|| network.get_path("a/january.results.csv").exists());
+    run.kill().and_then(|()| run.wait()).unwrap();
+    pay_on_host(&network, "host", "b/february.csv", row).assert_result(0, "");
+    network
+        .run_command("import-journals b")
+        .assert_result(0, "");
+    for (path, expected_code) in [("a/january.csv", 8), ("b/february.csv", 0)].repeat(2) {
+        let output = network.run_command(&format!("transfer --file {path}"));
+        output.assert_result(expected_code, "");
+    }
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn refuses_a_copy_of_a_mostly_rejected_file_on_another_host() {
+    let network = Network::start(1);
+    let rejected_rows = "0,701,100001,,Salary,|0,701,100002,,Salary,|0,701,100003,,Salary,";
+    let paid_rows = "0,700,1,,Salary,|0,700,2,,Salary,";
+    let rows = format!("{paid_rows}|{rejected_rows}");
+    pay_rows(&network, "a/payroll.csv", &rows).assert_result(3, "");
+    for rows in [rows, format!("{rejected_rows}|{paid_rows}")] {
+        pay_on_host(&network, "host", "b/payroll.csv", &rows)
+            .assert_result(1, "2 rows may be paid already");
+    }
+    assert_paid_amount(&network, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_an_equal_file_whose_first_batch_another_host_had_rejected() {
+    let network = Network::start(1);
+    let (sender, receiver) = tokio::sync::watch::channel(false);
+    let is_delayed = Arc::new(AtomicBool::new(false));
+    let shared_flag = is_delayed.clone();
+    let config = start_proxies(&network, move |_, url, request| {
+        let (mut receiver, is_delayed) = (receiver.clone(), shared_flag.clone());
+        async move {
+            // Only the second batch, with one row, is this small.
+            let size_bytes = request.body().size_hint().exact();
+            if request.uri().path() == "/v1/batches" && size_bytes.unwrap() < 10_000 {
+                is_delayed.store(true, Ordering::SeqCst);
+                receiver.wait_for(|&is_released| is_released).await?;
+            }
+            forward_request(url, request, false).await
+        }
+    });
+    fs::write(network.get_path("proxy.toml"), config.await).unwrap();
+    let rows = "0,701,100001,,Salary,|".repeat(PAYMENTS_PER_BATCH) + "0,700,1,,Salary,";
+    write_lines(&network, "a/payroll.csv", &format!("{HEADER}|{rows}"));
+    let arguments = "a/payroll.csv --sequential --config proxy.toml";
+    let mut command = build_host_command(&network, "host-a", arguments);
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until(|| is_delayed.load(Ordering::SeqCst));
+    let output = pay_on_host(&network, "host-b", "b/payroll.csv", &rows);
+    sender.send_replace(true);
+    assert_eq!(run.wait().unwrap().code(), Some(3));
+    output.assert_result(1, "by an equal file");
+    assert_paid_amount(&network, 1);
 }
 
 #[test]

@@ -579,6 +579,7 @@ pub fn downgrade_journal(network: &Network, input_path: &Path) {
     instruction.remove("records_batches").unwrap();
     instruction.remove("compared_until");
     instruction.remove("has_shared_references");
+    instruction.remove("nonce");
     let participant = load_participant(network, 0);
     let (network_id, id) = (
         participant.client().genesis().network_id(),

@@ -14,7 +14,7 @@ use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
 use serde_json::json;
 
 use crate::file_sequences::{MONTH, set_modification_time};
-use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxy};
+use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxies, start_proxy};
 use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
@@ -640,25 +640,15 @@ async fn start_pruned_network(validator_count: usize, stopped_count: usize) -> N
     execute_batch(&network, &batch).await;
     let report = network.get_json("transfer --from 0 --to 0 --amount 0");
     let first_height = Height(report["height"].as_u64().unwrap());
-    let genesis = load_participant(&network, 0).client().genesis().clone();
-    let text = fs::read_to_string(network.get_path("client.toml")).unwrap();
-    let mut sections = text.split("[[endpoint]]");
-    let mut config = sections.next().unwrap().to_owned();
-    for (index, section) in sections.enumerate() {
-        let url = genesis.validator_set().members()[index].api_url.clone();
-        let proxy_url = start_proxy(move |request: Request<Incoming>| {
-            let (url, uri) = (url.clone(), request.uri().to_string());
-            async move {
-                anyhow::ensure!(index >= stopped_count);
-                // The outbox's scan succeeds, as with a complete record.
-                match uri.contains("include_rejected") {
-                    true => forward_request(url, request, false).await,
-                    false => serve_pruned_history(url, request, first_height).await,
-                }
-            }
-        });
-        config += &format!("[[endpoint]]{section}url = {:?}\n", proxy_url.await);
-    }
+    let config = start_proxies(&network, move |index, url, request| async move {
+        anyhow::ensure!(index >= stopped_count);
+        // The outbox's scan succeeds, as with a complete record.
+        match request.uri().to_string().contains("include_rejected") {
+            true => forward_request(url, request, false).await,
+            false => serve_pruned_history(url, request, first_height).await,
+        }
+    })
+    .await;
     fs::write(network.get_path("proxy.toml"), config).unwrap();
     let text = format_file("EndToEndId", &[(0, "A")]);
     fs::write(network.get_path("copy.csv"), text).unwrap();
@@ -687,6 +677,30 @@ async fn refuses_references_until_the_user_accepts_that_the_old_transfers_are_pr
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_single_reference_until_the_user_accepts_that_the_old_transfers_are_pruned() {
+    let network = start_pruned_network(1, 0).await;
+    let command = "transfer --config proxy.toml --from 0 --to 700 --amount 1 --reference";
+    for (arguments, expected_code, expected_text) in [
+        ("A", 1, "pass --accept-pruned-history once"),
+        (
+            "A --allow-duplicate",
+            1,
+            "pass --accept-pruned-history once",
+        ),
+        ("C --accept-pruned-history", 0, ""),
+        ("D", 0, ""),
+    ] {
+        network
+            .run_command(&format!("{command} {arguments}"))
+            .assert_result(expected_code, expected_text);
+    }
+    let text = format_file("EndToEndId", &[(2, "E")]);
+    fs::write(network.get_path("new.csv"), text).unwrap();
+    network.get_json("transfer --config proxy.toml --file new.csv");
+    assert_paid_amount(&network, 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer() {
     let network = start_pruned_network(4, 1).await;
     network
@@ -696,6 +710,27 @@ async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer(
         .run_command("transfer --file copy.csv")
         .assert_result(1, "Run `saltmarsh import-journals` on this host");
     assert_paid_amount(&network, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_row_that_sums_the_others_only_while_the_file_is_unpaid() {
+    let network = Network::start(1);
+    let participant = load_participant(&network, 0);
+    let transfers = [503, 302, 201].map(|amount| build_transfer(0, 700, amount));
+    let text = "payer,payee,amount_minor_units\n0,700,503\n0,700,302\n0,700,201\n";
+    fs::write(network.get_path("shares.csv"), text).unwrap();
+    for option in ["", "--check"] {
+        let output = network.run_command(&format!("transfer --file shares.csv {option}"));
+        output.assert_result(1, "line 2: the row can be a payment or the total");
+    }
+    let batch = participant
+        .sign_transfers(generate_batch_id(), &transfers)
+        .unwrap();
+    let journal = encode_journal(&participant, &transfers, &format_signed_record(&batch));
+    fs::write(network.get_path("shares.csv.journal"), journal).unwrap();
+    execute_batch(&network, &batch).await;
+    network.get_json("transfer --file shares.csv");
+    assert_paid_amount(&network, 1006);
 }
 
 #[test]

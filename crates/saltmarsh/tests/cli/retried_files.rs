@@ -3,7 +3,8 @@
 use std::fs;
 
 use crate::earlier_files::{HEADER, pay_rows, write_lines};
-use crate::equal_files::{fund_payer, pay_on_host, retry_rows};
+use crate::edited_files::generate_later_time;
+use crate::equal_files::{UUID, fund_payer, pay_on_host, retry_rows};
 use crate::file_sequences::downgrade_journal;
 use crate::payment_files::assert_paid_amount;
 use crate::repeated_files::{pay_lines, read_text};
@@ -319,6 +320,115 @@ fn refuses_a_retried_invoice_if_any_reading_of_its_dates_is_close() {
     fund_payer(&network);
     retry_rows(&network, "3", "retry.csv").assert_result(0, "");
     pay_export(4).assert_result(1, "1 rows may be paid");
+}
+
+#[test]
+fn names_date_order_if_it_makes_the_month_after_a_retry_new() {
+    let (network, mapping) = (Network::start(1), "titles.'Due *' = 'execution_date'");
+    write_lines(&network, "erp.toml", mapping);
+    let pay_export = |day: u32, month: u32| {
+        let rows = format!("0,700,100001,,Flat 4,|1,701,{day}{month},,,");
+        let lines = format!("Due 0{day}/{month}/2020|{HEADER}|{rows}");
+        let arguments = format!("{day}-{month}.csv --mapping erp.toml");
+        pay_lines(&network, &arguments, &lines)
+    };
+    pay_export(1, 11).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "1-11", "retry.csv").assert_result(0, "");
+    pay_export(1, 12).assert_result(1, "set date_order");
+    write_lines(
+        &network,
+        "erp.toml",
+        &format!("date_order = 'day_first'|{mapping}"),
+    );
+    let output = pay_export(2, 11);
+    output.assert_result(1, "1 rows may be paid");
+    assert!(!output.stderr.contains("date_order"), "{}", output.stderr);
+    pay_export(1, 12).assert_result(0, "");
+    assert_paid_amount(&network, 200_002);
+}
+
+#[test]
+fn refuses_an_invoice_whose_retry_was_copied_from_the_input_without_its_date() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    let rows = format!("{row}2020-01-01|1,701,1,,,|1,701,2,,,");
+    pay_rows(&network, "monday.csv", &rows).assert_result(3, "");
+    fund_payer(&network);
+    pay_rows(&network, "retry.csv", row).assert_result(0, "");
+    let rows = format!(
+        "{row}{}|1,701,3,,,|1,701,4,,,",
+        generate_later_time(&network)
+    );
+    pay_rows(&network, "tuesday.csv", &rows).assert_result(1, "1 rows may be paid");
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
+fn pays_a_rejected_row_once_whose_retry_lacks_its_reference() {
+    let format_row = |reference, day| format!("0,700,100001,{reference},Invoice 17,2020-01-0{day}");
+    let retry = ("retry.csv", format_row("", 4));
+    let export = ("open.csv", format_row(UUID, 5) + "|1,701,1,INV-18,,");
+    for [first, second] in [[&retry, &export], [&export, &retry]] {
+        let network = Network::start(1);
+        pay_rows(&network, "open.csv", &format_row(UUID, 4)).assert_result(3, "");
+        fund_payer(&network);
+        pay_rows(&network, first.0, &first.1).assert_result(0, "");
+        pay_rows(&network, second.0, &second.1).assert_result(1, "1 rows may be paid");
+        assert_paid_amount(&network, 100_001);
+    }
+}
+
+#[test]
+fn refuses_an_invoice_whose_retry_has_a_new_date_but_no_later_period() {
+    let network = Network::start(1);
+    let pay_export = |note: &str, date: &str, option: &str, is_retry: bool| {
+        let mut rows = format!("0,700,100001,,{note},2020-{date}");
+        if !is_retry {
+            let amount = date.replace('-', "");
+            rows += &format!("|1,701,{amount},,,|1,702,{amount},,,");
+        }
+        pay_rows(&network, &format!("{date}/payments.csv {option}"), &rows)
+    };
+    for (note, date) in [
+        ("Invoice 17", "01-01"),
+        ("Flat 4", "03-01"),
+        ("Flat 5", "05-01"),
+    ] {
+        pay_export(note, date, "", false).assert_result(3, "");
+    }
+    fund_payer(&network);
+    for (note, date, option, is_retry, expected_code) in [
+        ("Invoice 17", "01-02", "", true, 0),
+        ("Invoice 17", "01-03", "", false, 1),
+        // Only the first payment after the rejection is its retry.
+        ("Invoice 17", "01-04", "--allow-duplicate", true, 0),
+        ("Invoice 17", "01-05", "", false, 0),
+        // The period starts at the date of the rejected row.
+        ("Flat 4", "03-10", "", true, 0),
+        ("Flat 4", "04-01", "", false, 0),
+        // A file with other rows is no retry.
+        ("Flat 5", "05-08", "", false, 0),
+        ("Flat 5", "05-15", "", false, 0),
+    ] {
+        pay_export(note, date, option, is_retry).assert_result(expected_code, "");
+    }
+}
+
+#[test]
+fn pays_the_weeks_after_a_retry_whose_dates_and_notes_differ() {
+    let network = Network::start(1);
+    let pay_week = |path: &str, note_week: u32, week: u32, other_rows: &str| {
+        let details = format!("Wages week {note_week},2020-01-{:02}", 7 * week);
+        let rows = format!("0,700,100001,,{details}|0,700,100002,,{details}{other_rows}");
+        pay_rows(&network, path, &rows)
+    };
+    pay_week("1.csv", 1, 1, "|1,701,1,,,").assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "1", "retry.csv").assert_result(0, "");
+    pay_week("2.csv", 1, 2, "|1,701,2,,,").assert_result(1, "2 rows may be paid");
+    pay_week("2.csv", 2, 2, "|1,701,2,,,").assert_result(0, "");
+    pay_week("other/3.csv", 3, 3, "").assert_result(0, "");
+    assert_paid_amount(&network, 3 * 200_003);
 }
 
 #[test]

@@ -69,6 +69,7 @@ fn parse_with_format(
         &ledger,
         |line_number, error| messages += &format!("line {line_number}: {error}\n"),
     )
+    .and_then(|file| file.check_unlabeled_total().map(|()| file))
     .map_err(|error| {
         format!(
             "{messages}{:#}",

@@ -348,6 +348,24 @@ pub async fn serve_pruned_history(
     Ok(response)
 }
 
+/// Returns `client.toml` with a proxy for each endpoint. `handle_request` gets the validator's index and URL.
+pub async fn start_proxies<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    handle_request: impl Fn(usize, String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> String {
+    let genesis = load_participant(network, 0).client().genesis().clone();
+    let text = std::fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let mut sections = text.split("[[endpoint]]");
+    let mut config = sections.next().unwrap().to_owned();
+    for (index, section) in sections.enumerate() {
+        let url = genesis.validator_set().members()[index].api_url.clone();
+        let handle_request = handle_request.clone();
+        let proxy_url = start_proxy(move |request| handle_request(index, url.clone(), request));
+        config += &format!("[[endpoint]]{section}url = {:?}\n", proxy_url.await);
+    }
+    config
+}
+
 /// Answers a request for the feed with an empty page of one block.
 async fn serve_minimal_page(validator_url: String, request: Request<Incoming>) -> ProxyResult {
     let parse_height = |name| parse_query_height(&request, name);
