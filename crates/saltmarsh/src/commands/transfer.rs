@@ -23,7 +23,7 @@ use crate::output_file::{check_binary_output, write_proof_output};
 use crate::parsers::parse_amount;
 use crate::payment_file::{
     FileArguments, PART_SEPARATOR, check_imported_aliases, check_old_transfer, check_reference,
-    is_absent_reference, normalize_reference,
+    is_absent_reference, normalize_reference, update_old_transfers,
 };
 
 #[derive(clap::Args)]
@@ -215,7 +215,8 @@ impl PaymentArguments {
             check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
         }
         // The authority has no payment files.
-        if participant.id() != ParticipantId::AUTHORITY {
+        let has_files = participant.id() != ParticipantId::AUTHORITY;
+        if has_files {
             check_old_transfer(
                 &outbox,
                 &participant,
@@ -228,14 +229,19 @@ impl PaymentArguments {
         print_diagnostic!("Submitting; to retry safely, repeat this command");
         let result = match outbox.send_payment(payment).await {
             Ok(paid) => {
-                self.report_result(
-                    &participant,
-                    transfer,
-                    paid.receipt,
-                    paid.is_repeated,
-                    started_at,
-                )
-                .await
+                let result = self
+                    .report_result(
+                        &participant,
+                        transfer,
+                        paid.receipt,
+                        paid.is_repeated,
+                        started_at,
+                    )
+                    .await;
+                if has_files && !paid.is_repeated {
+                    update_old_transfers(&participant).await;
+                }
+                result
             }
             // The batch of an earlier command can pay the reference, whatever becomes of this one.
             Err(OutboxError::Submit(SubmitError::Unresolved { key, cause })) => {

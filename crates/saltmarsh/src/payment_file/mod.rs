@@ -66,7 +66,7 @@ use admission::check_file;
 pub use arguments::FileArguments;
 use file::PaymentFile;
 pub use import::{check_imported_aliases, import_directory};
-pub use old_transfers::check_old_transfer;
+pub use old_transfers::{check_old_transfer, update_old_transfers};
 pub use row::{PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference};
 use run::Run;
 

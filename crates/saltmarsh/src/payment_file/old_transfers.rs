@@ -325,6 +325,15 @@ fn remove_known_batches<'a>(
     }
 }
 
+/// Before protocol version 3, extends the cache to the block of a new payment. Otherwise the pruning
+/// of that block would leave a gap in the cache, although the payment record has none.
+pub async fn update_old_transfers(participant: &Participant) {
+    if participant.client().validator_set().protocol_version() < ProtocolVersion::V3 {
+        // The next payment repeats the scan, and reports its error.
+        let _ = OldTransfers::load(participant).await;
+    }
+}
+
 /// Like [`Rows::check_pruned_transfers`] and [`Rows::check_old_transfers`], for a single `payment`. Only
 /// an imported journal accounts for a batch, because the record lacks the references of the others.
 pub async fn check_old_transfer(
