@@ -15,7 +15,8 @@ If no scan is complete, all endpoints must now finish; see `an_outage_of_the_onl
 
 **Transfers that all validators had pruned** refused nothing, so a host with a complete payment record paid their references again. The cache now stores the end of that gap. Rows with references and without a later date
 are refused until one run passes `--accept-pruned-history`; see `refuses_references_until_the_user_accepts_that_the_old_transfers_are_pruned`. That costs each host of such a network one refusal.
-`transfer --reference` disregarded the gap at first, and now uses the same check and acceptance: `refuses_a_single_reference_until_the_user_accepts_that_the_old_transfers_are_pruned`. Rows without references still disregard it.
+`transfer --reference` disregarded the gap at first, and now uses the same check and acceptance: `refuses_a_single_reference_until_the_user_accepts_that_the_old_transfers_are_pruned`. Before protocol version 3, it also scans up to its own payment,
+whose pruning would otherwise refuse the next one: `refuses_to_pay_if_the_record_lacks_pruned_payments`. Rows without references still disregard the gap.
 
 **Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block. If none has, it fails while one is down.
 

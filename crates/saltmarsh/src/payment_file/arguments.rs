@@ -134,11 +134,16 @@ impl FileArguments {
                 true => client.get_owner_directory().await?,
                 false => OwnerDirectory::default(),
             };
+        // Block time stays ahead after the validators' clocks were corrected.
+        let max_skew_ms = client.genesis().parameters().max_clock_skew_ms;
+        let local_time_ms = jiff::Timestamp::now().as_millisecond();
+        let max_time_ms = local_time_ms.saturating_add_unsigned(max_skew_ms);
+        let time_ms = max_time_ms.min(current_id.timestamp_ms().try_into()?);
         let ledger = LedgerFacts {
             owners,
             owned_accounts: ranges.filter(|range| !range.is_empty()).collect(),
             account_count: supply.account_count,
-            time: jiff::Timestamp::from_millisecond(current_id.timestamp_ms().try_into()?)?,
+            time: jiff::Timestamp::from_millisecond(time_ms)?,
         };
         let mut file = parse_payments(&text, format, &mapping, &ledger, build_error_reporter())
             .map_err(|error| append_draft(error, &contents, &mapping, format))?;

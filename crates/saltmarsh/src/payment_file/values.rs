@@ -36,7 +36,7 @@ impl ValueChecker<'_> {
                     .context("is not a date such as 2027-01-31, or contradicts date_order")?;
                 ensure!(
                     earliest <= now,
-                    "means {earliest} or later, but a payment executes at once, and the network's time is {now:.0}"
+                    "means {earliest} or later, but a payment executes at once, and the earlier of the network's time and this host's is {now:.0}"
                 );
                 ensure!(
                     latest <= now,

@@ -236,3 +236,25 @@ async fn does_not_resume_a_payment_in_pruned_blocks_below_the_height_of_a_revers
     assert_eq!(result.await, Err(OutboxError::HistoryPruned));
     assert_paid_amount(&network, 1);
 }
+
+#[test]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+fn pays_no_row_of_a_file_before_its_date_while_block_time_is_ahead() {
+    let mut network = Network::generate(1, |_| {});
+    restart_with_clock_offset(&mut network, "+3d");
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    restart_with_clock_offset(&mut network, "+0");
+    let now = jiff::Timestamp::now();
+    for (time, expected_code, expected_text) in [
+        (
+            now + jiff::SignedDuration::from_hours(48),
+            1,
+            "executes at once",
+        ),
+        (now, 0, ""),
+    ] {
+        let row = format!("0,700,1,,,{time}");
+        let output = crate::earlier_files::pay_rows(&network, "payments.csv", &row);
+        output.assert_result(expected_code, expected_text);
+    }
+}
