@@ -328,6 +328,7 @@ impl Rows<'_> {
         // unless those are all rows, it differs from the next export.
         let can_be_retry = !is_part && !has_other_payments && !has_foreign_payments;
         let start_height = earlier.entry.instruction.previous_height;
+        let run_time = LazyCell::new(|| earlier.read_run_time().unwrap_or_default());
         for (index, link) in equal_rows {
             let evidence = &mut evidence[index];
             let was_rejected =
@@ -342,7 +343,7 @@ impl Rows<'_> {
                 && earlier.is_in_searched_directory
                 // Earlier releases accepted a sorted copy of their files at any time.
                 && (earlier.get_start_height().is_none()
-                    || self.is_written_near_receipts(&self.states[index..=index]))
+                    || self.is_written_near_receipts(&self.states[index..=index], *run_time))
             {
                 evidence.sorted_link = evidence.sorted_link.max(link);
             }

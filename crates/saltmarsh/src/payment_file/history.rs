@@ -9,6 +9,7 @@ use std::fs::{DirBuilder, File, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use saltmarsh_api::files::sync_parent_directory;
@@ -17,6 +18,7 @@ use saltmarsh_client::outbox::find_state_directory;
 use saltmarsh_types::{Digest, Height, Reference};
 
 use super::import::list_directories;
+use super::input_version::read_modification_time;
 use super::instruction::{get_source_id, has_low_index};
 use super::journal::{Contents, Entry, Identity, Journal, get_journal_path, list_journals};
 use super::manifest::{Claim, ManifestRow, decode_rows};
@@ -51,6 +53,11 @@ impl EarlierFile {
 
     pub fn get_titles(&self) -> Option<&[String]> {
         self.entry.manifest.as_ref()?.titles.as_deref()
+    }
+
+    /// Returns when a run last wrote its journal.
+    pub fn read_run_time(&self) -> Result<Duration> {
+        read_modification_time(&self.journal_path)
     }
 
     pub fn read_encoding(&self) -> Result<Vec<u8>> {

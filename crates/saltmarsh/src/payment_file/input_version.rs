@@ -118,11 +118,12 @@ impl Rows<'_> {
     }
 
     /// Whether the input was written so close to the receipts in `states` that no payment has recurred.
-    pub fn is_written_near_receipts(&self, states: &[RowState]) -> bool {
+    /// Their block time can be ahead, so the host's `run_time` of their journal bounds it.
+    pub fn is_written_near_receipts(&self, states: &[RowState], run_time: Duration) -> bool {
         let receipts = states.iter().filter_map(RowState::get_receipt);
         let times = receipts.map(|receipt| Duration::from_millis(receipt.timestamp_ms));
         let start_time = times.clone().min().unwrap_or_default();
-        self.is_written_near(start_time, times.max().unwrap_or_default())
+        self.is_written_near(start_time, times.max().unwrap_or_default().min(run_time))
     }
 
     fn is_written_near(&self, start_time: Duration, end_time: Duration) -> bool {
@@ -142,12 +143,13 @@ impl Rows<'_> {
             // Without a number such as an invoice's, the files of any two periods are equal, and a
             // user who catches up pays them in succession.
             Change::ModificationTime => {
-                self.is_written_near_receipts(&self.states)
+                self.is_written_near_receipts(&self.states, run_time)
                     && (0..self.states.len()).any(|index| self.file.has_number(index))
             }
             Change::SkippedRows => false,
             Change::Payments { is_sorted } => {
-                has_unpaid_rows || (is_sorted && self.is_written_near_receipts(&self.states))
+                has_unpaid_rows
+                    || (is_sorted && self.is_written_near_receipts(&self.states, run_time))
             }
         };
         ensure!(

@@ -47,6 +47,31 @@ fn refuses_an_equal_payroll_that_was_exported_in_advance_or_has_another_empty_li
 }
 
 #[test]
+fn does_not_settle_the_next_payroll_that_is_written_at_a_block_time_that_was_ahead() {
+    let network = Network::start(1);
+    let rows = ["0,700,1,EMP-1,Salary,", "0,700,2,EMP-2,Salary,"];
+    let (path, past_time) = (network.get_path("payroll.csv"), SystemTime::now() - MONTH);
+    write_lines(
+        &network,
+        "payroll.csv",
+        &format!("{HEADER}|{}", rows.join("|")),
+    );
+    set_modification_time(&path, past_time);
+    network.get_json("transfer --file payroll.csv");
+    // By the host's clock, that run was a month before its block time.
+    set_modification_time(&network.get_path("payroll.csv.journal"), past_time);
+    set_modification_time(&path, SystemTime::now());
+    let sorted_rows = format!("{}|{}", rows[1], rows[0]);
+    for (path, rows, expected_code) in [
+        ("payroll.csv", &rows.join("|"), 1),
+        ("payroll.csv", &sorted_rows, 1),
+        ("next.csv", &sorted_rows, 8),
+    ] {
+        pay_rows(&network, path, rows).assert_result(expected_code, "");
+    }
+}
+
+#[test]
 fn extends_a_file_that_gains_a_section_or_a_subtotal_but_not_one_of_another_week() {
     let network = Network::start(1);
     let mapping = "[titles]|'Total *' = 'ignore'|'Records: *' = 'ignore'|'Page *' = 'ignore'|'Week *' = 'ignore'";
