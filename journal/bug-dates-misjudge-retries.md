@@ -23,7 +23,8 @@ An independent review of these fixes, by a model, found more. They had introduce
 | The refusal of `01/12/2026` after a retry of `01/11/2026` named only `--allow-duplicate`. | | It names `date_order`, which suffices. Without that, the dates can be January 11 and 12. | `names_date_order_if_it_makes_the_month_after_a_retry_new` |
 
 Taking any row that follows a rejection for a retry would, by analysis, refuse the weekly payrolls after each rejection. So a retry with a new date stays unrecognized if its file has other rows, or if an export with an earlier date has paid
-the row first: the next week's payment leaves the same files.
+the row first: the next week's payment leaves the same files. Expected to fail: `refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice`.
+An undated row that stays `unconfirmed` after another host's payment still refuses equal dated rows: `pays_the_next_month_of_an_undated_row_that_another_host_has_paid`. No fix was tried.
 
 **Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
 The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.

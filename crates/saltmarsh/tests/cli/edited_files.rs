@@ -385,3 +385,17 @@ fn pays_a_row_that_is_dated_after_the_payment_of_an_undated_one() {
     pay_rows(&network, "third.csv", &rows).assert_result(1, "1 rows may be paid");
     assert_paid_amount(&network, 42);
 }
+
+/// The undated row can still be paid, so no date is after its payment.
+#[test]
+#[should_panic(expected = "the next month is refused")]
+fn pays_the_next_month_of_an_undated_row_that_another_host_has_paid() {
+    let (network, row) = (Network::start(1), "0,700,1,,Flat 4,");
+    let format_rows = |date: &str, payee| format!("{row}{date}|0,{payee},1,,,|0,{payee},2,,,");
+    start_file(&network, "a/first.csv", &format_rows("", 701));
+    pay_on_host(&network, "host", "b/other.csv", &format_rows("", 702)).assert_result(0, "");
+    pay_rows(&network, "a/first.csv", &format_rows("", 701)).assert_result(8, "");
+    let rows = format_rows(&generate_later_time(&network), 703);
+    let output = pay_rows(&network, "a/next.csv", &rows);
+    assert_eq!(output.exit_code, 0, "the next month is refused");
+}

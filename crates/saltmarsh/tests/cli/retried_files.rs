@@ -515,3 +515,15 @@ fn retries_a_recurring_row_after_release_0_3_0_has_paid_an_equal_retry() {
     }
     assert_paid_amount(&network, 4_000_000);
 }
+
+/// The next week's payment leaves the same files.
+#[test]
+#[should_panic(expected = "the invoice was paid twice")]
+fn refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,2020-01-0");
+    pay_rows(&network, "monday.csv", &format!("{row}1|1,701,1,,,")).assert_result(3, "");
+    fund_payer(&network);
+    pay_rows(&network, "tuesday.csv", &format!("{row}2|1,701,2,,,")).assert_result(0, "");
+    let output = pay_rows(&network, "retry.csv", &format!("{row}3"));
+    assert_ne!(output.exit_code, 0, "the invoice was paid twice");
+}
