@@ -187,6 +187,13 @@ fn restart_from_a_backup_alone_requires_accepting_data_loss() {
     network
         .run_validator_command(0, &sign_arguments)
         .assert_result(1, "0 reports are of intact WALs, but 1 are needed");
+    network
+        .run_validator_command(0, "recover plan 0.report")
+        .assert_result(
+            0,
+            "suspensions, key rotations and authority changes, which makes replaced keys valid again: \
+             repeat them before clients can reach the API",
+        );
     network.restart_network(&[0], &format!("{sign_arguments} --accept-data-loss"));
     network.assert_transfer_count(1);
 }

@@ -187,7 +187,9 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         }
         Err(error) => print_line!(
             "WARNING: {error}. Transfers after the last timestamp will be reversed, although their proofs \
-             still verify. Obtain more reports, or sign with --accept-data-loss."
+             still verify. So will suspensions, key rotations and authority changes, which makes replaced keys \
+             valid again: repeat them before clients can reach the API (docs/operations.md). \
+             Obtain more reports, or sign with --accept-data-loss."
         )?,
     }
     Ok(plan)
