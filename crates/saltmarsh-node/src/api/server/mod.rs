@@ -1,5 +1,6 @@
 //! Starts the API's threads and accepts connections.
 
+mod accept_queue;
 mod connection;
 mod credentials;
 mod metered_stream;
@@ -13,8 +14,10 @@ use std::{io, thread};
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
-use tokio::net::TcpListener;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{Receiver, channel};
 
+use self::accept_queue::{AcceptedConnection, CHANNEL_CAPACITY, run_accept_queue};
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
@@ -25,7 +28,6 @@ use crate::runtime::lower_thread_priority;
 use crate::state::NodeState;
 
 const LISTEN_BACKLOG: i32 = 4096;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bound listener that does not accept connections yet.
@@ -90,7 +92,15 @@ impl ApiServer {
             for _ in 0..api.node.config.api.blocking_threads {
                 build_thread("api-pool").spawn_scoped(scope, || api.read_pool.run_worker())?;
             }
-            run_runtime(api, self.listener, acceptor)
+            let (limits, queue_capacity) = get_connection_limits(&api.node);
+            let (sender, receiver) = channel(CHANNEL_CAPACITY);
+            let accept_thread = build_thread("api-accept").spawn_scoped(scope, move || {
+                run_accept_queue(self.listener, queue_capacity, sender)
+            })?;
+            run_runtime(api, receiver, limits, acceptor)?;
+            accept_thread
+                .join()
+                .unwrap_or_else(|payload| std::panic::resume_unwind(payload))
         })
         .add_context("start the API")
     }
@@ -98,7 +108,8 @@ impl ApiServer {
 
 fn run_runtime(
     api: &Arc<ApiState>,
-    listener: std::net::TcpListener,
+    receiver: Receiver<AcceptedConnection>,
+    limits: ConnectionLimits,
     acceptor: SharedAcceptor,
 ) -> io::Result<()> {
     let (node, config) = (&api.node, &api.node.config.api);
@@ -111,7 +122,7 @@ fn run_runtime(
         .thread_name("api-io")
         .enable_all()
         .build()?;
-    let table = ConnectionTable::new(get_connection_limits(node));
+    let table = ConnectionTable::new(limits);
     let handler = Arc::new(ConnectionHandler::new(api.clone(), acceptor));
     let waiter_api = api.clone();
     runtime.spawn(async move {
@@ -120,16 +131,15 @@ fn run_runtime(
             .notify_waiters(&waiter_api.node)
             .await
     });
-    let result = runtime.block_on(async {
+    runtime.block_on(async {
         tokio::select! {
-            () = accept_connections(TcpListener::from_std(listener)?, &handler, table) => {}
+            () = admit_connections(receiver, &handler, table) => {}
             () = node.api_stop.notified() => {}
         }
         handler.close_connections().await;
-        Ok(())
     });
     runtime.shutdown_timeout(CLOSE_TIMEOUT);
-    result
+    Ok(())
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -149,11 +159,12 @@ fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 /// Reduces `max_connections`, so that clients can neither exceed the memory bound nor take the
-/// file descriptors of storage and peers.
-fn get_connection_limits(node: &NodeState) -> ConnectionLimits {
+/// file descriptors of storage and peers. Also returns the capacity of the accept queue.
+fn get_connection_limits(node: &NodeState) -> (ConnectionLimits, usize) {
     const STORAGE_DESCRIPTORS: usize = 512;
     const DESCRIPTORS_PER_PEER: usize = 4;
     const MIN_CONNECTIONS: usize = 16;
+    const MIN_QUEUED_CONNECTIONS: usize = 64;
     let config = &node.config.api;
     let budget = MemoryBudget::new(config);
     let peer_count = node
@@ -164,6 +175,7 @@ fn get_connection_limits(node: &NodeState) -> ConnectionLimits {
         .validator_count();
     let descriptor_count = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize)
         .saturating_sub(STORAGE_DESCRIPTORS + DESCRIPTORS_PER_PEER * peer_count)
+        .saturating_sub(MIN_QUEUED_CONNECTIONS + CHANNEL_CAPACITY)
         .max(MIN_CONNECTIONS);
     let mut max_connections = config.max_connections;
     for (setting, available_count) in [
@@ -181,26 +193,28 @@ fn get_connection_limits(node: &NodeState) -> ConnectionLimits {
             max_connections = max_connections.min(available_count);
         }
     }
-    ConnectionLimits {
+    let queue_capacity =
+        (descriptor_count - max_connections + MIN_QUEUED_CONNECTIONS).min(LISTEN_BACKLOG as usize);
+    let limits = ConnectionLimits {
         max_connections,
         max_connections_per_address: config.max_connections_per_address,
         max_request_bytes: budget.request_bytes,
-    }
+    };
+    (limits, queue_capacity)
 }
 
-async fn accept_connections(
-    listener: TcpListener,
+async fn admit_connections(
+    mut receiver: Receiver<AcceptedConnection>,
     handler: &Arc<ConnectionHandler>,
     table: Arc<ConnectionTable>,
 ) {
-    loop {
+    while let Some((stream, client_address)) = receiver.recv().await {
         // One handshake per round leaves the thread to the open connections.
         tokio::task::yield_now().await;
-        let (stream, client_address) = match listener.accept().await {
-            Ok(accepted) => accepted,
+        let stream = match TcpStream::from_std(stream) {
+            Ok(stream) => stream,
             Err(error) => {
-                tracing::warn!(%error, "cannot accept an API connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                tracing::warn!(%client_address, %error, "cannot register an API connection");
                 continue;
             }
         };

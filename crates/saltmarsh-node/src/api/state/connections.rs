@@ -5,7 +5,8 @@
 //! bounded number. A part of each limit stays evictable, so that a new client can authenticate.
 //! Loopback has no per-address limit, because a local proxy or load generator
 //! represents many clients. When the requests of all connections exceed their memory limit,
-//! anonymous ones close first, and then the largest one of the owner that uses the most.
+//! anonymous ones beyond a small share close first, and then the largest one of the owner that uses
+//! the most.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,10 +23,20 @@ use super::owner::Owner;
 const OWNER_SHARE_DIVISOR: usize = 4;
 /// This fraction of the total and per-address limits is never protected.
 const EVICTABLE_SHARE_DIVISOR: usize = 4;
+/// Anonymous requests up to this fraction of `max_request_bytes` are not evicted first.
+const ANONYMOUS_SHARE_DIVISOR: usize = 128;
 /// One IPv6 host commonly controls a whole /64 prefix.
 const IPV6_PREFIX_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 /// The stream tables of an HTTP/2 connection keep the size of its highest concurrency.
 const RETAINED_BYTES_PER_REQUEST: usize = 1 << 10;
+
+/// Returns the IPv4 address or IPv6 /64 prefix under which the limits count `address`.
+pub fn normalize_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) if !address.is_loopback() => (address & IPV6_PREFIX_MASK).into(),
+        address => address,
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct ConnectionLimits {
@@ -108,14 +119,35 @@ impl Registry {
         })
     }
 
-    fn evict_largest_connection(&mut self) {
+    /// Evicts the largest connection of the owner with the most request bytes. Anonymous clients
+    /// precede all owners above their share of `max_request_bytes`. Among them, the address with
+    /// the most bytes loses its oldest connection, so that a new request does not evict itself.
+    fn evict_largest_connection(&mut self, max_request_bytes: usize) {
         let mut owner_bytes = BTreeMap::<_, usize>::new();
+        let mut anonymous_address_bytes = BTreeMap::<_, usize>::new();
         for entry in self.entries.values() {
             *owner_bytes.entry(entry.owner).or_default() += entry.request_bytes;
+            if entry.owner == Owner::Anonymous {
+                *anonymous_address_bytes.entry(entry.address).or_default() += entry.request_bytes;
+            }
         }
-        let largest = self.entries.iter().max_by_key(|(_, entry)| {
-            let is_anonymous = entry.owner == Owner::Anonymous && entry.request_bytes > 0;
-            (is_anonymous, owner_bytes[&entry.owner], entry.request_bytes)
+        let entries = self.entries.iter();
+        let candidates = entries.filter(|(_, entry)| entry.request_bytes > 0);
+        let largest = candidates.max_by_key(|&(&id, entry)| {
+            let total_bytes = owner_bytes[&entry.owner];
+            let (exceeds_anonymous_share, byte_count) = match entry.owner {
+                Owner::Anonymous => (
+                    total_bytes > max_request_bytes / ANONYMOUS_SHARE_DIVISOR,
+                    anonymous_address_bytes[&entry.address],
+                ),
+                _ => (false, entry.request_bytes),
+            };
+            (
+                exceeds_anonymous_share,
+                total_bytes,
+                byte_count,
+                Reverse(id),
+            )
         });
         if let Some((&id, _)) = largest {
             self.evict_connection(id);
@@ -138,10 +170,7 @@ impl ConnectionTable {
 
     /// Returns `None` if `address` or the table is at its limit and has no evictable connection.
     pub fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Option<Arc<Connection>> {
-        let address = match address.to_canonical() {
-            IpAddr::V6(address) if !address.is_loopback() => (address & IPV6_PREFIX_MASK).into(),
-            address => address,
-        };
+        let address = normalize_address(address);
         let mut registry = self.registry.lock();
         let address_count = registry
             .entries
@@ -225,7 +254,7 @@ impl Connection {
         entry.request_bytes += added_bytes;
         registry.request_bytes += added_bytes;
         while registry.request_bytes > self.table.limits.max_request_bytes {
-            registry.evict_largest_connection();
+            registry.evict_largest_connection(self.table.limits.max_request_bytes);
         }
         registry
             .entries
@@ -409,5 +438,35 @@ mod tests {
         assert_eq!(add_request(3, 10), [true, false, false, false]);
         assert_eq!(add_request(3, 10), [false, true, false, false]);
         assert!(connections[1].admit_request(0).is_none());
+    }
+
+    #[test]
+    fn participant_at_the_memory_limit_does_not_exclude_anonymous_requests() {
+        let table = build_table(8, 8);
+        let [participant, probe] = [(); 2].map(|()| admit_address(&table, "::1").unwrap());
+        participant.record_authentication(Owner::Participant(ParticipantId(0)));
+        let _permit = participant.admit_request((100 << 20) - (2 << 10)).unwrap();
+        assert!(probe.admit_request(9 << 10).is_some());
+        assert!(is_evicted(&participant));
+    }
+
+    #[test]
+    fn small_anonymous_requests_at_the_memory_limit_do_not_exclude_a_larger_one() {
+        for probe_address in ["192.0.2.1", "192.0.2.2"] {
+            let table = build_table(256, 256);
+            let admit_request = |byte_count| {
+                let connection = admit_address(&table, "192.0.2.1").unwrap();
+                connection.admit_request(byte_count).unwrap()
+            };
+            let participant_permit = admit_request(0);
+            let participant = &participant_permit.connection;
+            participant.record_authentication(Owner::Participant(ParticipantId(0)));
+            let _permits = [(); 200].map(|()| admit_request(8 << 10));
+            let free_bytes = (100 << 20) - table.registry.lock().request_bytes;
+            let _permit = participant.admit_request(free_bytes - (2 << 10)).unwrap();
+            let probe = admit_address(&table, probe_address).unwrap();
+            assert!(probe.admit_request(9 << 10).is_some());
+            assert!(!is_evicted(participant));
+        }
     }
 }

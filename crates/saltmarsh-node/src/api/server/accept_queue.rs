@@ -1,0 +1,204 @@
+//! Orders new connections fairly among client addresses.
+//!
+//! The kernel's listen queue is one FIFO for all addresses, so a single address fills it if
+//! connections are accepted only as fast as they are served. A dedicated thread therefore drains it
+//! into a bounded queue with one connection of each address per round.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+use crate::api::state::connections::normalize_address;
+
+/// Connections that have left the queue and wait for the API's runtime, in FIFO order.
+pub const CHANNEL_CAPACITY: usize = 8;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub type AcceptedConnection = (TcpStream, SocketAddr);
+
+/// The entries of one address, which have consecutive rounds.
+struct AddressEntries {
+    last_round: u64,
+    entry_count: usize,
+}
+
+struct FairQueue<T> {
+    capacity: usize,
+    /// By round, and then by sequence number of arrival.
+    entries: BTreeMap<(u64, u64), (IpAddr, T)>,
+    addresses: BTreeMap<IpAddr, AddressEntries>,
+    current_round: u64,
+    next_sequence_number: u64,
+}
+
+impl<T> FairQueue<T> {
+    fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            entries: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            current_round: 0,
+            next_sequence_number: 0,
+        }
+    }
+
+    /// Beyond `capacity`, removes and returns the entry that would be served last, which is the
+    /// newest one of an address with the most entries.
+    fn push_entry(&mut self, address: IpAddr, value: T) -> Option<T> {
+        let address = normalize_address(address);
+        let address_entries = self.addresses.entry(address).or_insert(AddressEntries {
+            last_round: self.current_round,
+            entry_count: 0,
+        });
+        address_entries.last_round += 1;
+        address_entries.entry_count += 1;
+        let key = (address_entries.last_round, self.next_sequence_number);
+        self.next_sequence_number += 1;
+        self.entries.insert(key, (address, value));
+        if self.entries.len() <= self.capacity {
+            return None;
+        }
+        let (_, (address, value)) = self.entries.pop_last()?;
+        self.addresses.get_mut(&address)?.last_round -= 1;
+        self.decrement_entry_count(address);
+        Some(value)
+    }
+
+    fn pop_entry(&mut self) -> Option<T> {
+        let ((round, _), (address, value)) = self.entries.pop_first()?;
+        self.current_round = round;
+        self.decrement_entry_count(address);
+        Some(value)
+    }
+
+    fn decrement_entry_count(&mut self, address: IpAddr) {
+        if let Some(address_entries) = self.addresses.get_mut(&address) {
+            address_entries.entry_count -= 1;
+            if address_entries.entry_count == 0 {
+                self.addresses.remove(&address);
+            }
+        }
+    }
+}
+
+/// Returns a nonblocking stream that is registered with no runtime.
+async fn accept_connection(listener: &tokio::net::TcpListener) -> io::Result<AcceptedConnection> {
+    let (stream, client_address) = listener.accept().await?;
+    Ok((stream.into_std()?, client_address))
+}
+
+/// Accepts connections from the nonblocking `listener`, queues at most `capacity` of them, and
+/// passes them to `sender`. Blocks the thread until the receiver is dropped.
+pub fn run_accept_queue(
+    listener: TcpListener,
+    capacity: usize,
+    sender: mpsc::Sender<AcceptedConnection>,
+) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(async {
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let mut queue = FairQueue::<AcceptedConnection>::new(capacity);
+        loop {
+            tokio::select! {
+                biased;
+                () = sender.closed() => return Ok(()),
+                Ok(permit) = sender.reserve(), if !queue.entries.is_empty() => {
+                    // `peer_addr` fails after a reset. Such a connection must not delay live ones.
+                    let mut connections = std::iter::from_fn(|| queue.pop_entry());
+                    if let Some(connection) = connections.find(|(stream, _)| stream.peer_addr().is_ok()) {
+                        permit.send(connection);
+                    }
+                }
+                result = accept_connection(&listener) => match result {
+                    Ok(connection) => {
+                        if let Some((_, client_address)) = queue.push_entry(connection.1.ip(), connection) {
+                            tracing::debug!(%client_address, "the API's accept queue is full");
+                        }
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an API connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::thread;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+    use crate::api::server::bind_listener;
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[test]
+    fn addresses_alternate_and_the_longest_queue_overflows() {
+        let mut queue = FairQueue::new(5);
+        let mut push_entry =
+            |address: &str, value| queue.push_entry(address.parse().unwrap(), value);
+        for value in 0..5 {
+            assert_eq!(push_entry(&format!("2001:db8::{value}"), value), None);
+        }
+        assert_eq!(push_entry("2001:db8::5", 5), Some(5));
+        assert_eq!(push_entry("192.0.2.1", 10), Some(4));
+        assert_eq!(push_entry("::ffff:192.0.2.1", 11), Some(3));
+        let values = Vec::from_iter(std::iter::from_fn(|| queue.pop_entry()));
+        assert_eq!(values, [0, 10, 1, 11, 2]);
+        assert!(queue.addresses.is_empty());
+    }
+
+    #[test]
+    fn address_that_reconnects_after_each_turn_does_not_starve_a_queued_one() {
+        let [queued, reconnecting] = [1, 2].map(|host| IpAddr::from([192, 0, 2, host]));
+        let mut queue = FairQueue::new(8);
+        for address in [queued, queued, queued, reconnecting] {
+            queue.push_entry(address, address);
+        }
+        for _ in 0..3 {
+            assert_eq!(queue.pop_entry(), Some(queued));
+            assert_eq!(queue.pop_entry(), Some(reconnecting));
+            queue.push_entry(reconnecting, reconnecting);
+        }
+    }
+
+    #[test]
+    fn connection_flood_of_one_address_does_not_delay_another_address() {
+        const CAPACITY: usize = 64;
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let server_address = listener.local_addr().unwrap();
+        let open_connection = |host: u8| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            let address = SocketAddr::from(([127, 0, 0, host], 0));
+            socket.bind(&address.into()).unwrap();
+            socket.connect(&server_address.into()).unwrap();
+            socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+            TcpStream::from(socket)
+        };
+        let (sender, mut receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let accept_thread = thread::spawn(move || run_accept_queue(listener, CAPACITY, sender));
+
+        // Nothing is received yet, as if the API's runtime were busy.
+        let _flood_streams = Vec::from_iter((0..2 * CAPACITY).map(|_| open_connection(2)));
+        let client_stream = open_connection(3);
+        // The refusal of a later connection shows that `client_stream` has been accepted.
+        assert_eq!(open_connection(2).read(&mut [0]).unwrap(), 0);
+
+        let client_address = client_stream.local_addr().unwrap();
+        let is_client_served = (0..CHANNEL_CAPACITY + 3)
+            .any(|_| receiver.blocking_recv().unwrap().1 == client_address);
+        assert!(is_client_served);
+        drop(receiver);
+        accept_thread.join().unwrap().unwrap();
+    }
+}
