@@ -1,0 +1,21 @@
+# One address kept every new client from connecting
+
+**Found by** an independent test of the promises, by a model.
+
+**Symptom.** One participant sent costly requests on four connections per validator, and opened and reset TCP connections in a loop. Every transfer of a new
+client at another address failed after its timeout of 15 s, and so did a suspension with an offline key.
+
+**Cause.** The API accepted one connection per round of its runtime, so that the handshakes of a mass reconnection leave the thread to open connections.
+A busy client makes a round last a millisecond or more. The kernel's listen queue is one FIFO for all addresses, so it stayed full, and every limit per address came after it.
+
+**Fix.** A thread drains the kernel's queue into one with a turn per address. When that is full, the address with the most entries loses its newest one.
+Connections that were reset use no turn. The runtime still admits one connection per round. In the same scenario, three transfers took 0.4 s each, as without the flood.
+
+Admitting connections on the new thread was not built: a burst would evict unauthenticated connections before their handshakes, and evicted ones would hold
+their descriptors until the runtime ran them.
+
+**Costs.** One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
+where the kernel dropped its SYN. Clients that share an address with a flood share its turns, since nothing identifies them before the handshake.
+
+**Tests.** `connection_flood_of_one_address_does_not_delay_another_address`, `addresses_alternate_and_the_longest_queue_overflows` and
+`address_that_reconnects_after_each_turn_does_not_starve_a_queued_one`. All fail if the queue is one FIFO.
