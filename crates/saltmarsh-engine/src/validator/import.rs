@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use saltmarsh_consensus::Consensus;
 use saltmarsh_ledger::{Ledger, SnapshotManifest};
 use saltmarsh_storage::Lookup;
 use saltmarsh_types::{Block, ExecutedBlock, Finalization, Height, ValidatorSet};
@@ -15,8 +16,8 @@ const MAX_UNCERTIFIED_BLOCKS: usize = 256;
 const MAX_UNCERTIFIED_BYTES: usize = 128 << 20;
 
 impl Validator {
-    /// Journals the highest finalization of the current epoch that catch-up has verified or stored,
-    /// and passes it to consensus (C11). Its source may be the only other validator that holds it.
+    /// Passes the highest finalization of the current epoch that catch-up has verified or stored to consensus,
+    /// whose next step journals it (C11). Its source may be the only other validator that holds it.
     pub(super) fn adopt_target(&mut self, now: Now) -> Result<(), EngineError> {
         let Ok(consensus) = &mut self.consensus else {
             return Ok(());
@@ -36,10 +37,18 @@ impl Validator {
             }
             _ => target.filter(|target| target.header.epoch == epoch),
         };
-        if let Some(finalization) = finalization
-            && let Some(record) = consensus.import_finalization(now, &finalization.certificate)
-        {
-            self.sync_records(&[record])?;
+        if let Some(finalization) = finalization {
+            consensus.import_finalization(now, &finalization.certificate);
+        }
+        Ok(())
+    }
+
+    /// Journals the adopted target before the next step does, so that an import can follow (C11).
+    fn sync_adopted_target(&mut self) -> Result<(), EngineError> {
+        self.read_consensus_state()?;
+        if let Ok(consensus) = &mut self.consensus {
+            let records = consensus.take_unsynced_records();
+            self.sync_records(&records)?;
         }
         Ok(())
     }
@@ -72,7 +81,8 @@ impl Validator {
     ///
     /// `finalization` is that of the last block, or of the tip if `blocks` is empty; the last block
     /// of an epoch must have one. Blocks that are already final are skipped. Nothing is adopted if
-    /// the rest do not start at the next height, or while stored blocks await their replay.
+    /// the rest do not start at the next height, while stored blocks await their replay, or if
+    /// consensus finalizes the last block itself by the next step.
     pub fn import_blocks(
         &mut self,
         now: Now,
@@ -91,8 +101,14 @@ impl Validator {
         if !is_adjacent || self.ledger.get_finalized_header().height != height {
             return Ok(());
         }
+        self.adopt_target(now)?;
+        // A flush takes several syncs and waits for the archiver's, during which this validator does not vote.
+        let last_height = blocks.last().map_or(height, |block| block.header.height);
+        if last_height <= self.get_certified_height_after_step() {
+            return Ok(());
+        }
+        self.sync_adopted_target()?;
         if finalization.is_none() {
-            self.adopt_target(now)?;
             self.services.set_serving(false);
         }
         self.store_blocks(blocks, finalization.clone())?;
@@ -102,6 +118,16 @@ impl Validator {
         }
         self.output.finalized.extend_from_slice(blocks);
         self.report_import(now, finalization.as_deref())
+    }
+
+    /// Returns the height of the highest block that is stored with its finalization after the next step.
+    fn get_certified_height_after_step(&self) -> Height {
+        let consensus = self.consensus.as_ref().ok();
+        let applicable = consensus.and_then(Consensus::find_applicable_finalization);
+        applicable
+            .map(Arc::new)
+            .or_else(|| self.services.block_store.get_latest_finalization())
+            .map_or(Height(0), |finalization| finalization.header.height)
     }
 
     /// Adopts `ledger`, restored from the authenticated and committed snapshot of `manifest`, unless
@@ -116,6 +142,7 @@ impl Validator {
             return Ok(());
         }
         self.adopt_target(now)?;
+        self.sync_adopted_target()?;
         self.services.set_serving(false);
         super::open::raise_tip_to_snapshot(&self.services.block_store, manifest)?;
         self.ledger.replace_state(ledger);

@@ -3,14 +3,15 @@
 mod overload;
 mod raised_timeout;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use clap::Parser;
 use rayon::prelude::*;
 use saltmarsh_sim::{
-    Cluster, ClusterConfig, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
+    Cluster, ClusterConfig, FilterAction, HostLoad, Scenario, ScenarioReport, SecondSummary, Usage,
 };
-use saltmarsh_types::Height;
+use saltmarsh_types::{Height, VoteKind};
 
 fn run_scenario(arguments: &str) -> ScenarioReport {
     let defaults = "scenario --validators 13 --duration-s 30 --transfers-per-s 2000";
@@ -80,6 +81,47 @@ fn transfers_are_final_within_10_s_although_a_needed_slow_disk_pauses_for_severa
             "{seed}: {report}"
         );
     }
+}
+
+/// Node 0 holds every block, and learns of finalizations only from catch-up. Each of its steps takes one sync.
+#[test]
+fn catch_up_does_not_delay_the_votes_of_a_needed_slow_disk() {
+    const SYNC_DURATION: Duration = Duration::from_secs(1);
+    let mut config = ClusterConfig::new(4);
+    config.configure_engine = Rc::new(|engine| {
+        // A new WAL file takes three more syncs. The archiver's flush would leave none to an import.
+        engine.wal = Default::default();
+        engine.archiver.flush_interval = Duration::from_secs(600);
+    });
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(3));
+    cluster.kill_node(3);
+    let load = HostLoad {
+        disk_sync: Some(SYNC_DURATION),
+        // An import then precedes the step that would finalize its blocks.
+        consensus_delay: Duration::from_millis(200),
+        ..HostLoad::default()
+    };
+    cluster.set_host_load(0, load);
+    cluster.add_filter(|envelope| match envelope.payload.get_signed_vote_kind() {
+        Some(VoteKind::Finalize) if envelope.recipient == 0 => FilterAction::Drop,
+        _ => FilterAction::Deliver,
+    });
+    let expected_height = Height(cluster.chain().get_height().0 + 40);
+    cluster.wait_for_height(Duration::from_secs(120), &[0], expected_height);
+    let messages = cluster.list_sent_messages().iter();
+    let send_times = Vec::from_iter(
+        messages
+            .filter(|message| message.sender == 0 && message.payload.message.is_some())
+            .map(|message| message.time),
+    );
+    let gaps = send_times.windows(2).map(|times| times[1] - times[0]);
+    let gap = gaps.max().unwrap();
+    assert!(
+        gap < 2 * SYNC_DURATION,
+        "node 0 sends no consensus message for {gap:?}"
+    );
 }
 
 #[test]
