@@ -8,6 +8,9 @@ use super::limits::RelayLimits;
 
 /// An offer, its request and the batch pass through this many steps of batch threads.
 const STEPS_PER_DELIVERY: u32 = 4;
+/// This thread's lateness slows the clock at most this much, because the factor also multiplies what a censor
+/// may delay. The remainder is added to the tolerances once.
+const MAX_OWN_SLOWDOWN: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct ServiceClock {
@@ -29,10 +32,18 @@ impl ServiceClock {
             .saturating_sub(MIN_RELAY_INTERVAL)
             .min(limits.timeout)
             .max(self.own_lateness.mul_f64(decay));
+        let delivery_delay = self.own_lateness * STEPS_PER_DELIVERY;
         self.extension = limits
             .excess_timeout()
-            .max(self.own_lateness * STEPS_PER_DELIVERY);
+            .max(delivery_delay.min(limits.processing_time() * (MAX_OWN_SLOWDOWN - 1)));
         self.now += elapsed.div_f64(self.get_slowdown(limits));
+    }
+
+    /// Returns the part of a delivery's lateness that the slowdown does not cover, as a difference of readings.
+    pub fn get_residual_delay(&self, limits: RelayLimits) -> Duration {
+        (self.own_lateness * STEPS_PER_DELIVERY)
+            .saturating_sub(self.extension)
+            .div_f64(self.get_slowdown(limits))
     }
 
     fn get_slowdown(&self, limits: RelayLimits) -> f64 {

@@ -17,6 +17,8 @@ pub(super) struct RelayLimits {
     pub block_interval: Duration,
     /// How long a new batch can wait for the block time, because validators compare truncated clocks: 0.
     pub validity_delay: Duration,
+    /// What the service rule adds for the lateness of batch threads, beyond the slowdown of its clock.
+    pub residual_delay: Duration,
     pub capacity: u64,
     pub validator_count: u64,
 }
@@ -32,6 +34,7 @@ impl RelayLimits {
             validity_delay: Duration::from_millis(
                 CLOCK_RESOLUTION_MS.saturating_sub(parameters.max_clock_skew_ms),
             ),
+            residual_delay: Duration::ZERO,
             capacity: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count() as u64,
         }

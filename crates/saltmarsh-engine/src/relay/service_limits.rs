@@ -63,6 +63,7 @@ impl RelayLimits {
     pub fn get_extended_budget(self, queueing_time: Duration) -> Duration {
         self.base_timeout * 4 / 3
             + self.validity_delay
+            + self.residual_delay
             + self
                 .block_interval
                 .max(self.base_timeout / 3 + queueing_time)

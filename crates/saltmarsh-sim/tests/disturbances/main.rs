@@ -186,6 +186,7 @@ fn get_relay_bytes_per_cost(report: &ScenarioReport) -> f64 {
 fn late_validators_suspect_no_censorship_and_relay_no_more_per_batch() {
     let disturbances = [
         "--relay-delay-ms 300",
+        "--relay-delay-ms 600",
         "--relay-delay-ms 100 --consensus-delay-ms 60",
         "--relay-delay-ms 100 --consensus-delay-ms 300",
         "--relay-delay-ms 400 --consensus-delay-ms 200",

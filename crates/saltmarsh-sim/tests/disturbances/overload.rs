@@ -39,9 +39,7 @@ fn cpu_contention_with_invalid_messages_replaces_no_honest_leader() {
     );
 }
 
-/// The service clock slows every tolerance by the same factor, here up to 17.
 #[test]
-#[should_panic(expected = "a censor delays a batch")]
 fn censor_delays_no_batch_by_10_s_while_batch_threads_are_late() {
     let report = run_scenario("sustained-censor --faulty-leader --onset-s 5 --relay-delay-ms 600");
     assert!(
