@@ -78,18 +78,29 @@ impl Consensus {
         let signers = self.config.validators.list_indexes();
         let mut votes =
             signers.filter_map(|signer| self.votes.get_vote(signer, VoteKind::Notarize, view));
-        // A peer cannot recover a repeated proposal (E1) from votes, and its window may defer a larger payload (L6).
+        let parent = self.payloads.get_header(&header.parent);
+        let parent_timestamp_ms = parent.map_or(0, |parent| parent.timestamp_ms);
+        // A peer cannot recover a repeated proposal (E1) from votes. Its clock may defer a later timestamp (V2),
+        // and its window a larger payload (L6).
         header.view == view
+            && header.timestamp_ms <= self.get_corrected_time_ms().max(parent_timestamp_ms)
             && header.payload_size as usize <= 2 * MIN_FULL_BUDGET_BYTES
             && votes.all(|vote| vote.digest == digest)
     }
 
     /// After repeated failures a slow peer does not count, because its own lateness makes it suspect leaders.
+    /// The leader may withhold blocks from it, so that ends with the term's first finalization, or with a wait
+    /// that its delay does not explain.
     fn count_credible_accusers(&self) -> usize {
         let (pacemaker, accusers) = (&self.pacemaker, self.list_accusing_peers());
-        let has_failures = pacemaker.has_repeated_failures(self.certificates.finalization_view());
+        let finalization_view = self.certificates.finalization_view();
+        let has_failures = pacemaker.has_repeated_failures(finalization_view)
+            && finalization_view < self.layout.get_term_start(self.view());
+        let start = pacemaker.get_finalization_start(finalization_view);
+        let elapsed = self.clock.now().saturating_sub(start.unwrap_or_default());
         let credible_accusers = self.peers.list_statuses().filter(|&(peer, status)| {
-            accusers.contains(peer) && !(has_failures && pacemaker.backoff.is_slow(status))
+            accusers.contains(peer)
+                && !(has_failures && pacemaker.backoff.explains_wait(status, elapsed))
         });
         credible_accusers.count()
     }

@@ -224,6 +224,24 @@ fn timeout_covers_one_advertised_delay_while_a_timely_block_waits_for_votes() {
     }
 }
 
+/// The leader advertises the longest delay, and withholds the block from the slow peer and two more.
+#[test]
+fn suspicion_of_a_slow_peer_counts_once_its_delay_does_not_explain_the_wait() {
+    let (mut fixture, block) = start_with_slow_peer(2);
+    deliver_supported_block(&mut fixture, &block);
+    deliver_suspicions(&mut fixture, 2);
+    let leader_status = Status {
+        delay_ms: u16::MAX,
+        ..fixture.peer_status
+    };
+    for expected_ms in [4000, 4000, 4000, 600] {
+        fixture.deliver_message(block.leader, leader_status, Body::Status);
+        fixture.advance_time(Duration::from_millis(800));
+        fixture.run_step();
+        assert_eq!(get_timeout_ms(&fixture), expected_ms);
+    }
+}
+
 #[test]
 fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
     type Script = fn(&mut Fixture, TestBlock);
@@ -241,6 +259,21 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
         fixture.advance_time(Duration::from_millis(400));
         fixture.run_step();
         assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+    };
+    let deliver_future_timestamp: Script = |fixture, mut block| {
+        block.header.timestamp_ms += fixture.validators().parameters().max_clock_skew_ms;
+        deliver_supported_block(fixture, &block);
+        assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+    };
+    let deliver_suspected_second_proposal: Script = |fixture, block| {
+        fixture.deliver_proposal(&block);
+        deliver_prompt_votes(fixture, &block, block.get_notarize_vote(), 4);
+        deliver_prompt_votes(fixture, &block, block.get_finalize_vote(), 4);
+        let child = fixture.build_block_with_state(&block.header, 3, PAYLOAD, |_| {});
+        fixture.advance_time(Duration::from_millis(400));
+        deliver_supported_block(fixture, &child);
+        deliver_suspicions(fixture, 2);
+        assert!(fixture.own_votes.contains(&child.get_notarize_vote()));
     };
     let deliver_conflicting_vote: Script = |fixture, block| {
         deliver_supported_block(fixture, &block);
@@ -260,6 +293,8 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
         (2, deliver_early_proposal),
         (2, deliver_conflicting_vote),
         (2, deliver_nullified_block),
+        (2, deliver_future_timestamp),
+        (2, deliver_suspected_second_proposal),
     ];
     for (index, (failed_term_count, run_script)) in cases.into_iter().enumerate() {
         let (mut fixture, block) = start_with_slow_peer(failed_term_count);
