@@ -4,13 +4,12 @@
 
 | Trigger | Result | Cause | Test |
 |---|---|---|---|
-| Every batch thread is up to 600 ms late, and the leader censors | It keeps its term, and batches take up to 22 s. | The service clock multiplies every tolerance by up to 17, although only a few steps of each are late. | `censor_delays_no_batch_by_10_s_while_batch_threads_are_late` |
 | 0.5% of a core for 10 s, with corrupted messages | Three honest terms fail, and batches take up to 4.3 s. | Not traced; the causes are `proposal_timeout` and `leader_not_live`. | `cpu_contention_with_invalid_messages_replaces_no_honest_leader` |
 | Two of seven validators do not vote, and each sends a needed one the bandwidth of its link | A transfer is not final within 10 s. | The packets fill the link before the validator can refuse them. | `transfers_become_final_while_a_flood_ignores_flow_control` |
 | A commitment arrives in a validator's first minute, after its seed is known | The ground ticket wins. | A new process cannot know what came in time. | `ticket_that_is_ground_after_a_start_does_not_win` |
 | f faulty validators enter the next lottery, and one honest validator briefly suspects the leader | All reveal their tickets, up to a term early. | Without the rule that f + 1 entries suffice, a faulty leader could choose whose tickets arrive in time. | `one_honest_suspicion_reveals_no_other_ticket` |
 
-All five are expected failures, and no fix was tried.
+All four are expected failures, and no fix was tried. A fifth, [a censor beside late batch threads](bug-late-batch-threads-protect-censor.md), is fixed.
 
 ## Not reproduced
 

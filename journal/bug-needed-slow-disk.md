@@ -97,9 +97,8 @@ The slowest transfer in 60 s of simulated load, over 32 runs per row: 4 and 7 va
 **Open.** Votes for other blocks look exactly like an equivocating leader and f honest voters that it deceived. Telling them apart needs the leader's second vote to be relayed, which C6 forbids.
 `finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_other_blocks` is an expected failure.
 
-Real processes on a busy machine gained nothing where the rule on omitted votes already raised T: four validators, one without votes, and syncs of 700 ms.
-The slowest transfer exceeded 10 s in 7 of 13 runs before the fix and in 12 of 14 after it, with maxima of 15.9 and 18.6 s. That sample does not exclude a regression.
-The long waits coincide with runs of failed terms, in both builds. In one traced run, the slow validator made no progress for 5 s while T was 600 ms; that pause was not explained. The expected failure is
+Real processes at first lost by this rule, because [catch-up blocked the slow validator](bug-catch-up-blocks-slow-disk.md). It also [protected faulty leaders](bug-leader-uses-awaited-timeout.md). Both are fixed.
+Terms of the slow validator and of faulty ones can still follow each other. The expected failure is
 `finality_continues_while_a_needed_slow_disk_and_a_faulty_validator_lead_in_turn`. Keeping the slow validator out of the lottery would let one faulty validator of four win half of them, and was not tried.
 
 **Cost.** If one validator advertises a long delay, a timely block that a needed voter refuses for its slow clock takes up to 5 s to fail, instead of 0.75 s.
