@@ -247,7 +247,7 @@ impl PeerTable {
     }
 
     /// Returns each connected peer with a Unix time that its clock has reached.
-    fn list_times_ms(&self, now: Duration) -> impl Iterator<Item = (ValidatorIndex, u64)> {
+    pub fn list_times_ms(&self, now: Duration) -> impl Iterator<Item = (ValidatorIndex, u64)> {
         self.list_statuses().map(move |(peer, status)| {
             let age = now.saturating_sub(self.peers[peer.as_usize()].status_received_at);
             (

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use saltmarsh_types::{View, VoteKind};
+use saltmarsh_types::{Header, View, VoteKind};
 
 use super::Consensus;
 use crate::MIN_FULL_BUDGET_BYTES;
@@ -78,14 +78,25 @@ impl Consensus {
         let signers = self.config.validators.list_indexes();
         let mut votes =
             signers.filter_map(|signer| self.votes.get_vote(signer, VoteKind::Notarize, view));
-        let parent = self.payloads.get_header(&header.parent);
-        let parent_timestamp_ms = parent.map_or(0, |parent| parent.timestamp_ms);
-        // A peer cannot recover a repeated proposal (E1) from votes. Its clock may defer a later timestamp (V2),
-        // and its window a larger payload (L6).
+        // A peer cannot recover a repeated proposal (E1) from votes, and its window may defer a larger payload (L6).
         header.view == view
-            && header.timestamp_ms <= self.get_corrected_time_ms().max(parent_timestamp_ms)
+            && !self.is_timestamp_refused(header)
             && header.payload_size as usize <= 2 * MIN_FULL_BUDGET_BYTES
             && votes.all(|vote| vote.digest == digest)
+    }
+
+    /// Whether a peer that suspects the leader advertises a clock that does not accept `header` yet (V2).
+    fn is_timestamp_refused(&self, header: &Header) -> bool {
+        let skew_ms = self.config.validators.parameters().max_clock_skew_ms;
+        let (parent, accusers) = (
+            self.payloads.get_header(&header.parent),
+            self.list_accusing_peers(),
+        );
+        let mut times_ms = self.peers.list_times_ms(self.clock.now());
+        parent.is_none_or(|parent| parent.timestamp_ms < header.timestamp_ms)
+            && times_ms.any(|(peer, time_ms)| {
+                accusers.contains(peer) && time_ms.saturating_add(skew_ms) < header.timestamp_ms
+            })
     }
 
     /// After repeated failures a slow peer does not count, because its own lateness makes it suspect leaders.

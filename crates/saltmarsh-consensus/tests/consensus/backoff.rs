@@ -260,10 +260,16 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
         fixture.run_step();
         assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
     };
-    let deliver_future_timestamp: Script = |fixture, mut block| {
-        block.header.timestamp_ms += fixture.validators().parameters().max_clock_skew_ms;
+    let deliver_refused_timestamp: Script = |fixture, mut block| {
+        block.header.timestamp_ms += 1;
         deliver_supported_block(fixture, &block);
-        assert!(fixture.own_votes.contains(&block.get_notarize_vote()));
+        let skew_ms = fixture.validators().parameters().max_clock_skew_ms;
+        let status = Status {
+            suspects_leader: true,
+            unix_s: ((block.header.timestamp_ms - skew_ms) / 1000 - 2) as u32,
+            ..fixture.peer_status
+        };
+        fixture.deliver_message(fixture.list_voters(3)[3], status, Body::Status);
     };
     let deliver_suspected_second_proposal: Script = |fixture, block| {
         fixture.deliver_proposal(&block);
@@ -293,7 +299,7 @@ fn one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault() {
         (2, deliver_early_proposal),
         (2, deliver_conflicting_vote),
         (2, deliver_nullified_block),
-        (2, deliver_future_timestamp),
+        (2, deliver_refused_timestamp),
         (2, deliver_suspected_second_proposal),
     ];
     for (index, (failed_term_count, run_script)) in cases.into_iter().enumerate() {

@@ -156,22 +156,23 @@ fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nulli
     );
 }
 
+/// The nodes below `faulty_count` advertise no delay, and send their notarize and finalize votes 1.2 s late.
+fn delay_votes(cluster: &mut Cluster, faulty_count: usize) {
+    withhold_votes(cluster, faulty_count, &[], 0);
+    cluster.add_filter(
+        move |envelope| match envelope.payload.get_signed_vote_kind() {
+            Some(VoteKind::Notarize | VoteKind::Finalize) if envelope.sender < faulty_count => {
+                FilterAction::Delay(Duration::from_millis(1200))
+            }
+            _ => FilterAction::Deliver,
+        },
+    );
+}
+
 #[test]
 fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_late() {
     for config in list_configs_of_seven_nodes() {
-        let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
-            withhold_votes(cluster, faulty_count, &[], 0);
-            cluster.add_filter(
-                move |envelope| match envelope.payload.get_signed_vote_kind() {
-                    Some(VoteKind::Notarize | VoteKind::Finalize)
-                        if envelope.sender < faulty_count =>
-                    {
-                        FilterAction::Delay(Duration::from_millis(1200))
-                    }
-                    _ => FilterAction::Deliver,
-                },
-            );
-        });
+        let gap = measure_gap_with_needed_slow_disk(config, delay_votes);
         assert!(
             gap < Duration::from_secs(10),
             "a slow disk stops finality for {gap:?}"
@@ -211,6 +212,28 @@ fn vote_for_other_blocks(cluster: &mut Cluster, faulty_count: usize) {
 fn finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_for_other_blocks() {
     for config in list_configs_of_seven_nodes() {
         let gap = measure_gap_with_needed_slow_disk(config, vote_for_other_blocks);
+        assert!(
+            gap < Duration::from_secs(10),
+            "a slow disk stops finality for {gap:?}"
+        );
+    }
+}
+
+/// Expected failure: the honest voters cannot tell this from an honest slow clock and a false delay, which must not raise T.
+#[test]
+#[should_panic(expected = "a slow disk stops finality")]
+fn finality_continues_with_a_needed_slow_disk_while_late_voters_advertise_slow_clocks() {
+    for config in list_configs_of_seven_nodes() {
+        let gap = measure_gap_with_needed_slow_disk(config, |cluster, faulty_count| {
+            cluster.add_filter(move |envelope| match envelope.payload.message.clone() {
+                Some(mut message) if envelope.sender < faulty_count => {
+                    (message.status.unix_s, message.status.suspects_leader) = (0, true);
+                    FilterAction::Replace(Payload::from_message(message))
+                }
+                _ => FilterAction::Deliver,
+            });
+            delay_votes(cluster, faulty_count);
+        });
         assert!(
             gap < Duration::from_secs(10),
             "a slow disk stops finality for {gap:?}"
