@@ -101,8 +101,6 @@ Real processes at first lost by this rule, because [catch-up blocked the slow va
 Terms of the slow validator and of faulty ones can still follow each other. The expected failure is
 `finality_continues_while_a_needed_slow_disk_and_a_faulty_validator_lead_in_turn`. Keeping the slow validator out of the lottery would let one faulty validator of four win half of them, and was not tried.
 
-**Cost.** If one validator advertises a long delay, a timely block that a needed voter refuses for its slow clock takes up to 5 s to fail, instead of 0.75 s.
-
 **Tests.** `forged_vote_in_each_term_does_not_hide_omitted_votes`, `finality_continues_with_a_needed_slow_disk_while_faulty_validators_only_nullify`,
 `finality_continues_with_a_needed_slow_disk_while_faulty_validators_vote_late`, `timeout_covers_one_advertised_delay_while_a_timely_block_waits_for_votes` and
 `one_advertised_delay_raises_no_timeout_while_the_leader_may_be_at_fault`.
