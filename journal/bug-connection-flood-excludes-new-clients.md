@@ -14,8 +14,12 @@ Connections that were reset use no turn. The runtime still admits one connection
 Admitting connections on the new thread was not built: a burst would evict unauthenticated connections before their handshakes, and evicted ones would hold
 their descriptors until the runtime ran them.
 
+The first version kept connections that their clients had closed normally. Four HTTP/1.1 floods from the victim's own address filled the queue with those, and most of its
+requests were reset, where they had taken about 1 s before. Above half of the capacity, closed connections are now dropped from the front of the queue.
+
 **Costs.** One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
 where the kernel dropped its SYN. Clients that share an address with a flood share its turns, since nothing identifies them before the handshake.
 
 **Tests.** `connection_flood_of_one_address_does_not_delay_another_address`, `addresses_alternate_and_the_longest_queue_overflows` and
 `address_that_reconnects_after_each_turn_does_not_starve_a_queued_one`. All fail if the queue is one FIFO.
+`closed_connections_do_not_displace_a_live_one_of_the_same_address` covers closed connections.

@@ -9,6 +9,8 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use tokio::io::Interest;
 use tokio::sync::mpsc;
 
 use crate::api::state::connections::normalize_address;
@@ -84,10 +86,26 @@ impl<T> FairQueue<T> {
     }
 }
 
-/// Returns a nonblocking stream that is registered with no runtime.
-async fn accept_connection(listener: &tokio::net::TcpListener) -> io::Result<AcceptedConnection> {
-    let (stream, client_address) = listener.accept().await?;
-    Ok((stream.into_std()?, client_address))
+impl FairQueue<(tokio::net::TcpStream, SocketAddr)> {
+    /// Above half of `capacity`, drops the first connections while their clients have closed them,
+    /// so that they do not displace live ones. Below it, a half-closed connection is still served.
+    fn drop_closed_connections(&mut self) {
+        while self.entries.len() > self.capacity / 2
+            && let Some((_, (_, (stream, _)))) = self.entries.first_key_value()
+            && let Some(Ok(readiness)) = stream.ready(Interest::READABLE).now_or_never()
+            && readiness.is_read_closed()
+        {
+            self.pop_entry();
+        }
+    }
+
+    /// Returns the next connection that was not reset, as a nonblocking stream without a runtime.
+    fn pop_connection(&mut self) -> Option<AcceptedConnection> {
+        std::iter::from_fn(|| self.pop_entry()).find_map(|(stream, _)| {
+            let client_address = stream.peer_addr().ok()?;
+            Some((stream.into_std().ok()?, client_address))
+        })
+    }
 }
 
 /// Accepts connections from the nonblocking `listener`, queues at most `capacity` of them, and
@@ -102,20 +120,19 @@ pub fn run_accept_queue(
         .build()?;
     runtime.block_on(async {
         let listener = tokio::net::TcpListener::from_std(listener)?;
-        let mut queue = FairQueue::<AcceptedConnection>::new(capacity);
+        let mut queue = FairQueue::new(capacity);
         loop {
             tokio::select! {
                 biased;
                 () = sender.closed() => return Ok(()),
                 Ok(permit) = sender.reserve(), if !queue.entries.is_empty() => {
-                    // `peer_addr` fails after a reset. Such a connection must not delay live ones.
-                    let mut connections = std::iter::from_fn(|| queue.pop_entry());
-                    if let Some(connection) = connections.find(|(stream, _)| stream.peer_addr().is_ok()) {
+                    if let Some(connection) = queue.pop_connection() {
                         permit.send(connection);
                     }
                 }
-                result = accept_connection(&listener) => match result {
+                result = listener.accept() => match result {
                     Ok(connection) => {
+                        queue.drop_closed_connections();
                         if let Some((_, client_address)) = queue.push_entry(connection.1.ip(), connection) {
                             tracing::debug!(%client_address, "the API's accept queue is full");
                         }
@@ -133,6 +150,7 @@ pub fn run_accept_queue(
 #[cfg(test)]
 mod tests {
     use std::io::Read;
+    use std::net::Shutdown;
     use std::thread;
 
     use socket2::{Domain, Socket, Type};
@@ -198,6 +216,39 @@ mod tests {
         let is_client_served = (0..CHANNEL_CAPACITY + 3)
             .any(|_| receiver.blocking_recv().unwrap().1 == client_address);
         assert!(is_client_served);
+        drop(receiver);
+        accept_thread.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn closed_connections_do_not_displace_a_live_one_of_the_same_address() {
+        const CAPACITY: usize = 16;
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let server_address = listener.local_addr().unwrap();
+        let open_connection = || {
+            let stream = TcpStream::connect(server_address).unwrap();
+            stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+            stream
+        };
+        let (sender, mut receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let accept_thread = thread::spawn(move || run_accept_queue(listener, CAPACITY, sender));
+        let mut streams = [(); CHANNEL_CAPACITY + CAPACITY].map(|()| open_connection());
+        assert_eq!(open_connection().read(&mut [0]).unwrap(), 0);
+        for stream in &streams {
+            stream.shutdown(Shutdown::Write).unwrap();
+        }
+
+        // The thread can accept a connection before it has received the events of the shutdowns.
+        let first_queued_stream = &mut streams[CHANNEL_CAPACITY];
+        let poll_interval = Some(Duration::from_millis(100));
+        first_queued_stream.set_read_timeout(poll_interval).unwrap();
+        let _trigger_stream = std::iter::repeat_with(open_connection)
+            .take(100)
+            .find(|_| first_queued_stream.read(&mut [0]).is_ok())
+            .expect("the first closed connection was not dropped");
+        let client_stream = open_connection();
+        let client_address = client_stream.local_addr().unwrap();
+        while receiver.blocking_recv().unwrap().1 != client_address {}
         drop(receiver);
         accept_thread.join().unwrap().unwrap();
     }
