@@ -20,6 +20,8 @@ The simulator advances the tip at the start of a step, and its flushes never wai
 
 The run of 10.2 s had a load average of 120 on 32 cores, which also lengthens the injected delay. With this fix, that rule lowers the slowest transfer: from 5.9 to 4.7 s and from 8.6 to 6.8 s, in six runs each.
 
+In 24 later runs, none of 13 with a validator down exceeded 10 s. Two of 11 without its votes took 11.3 and 12.2 s: a term of the slow validator failed, and then one of 5 s in which it and a prompt validator expected different leaders.
+
 **Not changed.** A step that adds a WAL file takes three more syncs. A slow validator that really lacks blocks still flushes for each import.
 
 **Test.** `catch_up_does_not_delay_the_votes_of_a_needed_slow_disk`. It found a pause of 2 s for the target's sync, and one of 14 s for the imports.
