@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::io::Interest;
 use tokio::sync::mpsc;
+use tokio::task::{JoinSet, yield_now};
 
 use crate::api::state::connections::normalize_address;
 
@@ -147,10 +148,29 @@ pub fn run_accept_queue(
     })
 }
 
+/// Passes one value of `receiver` to `handle_value` per round of the runtime, which leaves the
+/// thread to the open connections.
+pub async fn receive_once_per_round<T: Send + 'static>(
+    mut receiver: mpsc::Receiver<T>,
+    mut handle_value: impl FnMut(T) + Send + 'static,
+) {
+    // Only a spawned task yields to the whole run queue. `block_on` polls its future after a
+    // fixed number of tasks, so new connections could add tasks faster than they run.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(async move {
+        while let Some(value) = receiver.recv().await {
+            handle_value(value);
+            yield_now().await;
+        }
+    });
+    tasks.join_all().await;
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Read;
     use std::net::Shutdown;
+    use std::sync::Arc;
     use std::thread;
 
     use socket2::{Domain, Socket, Type};
@@ -159,6 +179,22 @@ mod tests {
     use crate::api::server::bind_listener;
 
     const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[tokio::test]
+    async fn tasks_of_one_connection_run_before_the_next_one_is_received() {
+        let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        (0..CHANNEL_CAPACITY).for_each(|index| sender.try_send(index).unwrap());
+        drop(sender);
+        let task_reference = Arc::new(());
+        receive_once_per_round(receiver, move |index| {
+            let pending_task_count = Arc::strong_count(&task_reference) - 1;
+            assert_eq!(pending_task_count, 0, "index = {index}");
+            for reference in std::iter::repeat_n(task_reference.clone(), 1000) {
+                tokio::spawn(async move { drop(reference) });
+            }
+        })
+        .await;
+    }
 
     #[test]
     fn addresses_alternate_and_the_longest_queue_overflows() {

@@ -17,7 +17,9 @@ use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Receiver, channel};
 
-use self::accept_queue::{AcceptedConnection, CHANNEL_CAPACITY, run_accept_queue};
+use self::accept_queue::{
+    AcceptedConnection, CHANNEL_CAPACITY, receive_once_per_round, run_accept_queue,
+};
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
@@ -131,9 +133,13 @@ fn run_runtime(
             .notify_waiters(&waiter_api.node)
             .await
     });
+    let admission = receive_once_per_round(receiver, {
+        let handler = handler.clone();
+        move |connection| spawn_connection(connection, &handler, &table)
+    });
     runtime.block_on(async {
         tokio::select! {
-            () = admit_connections(receiver, &handler, table) => {}
+            () = admission => {}
             () = node.api_stop.notified() => {}
         }
         handler.close_connections().await;
@@ -203,31 +209,27 @@ fn get_connection_limits(node: &NodeState) -> (ConnectionLimits, usize) {
     (limits, queue_capacity)
 }
 
-async fn admit_connections(
-    mut receiver: Receiver<AcceptedConnection>,
+fn spawn_connection(
+    (stream, client_address): AcceptedConnection,
     handler: &Arc<ConnectionHandler>,
-    table: Arc<ConnectionTable>,
+    table: &Arc<ConnectionTable>,
 ) {
-    while let Some((stream, client_address)) = receiver.recv().await {
-        // One handshake per round leaves the thread to the open connections.
-        tokio::task::yield_now().await;
-        let stream = match TcpStream::from_std(stream) {
-            Ok(stream) => stream,
-            Err(error) => {
-                tracing::warn!(%client_address, %error, "cannot register an API connection");
-                continue;
-            }
-        };
-        let Some(connection) = table.admit_connection(client_address.ip()) else {
-            tracing::debug!(%client_address, "a connection limit of the API is reached");
-            continue;
-        };
-        let handler = handler.clone();
-        tokio::spawn(async move {
-            if let Err(error) = handler.serve_connection(stream, &connection).await {
-                tracing::debug!(%client_address, %error, "an API connection failed");
-            }
-            connection.remove_entry();
-        });
-    }
+    let stream = match TcpStream::from_std(stream) {
+        Ok(stream) => stream,
+        Err(error) => {
+            tracing::warn!(%client_address, %error, "cannot register an API connection");
+            return;
+        }
+    };
+    let Some(connection) = table.admit_connection(client_address.ip()) else {
+        tracing::debug!(%client_address, "a connection limit of the API is reached");
+        return;
+    };
+    let handler = handler.clone();
+    tokio::spawn(async move {
+        if let Err(error) = handler.serve_connection(stream, &connection).await {
+            tracing::debug!(%client_address, %error, "an API connection failed");
+        }
+        connection.remove_entry();
+    });
 }
