@@ -9,7 +9,7 @@ client at another address failed after its timeout of 15 s, and so did a suspens
 A busy client makes a round last a millisecond or more. The kernel's listen queue is one FIFO for all addresses, so it stayed full, and every limit per address came after it.
 
 **Fix.** A thread drains the kernel's queue into one with a turn per address. When that is full, the address with the most entries loses its newest one.
-Connections that were reset use no turn. The runtime still admits one connection per round. In the same scenario, three transfers took 0.4 s each, as without the flood.
+Connections that were reset use no turn. The runtime admits one connection per round. In the same scenario, three transfers took 0.4 to 0.8 s, and 0.4 s without the flood.
 
 Admitting connections on the new thread was not built: a burst would evict unauthenticated connections before their handshakes, and evicted ones would hold
 their descriptors until the runtime ran them.
@@ -17,9 +17,14 @@ their descriptors until the runtime ran them.
 The first version kept connections that their clients had closed normally. Four HTTP/1.1 floods from the victim's own address filled the queue with those, and most of its
 requests were reset, where they had taken about 1 s before. Above half of the capacity, closed connections are now dropped from the front of the queue.
 
-**Costs.** One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
+A fair queue alone was not enough. Under HTTP/2 floods with 300 requests per connection, a client at another address still waited 2 to 5 s or timed out. The admission loop ran in
+`block_on`, which polls its future after a fixed number of tasks, not after a round, so new connections added tasks faster than they ran. As a spawned task, it yields to the whole
+run queue. That client's slowest request then took 0.53 s in five such floods, and 4.8 s if it shared the flood's address. Each figure is one run on a loaded machine.
+
+**Costs.** A busy runtime admits connections more slowly. One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
 where the kernel dropped its SYN. Clients that share an address with a flood share its turns, since nothing identifies them before the handshake.
 
 **Tests.** `connection_flood_of_one_address_does_not_delay_another_address`, `addresses_alternate_and_the_longest_queue_overflows` and
 `address_that_reconnects_after_each_turn_does_not_starve_a_queued_one`. All fail if the queue is one FIFO.
 `closed_connections_do_not_displace_a_live_one_of_the_same_address` covers closed connections.
+`tasks_of_one_connection_run_before_the_next_one_is_received` covers the rounds.
