@@ -136,8 +136,13 @@ impl Recovery {
             if result.count_terms_until(self.layout, view) >= Some(2 - u64::from(result.has_term_continued)))
     }
 
-    pub fn needs_answer(&self, peer: ValidatorIndex) -> bool {
-        matches!(&self.phase, Phase::Querying(query) if !query.answers.contains_key(&peer))
+    /// Whether the query needs an answer from `peer`, which now claims `peer_view` (R2).
+    ///
+    /// An answer that does not count in `view` is replaced by one with a lower view, as if it had
+    /// been lost. A higher view replaces nothing, or no answer might count while this validator lags.
+    pub fn needs_answer(&self, peer: ValidatorIndex, peer_view: View, view: View) -> bool {
+        matches!(&self.phase, Phase::Querying(query)
+            if query.answers.get(&peer).is_none_or(|(status, _)| status.view > view.max(peer_view)))
     }
 
     /// Records the answer of `peer`, for which [`Self::needs_answer`] holds.

@@ -22,8 +22,9 @@ impl Consensus {
 
     /// Returns the query for `peer`, if its answer is still needed.
     pub(super) fn build_recovery_request(&self, peer: ValidatorIndex) -> Option<Body> {
+        let peer_view = self.peers.get_status(peer)?.view;
         self.recovery
-            .needs_answer(peer)
+            .needs_answer(peer, peer_view, self.view())
             .then_some(Body::RecoveryRequest {
                 nonce: self.config.recovery_nonce,
             })
@@ -64,7 +65,9 @@ impl Consensus {
         views_ahead: u8,
         latest_votes: Vec<SignedVote>,
     ) -> Result<(), Offense> {
-        if nonce != self.config.recovery_nonce || !self.recovery.needs_answer(sender) {
+        if nonce != self.config.recovery_nonce
+            || !self.recovery.needs_answer(sender, status.view, self.view())
+        {
             return Ok(());
         }
         self.recovery.record_answer(sender, status, views_ahead);

@@ -1,8 +1,10 @@
 //! Starts on intact, lost and rolled-back WALs.
 
+use std::time::Duration;
+
 use saltmarsh_consensus::{Body, Offense, Record, Status, VoteHistory};
 use saltmarsh_types::testing::certify_vote;
-use saltmarsh_types::{Epoch, SignedVote, Vote, VoteKind};
+use saltmarsh_types::{Epoch, SignedVote, ValidatorIndex, Vote, VoteKind};
 
 use crate::fixture::{Fixture, PAYLOAD, REPAIR_DELAY, build_nullify_vote, build_status, get_view};
 
@@ -38,6 +40,54 @@ fn intact_wal_needs_two_fresh_answers_whose_views_it_has_reached() {
     fixture.provoke_nullify_vote();
     assert_eq!(fixture.own_votes, []);
     fixture.deliver_body(fixture.peers[2], fixture.build_answer());
+    assert!(fixture.consensus.is_voting());
+}
+
+/// Returns the peers that receive a query within one query interval.
+fn list_queried_peers(fixture: &mut Fixture) -> Vec<ValidatorIndex> {
+    fixture.take_unicasts();
+    fixture.advance_time(Duration::from_millis(500));
+    let unicasts = fixture.take_unicasts().into_iter();
+    unicasts
+        .filter(|(_, body)| matches!(body, Body::RecoveryRequest { .. }))
+        .map(|(peer, _)| peer)
+        .collect()
+}
+
+#[test]
+fn peer_that_retracts_a_false_view_is_asked_again() {
+    let mut fixture = Fixture::start_voter();
+    let faulty_peer = fixture.peers[0];
+    fixture.restart_process(VoteHistory::Lost);
+    fixture.deliver_message(faulty_peer, build_status(1000), fixture.build_answer());
+    for index in 1..=2 {
+        fixture.deliver_body(fixture.peers[index], fixture.build_answer());
+    }
+    assert_eq!(list_queried_peers(&mut fixture), []);
+    // A status is not an answer.
+    fixture.deliver_message(faulty_peer, build_status(1), Body::Status);
+    assert_eq!(list_queried_peers(&mut fixture), [faulty_peer]);
+    fixture.deliver_message(faulty_peer, build_status(1), fixture.build_answer());
+    for term in 1..=2 {
+        assert!(!fixture.consensus.is_voting());
+        fixture.deliver_quorum(build_nullify_vote(term));
+    }
+    assert!(fixture.consensus.is_voting());
+}
+
+/// Otherwise no answer would ever count at a validator that lags behind its peers.
+#[test]
+fn answer_with_a_higher_view_replaces_no_answer() {
+    let mut fixture = Fixture::start_voter();
+    fixture.restart_process(VoteHistory::Unconfirmed);
+    for term in [2, 1000] {
+        for index in 0..2 {
+            let peer = fixture.peers[index];
+            fixture.deliver_message(peer, build_status(term), fixture.build_answer());
+        }
+    }
+    assert!(!fixture.consensus.is_voting());
+    fixture.deliver_quorum(build_nullify_vote(1));
     assert!(fixture.consensus.is_voting());
 }
 
