@@ -142,17 +142,23 @@ fn build_proof_request(claims: &[ClaimRequest], query: ProofQuery) -> Request {
 /// serves while its latest snapshot is unfinished or damaged.
 fn check_checkpoint_heights(proof: &VerifiedProof, parameters: &Parameters) -> Result<(), String> {
     let certified = proof.finalization().header();
-    let schedule = parameters.get_checkpoint_schedule(ProtocolVersion::V2);
+    let schedule = parameters.get_checkpoint_schedule(ProtocolVersion::V4);
     let min_height = certified
         .checkpoint_height
         .0
         .saturating_sub(schedule.interval_blocks);
     // Fast blocks skip checkpoint heights, so the previous checkpoint is then recognized by time:
-    // two periods, each below twice the minimum.
+    // two periods, each below twice the minimum. At constant block time, only `max_interval_blocks`
+    // excludes earlier checkpoints.
+    let min_recent_height = certified
+        .checkpoint_height
+        .0
+        .saturating_sub(schedule.max_interval_blocks);
     let is_recent = |header: &Header| {
         let age_ms = certified.timestamp_ms.saturating_sub(header.timestamp_ms);
         let age_blocks = certified.height.0 - header.height.0;
         certified.version != HeaderVersion::V1
+            && header.checkpoint_height.0 >= min_recent_height
             && age_ms < 4 * schedule.min_interval_ms
             && age_ms < age_blocks.saturating_mul(NOMINAL_BLOCK_INTERVAL_MS)
     };
@@ -243,6 +249,25 @@ mod tests {
                 .append_block_with(Vec::new(), Vec::new(), |header| {
                     header.checkpoint_height = Height(8192);
                     header.timestamp_ms = claimed_ms + age_ms;
+                });
+            let certified_height = certified.header.height.0;
+            let proof = sample.prove_balances(certified_height, 6, &[3]);
+            let verified = proof.verify(sample.chain.validators()).unwrap();
+            let result = check_checkpoint_heights(&verified, &Parameters::default());
+            assert_eq!(result.is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn accepts_only_the_previous_checkpoint_at_constant_block_time() {
+        let mut sample = SampleHistory::build();
+        let claimed_ms = sample.chain.blocks[6].header.timestamp_ms;
+        for (period_count, is_accepted) in [(1, true), (2, false)] {
+            let certified = sample
+                .chain
+                .append_block_with(Vec::new(), Vec::new(), |header| {
+                    header.checkpoint_height = Height(4 + period_count * 32 * 1024);
+                    header.timestamp_ms = claimed_ms;
                 });
             let certified_height = certified.header.height.0;
             let proof = sample.prove_balances(certified_height, 6, &[3]);

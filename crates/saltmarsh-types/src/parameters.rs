@@ -15,6 +15,9 @@ pub const NOMINAL_BLOCK_INTERVAL_MS: u64 = 400;
 pub const CLOCK_RESOLUTION_MS: u64 = 1000;
 /// A shorter checkpoint interval, as in a test network, counts blocks whatever their rate.
 const MIN_TIMED_CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
+/// Since version 4, this many checkpoint intervals or delays replace their minimum duration, which
+/// never elapses while block time is constant.
+const MAX_CHECKPOINT_MULTIPLE: u64 = 32;
 /// A batch of 4,000 transfers is smaller under every signature scheme.
 const MAX_TRANSFER_BATCH_BYTES: u64 = 160_000;
 /// An approval is smaller under every signature scheme.
@@ -190,11 +193,20 @@ impl Parameters {
         let get_min_duration_ms = |block_count: u64| {
             u64::from(is_timed) * block_count * NOMINAL_BLOCK_INTERVAL_MS * 63 / 64
         };
+        let get_max_block_count = |block_count: u64| {
+            if protocol_version >= ProtocolVersion::V4 {
+                block_count * MAX_CHECKPOINT_MULTIPLE
+            } else {
+                u64::MAX
+            }
+        };
         CheckpointSchedule {
             interval_blocks: self.checkpoint_interval_blocks,
             delay_blocks: self.checkpoint_delay_blocks,
             min_interval_ms: get_min_duration_ms(self.checkpoint_interval_blocks),
             min_delay_ms: get_min_duration_ms(self.checkpoint_delay_blocks),
+            max_interval_blocks: get_max_block_count(self.checkpoint_interval_blocks),
+            max_delay_blocks: get_max_block_count(self.checkpoint_delay_blocks),
         }
     }
 }
@@ -206,19 +218,25 @@ pub struct CheckpointSchedule {
     pub delay_blocks: u64,
     pub min_interval_ms: u64,
     pub min_delay_ms: u64,
+    /// From this number of blocks on, `min_interval_ms` does not apply.
+    pub max_interval_blocks: u64,
+    /// From this number of blocks on, `min_delay_ms` does not apply.
+    pub max_delay_blocks: u64,
 }
 
 impl CheckpointSchedule {
     /// Whether the block that is `block_count` blocks and `elapsed_ms` after the latest checkpoint
     /// is the next one, given that its header has the latest one's state root.
     pub fn is_checkpoint_due(&self, block_count: u64, elapsed_ms: u64) -> bool {
-        block_count.is_multiple_of(self.interval_blocks) && elapsed_ms >= self.min_interval_ms
+        block_count.is_multiple_of(self.interval_blocks)
+            && (elapsed_ms >= self.min_interval_ms || block_count >= self.max_interval_blocks)
     }
 
     /// Whether a checkpoint's state root enters the header `block_count` blocks and `elapsed_ms`
     /// later, given that no earlier header has it.
     pub fn is_state_root_due(&self, block_count: u64, elapsed_ms: u64) -> bool {
-        block_count.is_multiple_of(self.delay_blocks) && elapsed_ms >= self.min_delay_ms
+        block_count.is_multiple_of(self.delay_blocks)
+            && (elapsed_ms >= self.min_delay_ms || block_count >= self.max_delay_blocks)
     }
 
     /// Whether any multiple of `interval_blocks` can be skipped.

@@ -136,6 +136,69 @@ fn checkpoints_keep_their_period_after_the_block_interval_changes() {
 }
 
 #[test]
+fn checkpoints_continue_at_constant_block_time_since_version_4() {
+    for (protocol_version, expected_checkpoints, expected_state_root_heights) in [
+        (ProtocolVersion::V2, &[][..], &[][..]),
+        (ProtocolVersion::V3, &[], &[]),
+        (ProtocolVersion::V4, &[16_384, 32_768], &[16_512, 32_896]),
+    ] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_checkpoint_config(512, 4)
+        });
+        let (mut checkpoints, mut state_root_heights) = (Vec::new(), Vec::new());
+        for height in 1..=33_000 {
+            let previous = fixture.ledger.get_finalized_header().checkpoint_height;
+            checkpoints.extend(finalize_with_checkpoints(&mut fixture, &[]));
+            if fixture.ledger.get_finalized_header().checkpoint_height != previous {
+                state_root_heights.push(height);
+            }
+        }
+        assert_eq!(checkpoints, expected_checkpoints);
+        assert_eq!(state_root_heights, expected_state_root_heights);
+    }
+}
+
+#[test]
+fn upgrade_to_version_4_resumes_checkpoints_at_constant_block_time() {
+    let mut fixture = Fixture::new(&TestConfig {
+        protocol_version: ProtocolVersion::V3,
+        ..build_checkpoint_config(512, 4)
+    });
+    for _ in 0..17_000 {
+        assert!(finalize_with_checkpoints(&mut fixture, &[]).is_empty());
+    }
+    fixture.change_protocol(ProtocolVersion::V4, |_| {});
+    let checkpoints: Vec<_> = (0..1024)
+        .flat_map(|_| finalize_with_checkpoints(&mut fixture, &[]))
+        .collect();
+    assert_eq!(checkpoints, [34 * 512]);
+    assert_eq!(
+        fixture.ledger.get_finalized_header().checkpoint_height,
+        Height(34 * 512)
+    );
+}
+
+/// Expected failure: a batch stays valid while block time is constant, so the deduplication window
+/// must keep its key.
+#[test]
+#[should_panic(expected = "a batch key outlives batch_ttl_ms")]
+fn batch_keys_expire_at_constant_block_time() {
+    let mut fixture = Fixture::default();
+    let batches = [fixture.sign_sized_batch(0, 1)];
+    fixture.finalize_batches(&batches);
+    let parameters = *fixture.ledger.get_validator_set().parameters();
+    let lifetime_ms = parameters.batch_ttl_ms + parameters.max_clock_skew_ms;
+    for _ in 0..2 * lifetime_ms / parameters.block_interval_ms {
+        fixture.finalize_batches(&[]);
+    }
+    assert!(
+        matches!(fixture.get_rejection(&batches), BatchError::Expired { .. }),
+        "a batch key outlives batch_ttl_ms"
+    );
+}
+
+#[test]
 fn version_1_checkpoints_count_only_blocks() {
     let mut fixture = Fixture::new(&build_version_1_config());
     let mut checkpoints = Vec::new();
