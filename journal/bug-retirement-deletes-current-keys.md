@@ -10,4 +10,9 @@ its keys. After its next start, the validator could not vote.
 **Fix.** Keys that a later set names, at the tip of the backup or of the data directory, are kept. The same change had let `retire-keys` succeed with an export from before
 the rotation, and delete nothing. It now fails if one of those sets names other keys.
 
-**Test.** `retirement_keeps_older_key_files_that_a_later_epoch_names`.
+**Incomplete at first.** An independent review, by a model, ran the backup before the replacement was submitted, and lost the same keys. A file is now deleted only if a set of an earlier epoch in the backup names its key.
+If an older file is unreadable, or matches no set while one is missing, the retirement fails and stays pending.
+
+**Cost.** The keys of an abandoned request stay until the operator deletes them. The command names them.
+
+**Tests.** `retirement_keeps_older_key_files_that_a_later_epoch_names` and `retirement_keeps_the_keys_of_a_pending_replacement`.

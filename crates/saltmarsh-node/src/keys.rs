@@ -6,7 +6,7 @@
 
 mod voting_keys;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -53,6 +53,14 @@ impl NodeKeys {
             transport_key: self.transport_key,
         }
     }
+}
+
+/// The result of [`KeyDirectory::remove_retired_keys`].
+#[derive(Debug, Default)]
+pub struct KeyRetirement {
+    pub removed_files: Vec<PathBuf>,
+    /// Older files that are unreadable or match no earlier key. A pending change may name them.
+    pub unmatched_files: Vec<PathBuf>,
 }
 
 /// The path of a key directory. Every method reads the directory again.
@@ -128,20 +136,21 @@ impl KeyDirectory {
             }))
     }
 
-    /// Deletes the generations before those that `member` names, except any that `later_entries`
-    /// name, and returns the deleted paths.
+    /// Deletes the generations before those that `member` names, if `earlier_key_digests` has the
+    /// SHA-256 digest of their public key and no entry of `later_entries` names them.
     pub fn remove_retired_keys(
         &self,
         member: &Validator,
+        earlier_key_digests: &BTreeSet<Digest>,
         later_entries: &[Validator],
-    ) -> Result<Vec<PathBuf>> {
+    ) -> Result<KeyRetirement> {
         if self.read_validator_id()?.is_none() {
             write_secret_file(
                 &self.0.join(VALIDATOR_ID_FILE_NAME),
                 format!("{}\n", member.id).as_bytes(),
             )?;
         }
-        let mut removed_files = Vec::new();
+        let mut retirement = KeyRetirement::default();
         for prefix in [VOTING_PREFIX, TRANSPORT_PREFIX] {
             let find_generation = |entry: &Validator| -> Result<_> {
                 let public_key = match prefix {
@@ -160,12 +169,19 @@ impl KeyDirectory {
                 }
             }
             for (_, path) in key_files.range(..generation) {
+                let is_retired = read_secret_key(path).is_ok_and(|key| {
+                    earlier_key_digests.contains(&hash_bytes(key.public_key().as_bytes()))
+                });
+                if !is_retired {
+                    retirement.unmatched_files.push(path.clone());
+                    continue;
+                }
                 fs::remove_file(path).add_file_context("remove", path)?;
                 sync_parent_directory(path)?;
-                removed_files.push(path.clone());
+                retirement.removed_files.push(path.clone());
             }
         }
-        Ok(removed_files)
+        Ok(retirement)
     }
 
     /// Returns the usable voting keys, at least one, in ascending order of generation.

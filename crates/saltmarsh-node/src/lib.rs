@@ -31,7 +31,7 @@ pub use config::{
 pub use error::{NodeError, Result};
 #[cfg(feature = "hooks")]
 pub use hooks::{HookContext, NodeHooks};
-pub use keys::{KeyDirectory, NodeKeys};
+pub use keys::{KeyDirectory, KeyRetirement, NodeKeys};
 pub use logging::{finish_logging, init_logging};
 pub use runtime::{RunningNode, open_stopped_validator, raise_open_file_limit};
 #[cfg(feature = "hooks")]

@@ -105,6 +105,33 @@ fn retirement_keeps_older_key_files_that_a_later_epoch_names() {
 }
 
 #[test]
+fn retirement_keeps_the_keys_of_a_pending_replacement() {
+    let mut network = start_network(16);
+    let (workspace, command) = (&network.workspace, select_validator(3));
+    workspace.run_command("key generate --output next.key");
+    workspace.run_command(&format!(
+        "{command} request replace --new-keys --administration-public-key next.key.pub"
+    ));
+    network.rotate_keys(3);
+    network.wait_until_voting(3, 1);
+    network.wait_for_validator_height(
+        3,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[3]);
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("{command} retire-keys"));
+    workspace.run_command(&format!("{command} backup rotated"));
+    for name in ["voting", "transport"] {
+        let has_key = |generation| {
+            let path = format!("validators/3/keys/{name}-{generation}.key");
+            workspace.get_path(&path).exists()
+        };
+        assert_eq!([0, 1, 2].map(has_key), [false, true, true]);
+    }
+}
+
+#[test]
 fn restarts_after_the_retired_keys_are_deleted() {
     let mut network = start_network(16);
     let command = select_validator(0);

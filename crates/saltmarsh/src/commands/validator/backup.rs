@@ -1,10 +1,12 @@
 //! `saltmarsh validator backup`, and the check of a backup that `retire-keys` needs.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use saltmarsh_crypto::{Digest, hash_bytes};
 use saltmarsh_node::{ArchiveStore, NodeConfig, read_json};
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, Lookup, ObjectStore, SnapshotStore,
@@ -91,6 +93,32 @@ pub fn check_keys(
         tip.epoch
     );
     list_tip_entries(&store, member, epoch)
+}
+
+/// Returns the SHA-256 digests of the voting and transport keys in the sets before `epoch` that the
+/// backup in `directory` stores, and the first epoch whose set is missing or damaged.
+pub fn list_earlier_key_digests(
+    config: &NodeConfig,
+    directory: &Path,
+    epoch: Epoch,
+) -> Result<(BTreeSet<Digest>, Option<Epoch>)> {
+    let file_system = Arc::new(DiskFileSystem::open_read_only(directory)?);
+    let genesis = read_json(&config.genesis_file)?;
+    let store = BlockStore::open(file_system, &genesis, BlockStoreConfig::default())?;
+    let (mut digests, mut missing_epoch) = (BTreeSet::new(), None);
+    for epoch in (0..epoch.0).map(Epoch) {
+        match store.get_validator_set(epoch)? {
+            Lookup::Available(set) => digests.extend(set.members().iter().flat_map(|entry| {
+                [
+                    hash_bytes(entry.voting_key.as_bytes()),
+                    hash_bytes(&entry.transport_key),
+                ]
+            })),
+            Lookup::AboveTip => break,
+            _ => missing_epoch = missing_epoch.or(Some(epoch)),
+        }
+    }
+    Ok((digests, missing_epoch))
 }
 
 /// Returns the entries of `member` at the tip of the data directory, if they are after `epoch`.

@@ -4,7 +4,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use saltmarsh_api::files::read_secret_key;
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
 use saltmarsh_types::{Epoch, Validator, ValidatorSet};
 
@@ -31,13 +32,13 @@ pub fn retire_keys(
                 && entry.transport_key == member.transport_key),
         "--validators is of epoch {epoch}, and the keys have changed since; export the validators again"
     );
-    if backup_directory.is_none() {
+    let Some(backup_directory) = backup_directory else {
         write_file(&get_pending_file(config), &serde_json::to_vec(validators)?)?;
         return print_line!(
             "No key is deleted yet, because a restart from an older history backup needs them. The next `saltmarsh validator backup` deletes those retired before epoch {epoch}"
         );
-    }
-    delete_keys(config, member, epoch, &later_entries)
+    };
+    delete_keys(config, member, epoch, &later_entries, backup_directory)
 }
 
 /// Returns the entries of `member` after `epoch` that the validator, or a restart from the backup,
@@ -61,16 +62,32 @@ fn delete_keys(
     member: &Validator,
     epoch: Epoch,
     later_entries: &[Validator],
+    backup_directory: &Path,
 ) -> Result<()> {
     let keys = KeyDirectory::new(&config.key_directory);
-    let removed_files = keys.remove_retired_keys(member, later_entries)?;
+    let (earlier_key_digests, missing_epoch) =
+        backup::list_earlier_key_digests(config, backup_directory, epoch)?;
+    let retirement = keys.remove_retired_keys(member, &earlier_key_digests, later_entries)?;
+    for path in retirement.removed_files {
+        print_line!("Deleted {}", path.display())?;
+    }
+    for path in retirement.unmatched_files {
+        let path_text = path.display();
+        read_secret_key(&path)
+            .with_context(|| format!("cannot determine whether {path_text} is retired"))?;
+        if let Some(missing_epoch) = missing_epoch {
+            bail!(
+                "cannot determine whether {path_text} is retired: the backup's validator set of epoch {missing_epoch} is missing or damaged"
+            );
+        }
+        print_line!(
+            "Kept {path_text}: no validator set before epoch {epoch} names it. Delete it unless a pending change does"
+        )?;
+    }
     let pending_file = get_pending_file(config);
     if pending_file.exists() && read_json::<ValidatorSet>(&pending_file)?.epoch() <= epoch {
         fs::remove_file(&pending_file)
             .with_context(|| format!("cannot remove {}", pending_file.display()))?;
-    }
-    for path in removed_files {
-        print_line!("Deleted {}", path.display())?;
     }
     print_line!("No key that was retired before epoch {epoch} remains")
 }
@@ -87,7 +104,7 @@ pub fn finish_pending_retirement(config: &NodeConfig, backup_directory: &Path) {
         let keys = KeyDirectory::new(&config.key_directory);
         let (member, epoch) = (find_own_entry(&keys, &validators)?, validators.epoch());
         let later_entries = list_later_entries(config, member, epoch, Some(backup_directory))?;
-        delete_keys(config, member, epoch, &later_entries)
+        delete_keys(config, member, epoch, &later_entries, backup_directory)
     };
     if let Err(error) = finish_retirement() {
         print_diagnostic!("warning: `retire-keys` is still pending: {error:#}");
