@@ -8,13 +8,12 @@
 
 **Fix.** It gives up only after f + 1 peers, or all that can be asked, have refused that header or timed out. During an outage of the archive, that can take 10 s instead of 3.
 
-**Without the header.** Waiting would keep an intact validator out for as long as the archive is down, and for good if it holds the only copy of its blocks. Hiding its blocks until
-backfill links them would hide that copy too. With at most f faulty validators, only a restart with data loss forks the chain, and it skips to a term that the clock determines. The validator
-now waits exactly if the terms of its tip and its target allow such a restart between them.
+**Not fixed.** If no peer can supply the header, nothing shows whether the tip is an ancestor: a validator of the right chain receives the same answers. Waiting would keep it out for as long as the archive is down,
+and for good if it holds the only copy of its blocks. Hiding its blocks until backfill links them would hide that copy too.
 
-**Cost.** A validator whose tip precedes a restart, or has fewer milliseconds since the genesis than the chain has terms, waits for the archive or a replaced disk even if its chain is right.
+**Failed attempt.** The validator waited if the terms of its tip and its target allowed a restart with data loss between them. An independent review of that change, by a model, followed the procedure for a
+backup's `retained/HEIGHT/` after such a restart: the validator never rejoined, although its tip was an ancestor. The terms also missed every restart by release 0.3.0. The change was reverted.
+Only an operator's statement about the tip could separate the two cases; that is untried.
 
-**Not fixable.** A fork by more than f faulty validators, or by a restart of release 0.3.0, leaves no such mark. That validator receives the same answers as the holder in
-`holder_with_a_gap_in_its_headers_supplies_the_blocks_below_that_gap`, which must rejoin. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` is expected to fail.
-
-**Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain`, `peers_without_the_header_cause_no_snapshot_on_a_reversed_chain`.
+**Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain` and `validator_with_a_tip_before_a_restart_rejoins_without_the_header`. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` and
+`peers_without_the_header_cause_no_snapshot_on_a_reversed_chain` are expected to fail.

@@ -3,9 +3,10 @@
 //! Payloads are recorded as pruned only below the oldest local snapshot, so a restart never needs
 //! them.
 
-mod holders;
 mod pruned;
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -280,6 +281,42 @@ impl Backfill {
         Ok(())
     }
 
+    /// Asks one peer for the first part of `gaps` that it has not answered. A peer's claim to lack
+    /// blocks thus decides only what that peer is asked for next.
+    ///
+    /// A peer may obtain blocks later, so it starts over after a disconnection, and `retry_interval`
+    /// after its answer for the last gap.
+    fn request_from_any_holder(
+        &self,
+        step: &mut Step,
+        requester: &mut Requester,
+        purpose: Purpose,
+        gaps: &[RangeInclusive<Height>],
+        retry_interval: Duration,
+    ) -> Result<()> {
+        requester.forget_claims(purpose, |peer, record| {
+            !step.claims.contains_key(&peer)
+                || (step.now >= record.answered_at + retry_interval
+                    && find_gap_from(gaps, record.resume_height).is_none())
+        });
+        let mut tasks_by_height = BTreeMap::new();
+        let mut tasks = BTreeMap::new();
+        for &peer in step.claims.keys() {
+            let record = requester.get_record(peer, purpose);
+            let min_height = record.map_or(Height(0), |record| record.resume_height);
+            let Some(gap) = find_gap_from(gaps, min_height) else {
+                continue;
+            };
+            let task = match tasks_by_height.entry(*gap.start()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(self.build_gap_task(step, purpose, gap)?),
+            };
+            tasks.extend(task.clone().map(|task| (peer, task)));
+        }
+        requester.request_any_task(step, &tasks);
+        Ok(())
+    }
+
     fn request_range(
         &self,
         step: &mut Step,
@@ -416,6 +453,17 @@ fn get_anchor_height(step: &Step, last_height: Height) -> Height {
 
 fn count_blocks(gaps: &[RangeInclusive<Height>]) -> u64 {
     gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum()
+}
+
+/// Returns the first consecutive heights of `gaps` from `min_height` on.
+fn find_gap_from(
+    gaps: &[RangeInclusive<Height>],
+    min_height: Height,
+) -> Option<RangeInclusive<Height>> {
+    let mut parts = gaps
+        .iter()
+        .map(|gap| min_height.max(*gap.start())..=*gap.end());
+    parts.find(|part| !part.is_empty())
 }
 
 /// Returns the record of each connected peer that is far enough ahead to be asked for `gap`.

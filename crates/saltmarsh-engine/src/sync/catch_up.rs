@@ -37,8 +37,6 @@ struct Download {
     has_stalled: bool,
     /// Whether the tip is known to be an ancestor of the target.
     is_tip_ancestor: bool,
-    /// Whether the log says that the snapshot waits for that knowledge.
-    has_reported_unconfirmed_tip: bool,
     needs_newer_target: bool,
     /// Whether the next verified finalization replaces the target even if it is lower.
     accepts_lower_target: bool,
@@ -397,13 +395,12 @@ impl CatchUp {
     }
 
     /// A snapshot must not replace the state of a forked chain. If an honest peer cannot supply the
-    /// header that would show a fork, the snapshot is installed after a stall, unless a restart can
-    /// have reversed the tip. Backfill finds any other fork.
+    /// header that would show a fork, the snapshot is installed after a stall, and backfill finds the fork.
     fn plan_ancestor_task(
         &self,
         step: &Step,
         requester: &Requester,
-        download: &mut Download,
+        download: &Download,
     ) -> Option<Task> {
         let (anchor, height) = (&self.target.as_ref()?.header, step.tip.height);
         let sources = step
@@ -416,19 +413,10 @@ impl CatchUp {
         });
         let is_refused =
             failed_sources.count() >= sources.count().clamp(1, step.validators.max_faulty() + 1);
-        let mut is_needed = download.snapshot.is_some()
+        let is_needed = download.snapshot.is_some()
             && (Height(1)..anchor.height).contains(&height)
-            && !download.is_tip_ancestor;
-        if is_needed && download.has_stalled && is_refused {
-            is_needed = step.may_be_reversed(&step.tip, anchor);
-            if is_needed && !std::mem::replace(&mut download.has_reported_unconfirmed_tip, true) {
-                tracing::warn!(
-                    height = height.0,
-                    "a restart with data loss may have reversed the stored tip, and no peer supplies \
-                     the header at its height; catch-up waits for that header, or for a replaced disk"
-                );
-            }
-        }
+            && !download.is_tip_ancestor
+            && !(download.has_stalled && is_refused);
         is_needed.then(|| {
             build_range_task(
                 &self.config,

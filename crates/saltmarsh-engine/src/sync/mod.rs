@@ -24,7 +24,6 @@ use std::time::Duration;
 use std::{cmp, mem};
 
 use bytes::Bytes;
-use saltmarsh_consensus::TermLayout;
 use saltmarsh_storage::{Lookup, MissingRanges, StorageError};
 use saltmarsh_types::{Decode, Epoch, Finalization, Header, Height, ValidatorId, ValidatorSet};
 
@@ -38,7 +37,7 @@ pub use self::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncM
 use self::requester::{Purpose, Requester};
 use self::server::Server;
 use self::verify::{Verified, Violation};
-use crate::fork::{check_headers, may_be_reversed};
+use crate::fork::check_headers;
 use crate::{EngineConfig, EngineError, Now, PeerEvent, Services};
 
 /// The caller sends no response to a peer that has left more than this unread.
@@ -121,12 +120,6 @@ impl Step<'_> {
     /// Returns the lowest height at which a finalization would be of use.
     fn get_uncertified_height(&self) -> Height {
         Height(self.tip.height.0 + u64::from(self.is_tip_certified))
-    }
-
-    /// Calls [`may_be_reversed`] with the terms of the latest validator set.
-    fn may_be_reversed(&self, lower: &Header, higher: &Header) -> bool {
-        let layout = TermLayout::new(&self.latest_validators);
-        may_be_reversed(&self.services.genesis, layout, lower, higher)
     }
 
     /// Whether the ledger needs a pruned payload, as after the loss of its snapshots.
@@ -254,16 +247,8 @@ impl Synchronizer {
                     self.backfill
                         .received_bytes
                         .consume_tokens(size_bytes, now.monotonic);
-                    // Only the peer's anchor may prove these blocks, so it is stored with its own.
-                    let record = self.requester.get_record(peer, purpose);
-                    let anchor = record.and_then(|record| record.anchor.clone());
-                    let anchor = anchor
-                        .filter(|anchor| verified.list_headers().last() == Some(&&anchor.header));
                     self.backfill
                         .handle_verified(now, &self.services, purpose, verified)?;
-                    if let Some(anchor) = anchor {
-                        store_finalization(&self.services, anchor, None)?;
-                    }
                 } else {
                     self.catch_up
                         .received_bytes

@@ -6,13 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use saltmarsh_storage::IndexWindow;
-use saltmarsh_types::{Finalization, Height, ValidatorId};
+use saltmarsh_types::{Height, ValidatorId};
 
 use super::message::{
     MAX_ITEM_BYTES, MAX_RETRANSMISSIONS, RangeRequest, Request, Response, SyncMessage,
@@ -123,11 +122,6 @@ pub(super) struct PeerRecord {
     /// The height after those that the peer last supplied or refused, and the time of that answer.
     pub resume_height: Height,
     pub answered_at: Duration,
-    /// The start of the latest range, if the peer refused it without claiming to lack it. It may
-    /// have those blocks, but not the headers between them and the request's anchor.
-    pub unproven_height: Option<Height>,
-    /// The finalization with which the peer then answered.
-    pub anchor: Option<Arc<Finalization>>,
     /// The time of the first `Busy` since the last success.
     busy_since: Option<Duration>,
     succeeded_at: Duration,
@@ -140,29 +134,6 @@ impl PeerRecord {
     /// Whether the latest request ended with a failure or with `Busy`.
     pub fn has_refused(&self) -> bool {
         self.failed_at > self.succeeded_at
-    }
-
-    /// Handles the `response` to `task`, which requests a finalization from `height` on. A new anchor
-    /// makes the peer's next range start there again. No response changes the peer's rank.
-    fn set_anchor(
-        &mut self,
-        height: Height,
-        task: &Task,
-        response: Response,
-    ) -> Result<(), Violation> {
-        self.unproven_height = None;
-        if response != Response::Unavailable
-            && let Verified::Finalization(finalization, _) =
-                verify_response(task.request, &task.anchor, response)?
-            && self
-                .anchor
-                .as_ref()
-                .is_none_or(|anchor| anchor.header != finalization.header)
-        {
-            self.anchor = Some(finalization);
-            self.resume_height = height;
-        }
-        Ok(())
     }
 }
 
@@ -267,7 +238,6 @@ impl Requester {
         for (key, record) in &mut self.records {
             if key.1 == purpose && should_forget(key.0, record) {
                 record.resume_height = Height(0);
-                (record.unproven_height, record.anchor) = (None, None);
                 record.pruned_heights = Range::default();
                 record.absent_heights = Range::default();
             }
@@ -423,14 +393,6 @@ impl Requester {
             && let Some(height) = get_resume_height(range, &response)
         {
             (record.resume_height, record.answered_at) = (height, now);
-            record.unproven_height =
-                (response == Response::Unavailable).then_some(range.first_height);
-        }
-        if let Request::CheckpointFinalization(height) = task.request
-            && task.purpose.is_peer_specific()
-            && response != Response::Busy
-        {
-            return record.set_anchor(height, &task, response).map(|()| None);
         }
         let is_truncated = match (task.request, &response) {
             (_, Response::Busy) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_engine::sync::Response;
-use saltmarsh_types::Height;
+use saltmarsh_types::{Header, Height, Reader};
 
 use crate::cluster::{Cluster, SUBJECT};
 
@@ -92,7 +92,10 @@ fn slow_peers_cause_no_snapshot_on_a_forked_chain() {
     assert_no_snapshot_is_installed(|_| Duration::from_secs(8));
 }
 
+/// Expected failure: the subject receives the same answers as a validator whose tip precedes the
+/// restart, and that one must rejoin.
 #[test]
+#[should_panic(expected = "a snapshot replaced a reversed chain")]
 fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(4);
@@ -107,10 +110,48 @@ fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
     });
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
-    assert_eq!(cluster.installed_snapshot_count, 0);
+    assert_eq!(
+        cluster.installed_snapshot_count, 0,
+        "a snapshot replaced a reversed chain"
+    );
     assert!(!cluster.get_services(SUBJECT).is_serving());
     cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
     cluster.wait_until(|cluster| cluster.fork.is_some());
+}
+
+#[test]
+fn validator_with_a_tip_before_a_restart_rejoins_without_the_header() {
+    let mut cluster = Cluster::new(4);
+    cluster.finalize_blocks(20);
+    let tip_height = cluster.get_store(SUBJECT).flush().unwrap().height;
+    let backup = cluster.disks[SUBJECT].deep_copy();
+    cluster.finalize_blocks(4);
+    cluster.reverse_blocks(6);
+    cluster.finalize_blocks(60);
+    cluster.response_filter = Box::new(|_, response| {
+        let end_height = Height(60);
+        if let Response::Range { items, .. } = response
+            && Reader::new(items[0].clone())
+                .read::<Header>()
+                .unwrap()
+                .height
+                < end_height
+        {
+            *response = Response::Missing { end_height };
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.disks[SUBJECT] = backup;
+    cluster.start_node(SUBJECT);
+    cluster.finalize_blocks(75);
+    assert_eq!(cluster.installed_snapshot_count, 1);
+    assert!(cluster.get_services(SUBJECT).is_serving());
+    // No later certificate can prove the blocks below the missing headers.
+    let lookup = cluster
+        .get_store(SUBJECT)
+        .find_permanent_finalization(tip_height);
+    let finalization = lookup.unwrap().into_option().unwrap();
+    assert_eq!(finalization.header.height, tip_height);
 }
 
 /// Expected failure: without a restart, the subject receives the same answers as a validator of

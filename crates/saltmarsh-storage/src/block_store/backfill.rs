@@ -94,7 +94,7 @@ impl BlockStore {
                     missing.insert(tip_height + 1..end);
                 }
             }
-            // Only this authenticates the last blocks below the gap for a peer that lacks the gap too.
+            // Only this proves the last blocks below the gap while the headers of the gap are missing.
             if let Some(finalization) = state.chain.finalization.clone()
                 && let key @ FinalizationKey::Checkpoint(_) =
                     self.get_finalization_key(&finalization)
