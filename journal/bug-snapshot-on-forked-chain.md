@@ -8,12 +8,15 @@
 
 **Fix.** It gives up only after f + 1 peers, or all that can be asked, have refused that header or timed out. During an outage of the archive, that can take 10 s instead of 3.
 
-**Not fixed.** If no peer can supply the header, nothing shows whether the tip is an ancestor: a validator of the right chain receives the same answers. Waiting would keep it out for as long as the archive is down,
-and for good if it holds the only copy of its blocks. Hiding its blocks until backfill links them would hide that copy too.
+**Without the header.** With at most f faulty validators, only a restart with data loss forks the chain, and it skips to a term that the clock determines. A validator that kept its WAL waits if the terms
+of its tip and its target allow such a restart between them. The terms only ever cause a wait; they [authenticate nothing](bug-backfill-spreads-reversed-chain.md).
 
-**Failed attempt.** The validator waited if the terms of its tip and its target allowed a restart with data loss between them. An independent review of that change, by a model, followed the procedure for a
-backup's `retained/HEIGHT/` after such a restart: the validator never rejoined, although its tip was an ancestor. The terms also missed every restart by release 0.3.0. The change was reverted.
-Only an operator's statement about the tip could separate the two cases; that is untried.
+**Failed attempt.** At first every validator waited. An independent review, by a model, restored a backup's `retained/HEIGHT/` after such a restart: the validator never rejoined, although its tip was an ancestor.
+A restored backup has no WAL, so a validator that starts with a lost WAL now continues. By reading, that review also found that after `--above-view` any 100 terms looked like a restart; that is corrected, without a test.
 
-**Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain` and `validator_with_a_tip_before_a_restart_rejoins_without_the_header`. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` and
-`peers_without_the_header_cause_no_snapshot_on_a_reversed_chain` are expected to fail.
+**Cost.** A disk with a WAL whose tip precedes a restart, or has fewer milliseconds since the genesis than the chain has terms, waits for the archive or a replacement even if its chain is right.
+
+**Not fixed.** A fork by more than f faulty validators, or by a restart of release 0.3.0, leaves no such mark, and a backup of a reversed chain looks like one of the right chain. Such a validator receives the same
+answers as one that must rejoin. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` is expected to fail.
+
+**Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain`, `peers_without_the_header_cause_no_snapshot_on_a_reversed_chain` and `restored_backup_from_before_a_restart_rejoins_without_the_header`.

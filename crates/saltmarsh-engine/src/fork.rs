@@ -5,10 +5,14 @@
 use std::fmt;
 use std::sync::Arc;
 
-use saltmarsh_storage::BlockStore;
-use saltmarsh_types::{Digest, Finalization, Header, Height};
+use saltmarsh_consensus::TermLayout;
+use saltmarsh_storage::{BlockStore, MIN_RESTART_GAP_TERMS};
+use saltmarsh_types::{Digest, Finalization, Genesis, Header, Height};
 
 use crate::EngineError;
+
+/// Without a restart, the mean duration of the terms between two blocks is longer than this.
+const MIN_MEAN_TERM_MS: u64 = 10;
 
 /// The evidence of two final blocks at one height.
 #[derive(Debug)]
@@ -59,4 +63,25 @@ pub(crate) fn check_headers(
         }
     }
     Ok(())
+}
+
+/// Whether a restart with data loss can lie between the certified `lower` and the higher, final
+/// `higher`. `false` does not prove that `lower` is an ancestor: release 0.3.0 skips too few terms.
+///
+/// Such a restart skips to the term whose number is the milliseconds since `genesis` (R6), and
+/// follows every block that it reverses. The rate of terms covers a block time that was ahead.
+pub(crate) fn may_be_reversed(
+    genesis: &Genesis,
+    layout: TermLayout,
+    lower: &Header,
+    higher: &Header,
+) -> bool {
+    let [lower_term, higher_term] = [lower, higher].map(|header| layout.get_term(header.view).0);
+    let term_count = higher_term.saturating_sub(lower_term);
+    let count_ms = |start_ms, header: &Header| header.timestamp_ms.saturating_sub(start_ms);
+    // After `--above-view`, `lower_term` can exceed `age_ms` too, which shows no further restart.
+    let age_ms = count_ms(genesis.fields().timestamp_ms, lower);
+    let has_skipped_terms = (lower_term..=higher_term).contains(&age_ms)
+        || term_count >= count_ms(lower.timestamp_ms, higher) / MIN_MEAN_TERM_MS;
+    higher.view <= lower.view || (term_count >= MIN_RESTART_GAP_TERMS && has_skipped_terms)
 }

@@ -76,6 +76,7 @@ pub fn open_engine(
         archive_read_sender: Default::default(),
         own_id: config.own_id,
         relay_channel: Default::default(),
+        was_wal_lost: wal.is_lost(),
         is_serving: false.into(),
         has_connected_quorum: Default::default(),
         peer_positions: Default::default(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use saltmarsh_engine::sync::Response;
+use saltmarsh_storage::FileSystem;
 use saltmarsh_types::{Header, Height, Reader};
 
 use crate::cluster::{Cluster, SUBJECT};
@@ -92,10 +93,7 @@ fn slow_peers_cause_no_snapshot_on_a_forked_chain() {
     assert_no_snapshot_is_installed(|_| Duration::from_secs(8));
 }
 
-/// Expected failure: the subject receives the same answers as a validator whose tip precedes the
-/// restart, and that one must rejoin.
 #[test]
-#[should_panic(expected = "a snapshot replaced a reversed chain")]
 fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(4);
@@ -110,21 +108,21 @@ fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
     });
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
-    assert_eq!(
-        cluster.installed_snapshot_count, 0,
-        "a snapshot replaced a reversed chain"
-    );
+    assert_eq!(cluster.installed_snapshot_count, 0);
     assert!(!cluster.get_services(SUBJECT).is_serving());
     cluster.response_filter = Box::new(|_, _| Some(Duration::ZERO));
     cluster.wait_until(|cluster| cluster.fork.is_some());
 }
 
 #[test]
-fn validator_with_a_tip_before_a_restart_rejoins_without_the_header() {
+fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(20);
     let tip_height = cluster.get_store(SUBJECT).flush().unwrap().height;
     let backup = cluster.disks[SUBJECT].deep_copy();
+    for name in backup.list_directory("wal").unwrap() {
+        backup.remove_file(&format!("wal/{name}")).unwrap();
+    }
     cluster.finalize_blocks(4);
     cluster.reverse_blocks(6);
     cluster.finalize_blocks(60);
