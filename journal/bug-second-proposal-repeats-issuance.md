@@ -22,6 +22,9 @@ rejected with `duplicate_reference`. The search covers the time before that. No 
 **A signed issuance and a proposal** still both settled if both were pending, as an independent test of the clients, by a model, found with an authority of one key. The record now has every settled
 transfer of the authority with a reference. In the other order, the guard stops the signed batch. The window of the reference log could not serve: it has neither contents nor outcomes, and is shorter than a batch's lifetime.
 
+The witness lacked that rule and the record's overflow, and reported violations on a correct network, as an independent review by a model found. It now models both.
+Test: `reports_a_proposed_transfer_that_settles_twice_since_version_4`.
+
 **Costs.** Over 16,384 such transfers in an hour clear the record, which cancels the pending proposals. A client with fewer than f + 1 endpoints needs `confirmation_count` to submit a transfer with a reference. Such a transfer takes two of the record's 16,384 entries.
 
 **Limits.** The ledger does not reject proposals of several transfers, which the program does not write, or signed batches without a guard.

@@ -438,15 +438,21 @@ fn reports_a_transfer_that_ignores_a_suspension_or_a_guard_policy() {
 #[test]
 fn reports_a_proposed_transfer_that_settles_twice_since_version_4() {
     use saltmarsh_witness::format::batch::{DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, Transfer};
-    for (version, second_outcome, is_valid) in [
-        (3, SETTLED, true),
-        (4, SETTLED, false),
-        (4, DUPLICATE_REFERENCE, true),
+    // `other_count` transfers with other references settle in the block of the first one.
+    for (version, is_first_signed, other_count, second_outcome, is_valid) in [
+        (3, false, 0_u128, SETTLED, true),
+        (4, false, 0, SETTLED, false),
+        (4, false, 0, DUPLICATE_REFERENCE, true),
+        (3, true, 0, SETTLED, true),
+        (4, true, 0, SETTLED, false),
+        (4, true, 0, DUPLICATE_REFERENCE, true),
+        (4, true, 16_383, DUPLICATE_REFERENCE, true),
+        (4, true, 16_384, SETTLED, true),
     ] {
         let report = replay_with_version(Some(version), |blocks| {
             for (number, outcome) in [(0, SETTLED), (1, second_outcome)] {
                 let authorization = Reader::decode_all(&[0; 81], Authorization::decode).unwrap();
-                let batch = Batch {
+                let mut batch = Batch {
                     key: BatchKey {
                         participant: AUTHORITY_PARTICIPANT,
                         batch_id: [number; 16],
@@ -463,7 +469,20 @@ fn reports_a_proposed_transfer_that_settles_twice_since_version_4() {
                     proposal: Some(([number; 32], authorization)),
                     signature: Vec::new(),
                 };
-                blocks[0].batches.push((batch, vec![outcome]));
+                if number == 0 && is_first_signed {
+                    let transfer = batch.transfers[0];
+                    batch.proposal = None;
+                    batch
+                        .transfers
+                        .extend((1..=other_count).map(|index| Transfer {
+                            reference: Some(index.to_be_bytes()),
+                            ..transfer
+                        }));
+                }
+                let outcomes = vec![outcome; batch.transfers.len()];
+                blocks[usize::from(number == 1 && other_count > 0)]
+                    .batches
+                    .push((batch, outcomes));
             }
         });
         let violations = report.list_violations(Promise::Execution);

@@ -1,6 +1,7 @@
 //! Checks a record against the final ledger and each promise of `docs/guarantees.md`.
 
 mod answers;
+mod authority_record;
 pub mod download;
 mod liveness;
 mod model;

@@ -27,7 +27,7 @@ impl Participant {
 pub struct Registry<'a> {
     genesis: &'a Genesis,
     authority: Option<Authority>,
-    authority_revision: u64,
+    pub authority_revision: u64,
     participants: Vec<Participant>,
 }
 

@@ -7,14 +7,15 @@ use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use rayon::prelude::*;
 
+use super::authority_record::AuthorityRecord;
 use super::model::{Accounts, ReferenceLog};
 use super::queries::Queries;
 use super::registry::Registry;
 use super::report::{Promise, Report};
 use crate::event::{Execution, FeedEntry};
 use crate::format::batch::{
-    Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, OUTCOME_NAMES, Outcome,
-    PARTICIPANT_SUSPENDED, SETTLED, Transfer,
+    AUTHORITY_PARTICIPANT, Batch, BatchKey, DUPLICATE_REFERENCE, ISSUANCE_ACCOUNT, OUTCOME_NAMES,
+    Outcome, PARTICIPANT_SUSPENDED, SETTLED, Transfer,
 };
 use crate::format::block::{Block, Header};
 use crate::format::codec::Reader;
@@ -45,8 +46,7 @@ pub struct Ledger<'a> {
     pub queries: Queries,
     accounts: Accounts,
     executed_proposals: HashSet<Digest>,
-    /// Those with a reference that settled as a proposal's only one, since `first_version_4_epoch`.
-    proposed_transfers: HashSet<Transfer>,
+    authority_record: AuthorityRecord,
     first_version_4_epoch: Option<u64>,
     /// By signer.
     reference_logs: HashMap<u32, ReferenceLog>,
@@ -68,7 +68,7 @@ impl<'a> Ledger<'a> {
             queries,
             accounts: Accounts::new(genesis),
             executed_proposals: HashSet::new(),
-            proposed_transfers: HashSet::new(),
+            authority_record: AuthorityRecord::default(),
             first_version_4_epoch: find_version_4_epoch(&genesis.build_validator_set()),
             reference_logs: HashMap::new(),
             first_logged_epoch: 0,
@@ -213,6 +213,12 @@ impl<'a> Ledger<'a> {
             );
             first_index += outcomes.len() as u32;
         }
+        let has_overflowed = self.authority_record.finish_block(
+            block.batches.iter().map(|(batch, _)| batch),
+            self.get_parent_timestamp_ms(),
+            self.is_version_4(&block.header),
+        );
+        self.registry.authority_revision += u64::from(has_overflowed);
         self.check_link(&block.header, entries.len() as u64, report);
         self.queries.observe_block(height, &entries, &self.accounts);
         let digest = block.header.compute_digest();
@@ -223,15 +229,21 @@ impl<'a> Ledger<'a> {
         Ok(())
     }
 
+    fn get_parent_timestamp_ms(&self) -> u64 {
+        self.headers.last().map_or(0, |parent| parent.timestamp_ms)
+    }
+
+    fn is_version_4(&self, header: &Header) -> bool {
+        self.first_version_4_epoch
+            .is_some_and(|epoch| header.epoch >= epoch)
+    }
+
     fn execute_transfer(&mut self, header: &Header, batch: &Batch, transfer: &Transfer) -> Outcome {
         let signer = batch.key.participant;
-        let settles_once = batch.proposal.is_some()
+        if batch.proposal.is_some()
             && batch.transfers.len() == 1
-            && transfer.reference.is_some()
-            && self
-                .first_version_4_epoch
-                .is_some_and(|epoch| header.epoch >= epoch);
-        if settles_once && self.proposed_transfers.contains(transfer) {
+            && self.authority_record.has_transfer(transfer)
+        {
             return DUPLICATE_REFERENCE;
         }
         let log = self.reference_logs.entry(signer).or_default();
@@ -249,8 +261,13 @@ impl<'a> Ledger<'a> {
             return PARTICIPANT_SUSPENDED;
         }
         let outcome = self.accounts.execute_transfer(signer, transfer);
-        if settles_once && outcome == SETTLED {
-            self.proposed_transfers.insert(*transfer);
+        if signer == AUTHORITY_PARTICIPANT
+            && outcome == SETTLED
+            && transfer.reference.is_some()
+            && self.is_version_4(header)
+        {
+            self.authority_record
+                .add_transfer(*transfer, self.get_parent_timestamp_ms());
         }
         outcome
     }
