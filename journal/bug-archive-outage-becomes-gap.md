@@ -10,6 +10,14 @@ status was slow, which an archive does not affect, ignored their errors, and rec
 **Fix.** Before it records a gap, the outbox reads from every validator that claims one of the skipped blocks. If one fails in a way that can pass, the error is `HistoryUnavailable`, and no gap is recorded.
 Without guards, that applies if f + 1 validators claim the block, because fewer cannot complete it.
 
+An independent review of that fix, by a model, found three more defects:
+
+- The scan of a holder followed the record's shared position. If another process advanced that, the scan ended without a request, a gap was recorded, and references were paid again.
+  Each scan of a repair now has its own cursor. Test: `outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history`.
+- A position above the end of the log with a lower count caused a panic. Test: `a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete`.
+- A holder that lagged below the block returned empty pages forever. Its scan now ends at a page that does not advance. `authority submit` and the search for old transfers of a payment file had the same loop;
+  there the validator fails after the read timeout. Test: `a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan`.
+
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 
 **Costs.** If a record does lack pruned payments, a faulty validator that claims them stops that host until its endpoint is omitted; the error names it. It could already [slow that search](bug-few-validators-hang-client.md) at will.

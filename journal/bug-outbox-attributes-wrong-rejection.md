@@ -48,7 +48,8 @@ A rejection whose own leader was 4 s behind still appeared to precede the call, 
 time of its signer's clock, and a batch precedes its block. So a block now counts as late by as much as the ID is ahead of it, which gives `UnorderedRejection`. A client limits its IDs to `max_clock_skew_ms` above the latest block
 that it knows, so an ID that is ahead by over half of that gives no bound at all. Test: `a_leader_whose_clock_was_behind_does_not_make_the_outbox_pay_a_rejected_payment`.
 
-**Cost:** the rejections of a host whose clock is ahead by over half of the skew give `UnorderedRejection`, unless they are below the call's known height. **Limit:** the ID shows nothing if its signer's clock was behind too, if its signer
+**Cost:** the rejections of a host whose clock is ahead by over half of the skew give `UnorderedRejection`, at any age, unless they are below the call's known height. A clamped ID looks the same, so a bound would pay a rejected payment again.
+Expected to fail: `an_old_rejection_whose_signer_was_ahead_precedes_the_call`. **Limit:** the ID shows nothing if its signer's clock was behind too, if its signer
 knew only a much older block, or in protocol versions 1 and 2, whose IDs have the time of a period. The block and its batch then equal those of an earlier rejection with right clocks, after which the payment must be sent.
 Expected to fail: `a_rejection_whose_leader_and_signer_were_both_behind_does_not_precede_the_call`.
 

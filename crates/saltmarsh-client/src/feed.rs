@@ -124,6 +124,23 @@ impl Feed {
         Ok(std::mem::take(&mut self.buffer).into())
     }
 
+    /// Like [`Self::next_page`] for blocks that are known to be final. It fails with
+    /// [`ClientError::Timeout`] if the cursor does not advance, as at a pinned validator that lags.
+    pub async fn next_final_page(&mut self) -> Result<Vec<FeedEntry>, ClientError> {
+        let (cursor, started_at) = (self.cursor(), tokio::time::Instant::now());
+        let timeout = self.client.shared.options.read_timeout;
+        loop {
+            let entries = self.next_page(false).await?;
+            if self.cursor() != cursor {
+                return Ok(entries);
+            }
+            if started_at.elapsed() > timeout {
+                let pool = &self.client.shared.dispatch.pool;
+                return Err(pool.build_timeout_error(timeout, None));
+            }
+        }
+    }
+
     /// After `history_pruned`, moves the cursor to the next height at which the history of a validator
     /// starts. Returns `false` if there is none. The next page can still be pruned.
     pub async fn skip_pruned_blocks(&mut self) -> Result<bool, ClientError> {

@@ -354,11 +354,25 @@ impl Follower {
         end_height: Height,
         source: FeedSource,
     ) -> Result<Option<Height>, OutboxError> {
+        self.scan_feed(None, end_height, source).await
+    }
+
+    /// Like [`Self::read_feed`], but with `scanned_height` it reads every block above that height,
+    /// whatever the record's position is.
+    async fn scan_feed(
+        &self,
+        mut scanned_height: Option<Height>,
+        end_height: Height,
+        source: FeedSource,
+    ) -> Result<Option<Height>, OutboxError> {
         let (mut open_feed, mut pruned_height) = (None::<Feed>, None);
         let (started_at, mut check_delay) = (Instant::now(), RETENTION_CHECK_DELAY);
         loop {
             // Another process can move the record's position at any time.
-            let start_height = self.find_payments(Vec::new()).await?.guard.height;
+            let start_height = match scanned_height {
+                Some(height) => height,
+                None => self.find_payments(Vec::new()).await?.guard.height,
+            };
             if start_height >= end_height {
                 return Ok(pruned_height);
             }
@@ -370,27 +384,31 @@ impl Follower {
             }
             open_feed.take_if(|feed| feed.cursor().height != start_height.next());
             let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
+            let cursor = feed.cursor();
             let (entries, next_height) = match feed.next_page(false).await {
+                // A pinned read has no `min_height`, and this validator has no block at `cursor`.
+                Ok(_) if feed.cursor() == cursor && matches!(source, FeedSource::Pinned(_)) => {
+                    return Ok(pruned_height);
+                }
                 Ok(entries) => (entries, feed.cursor().height),
                 Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
                     let first_height = skip_pruned_blocks(feed).await?;
                     pruned_height = Some(first_height.previous().min(end_height));
                     if start_height.next() < self.get_log_start() {
                         self.confirm_pruning(start_height).await?;
-                        self.record_gap(
-                            start_height,
-                            first_height
-                                .min(self.get_log_start())
-                                .previous()
-                                .min(end_height),
-                        )
-                        .await?;
+                        let gap_end = first_height
+                            .min(self.get_log_start())
+                            .previous()
+                            .min(end_height);
+                        self.record_gap(start_height, gap_end).await?;
+                        scanned_height = scanned_height.and(Some(gap_end));
                         continue;
                     }
                     (Vec::new(), first_height)
                 }
                 Err(error) => return Err(error.into()),
             };
+            scanned_height = scanned_height.and(Some(next_height.previous()));
             let payments = self.list_own_payments(&entries);
             self.access_history(move |history, log_start| {
                 history.add_payments(&payments, None);

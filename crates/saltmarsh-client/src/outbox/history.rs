@@ -28,6 +28,8 @@ pub(super) struct Lookup {
     pub results: Vec<Vec<PaymentReceipt>>,
     pub metadata: Metadata,
     pub guard: Guard,
+    /// The height of [`Progress::confirmed`].
+    pub confirmed_height: Height,
     /// See [`Progress::gap_start`].
     pub gap_start: Option<Guard>,
     /// See [`Progress::gap_end`].
@@ -161,6 +163,7 @@ impl History {
             results,
             metadata: snapshot.metadata,
             guard: advance_position(progress.position, view.complete_height, log_start, &sizes),
+            confirmed_height: progress.confirmed.height,
             gap_start: progress.gap_start,
             gap_end: progress.gap_end,
         })
@@ -229,8 +232,12 @@ impl History {
         let stored = view.read_record(&[])?.progress.position;
         // No count covers the payments below `log_start`.
         let is_complete = view.complete_height.next() >= log_start
-            && ((stored.height > end.height && stored.reference_count >= end.reference_count)
-                || advance_position(stored, end.height, log_start, &view.get_block_sizes()) == end);
+            && match stored.height > end.height {
+                true => stored.reference_count >= end.reference_count,
+                false => {
+                    advance_position(stored, end.height, log_start, &view.get_block_sizes()) == end
+                }
+            };
         if is_complete {
             view.complete_height = view.complete_height.max(end.height);
         }
@@ -382,5 +389,52 @@ impl History {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
         writer.remove_blocks(rollback, &anchors, log_start)?;
         self.reset_view()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::{Digest, NetworkId, ParticipantId};
+
+    use super::*;
+
+    #[test]
+    fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
+        let directory = tempfile::tempdir().unwrap();
+        let imports = ImportDirectory {
+            path: directory.path().join("imports"),
+            owner: (NetworkId(Digest([0; 32])), ParticipantId(0)),
+        };
+        let (history, _) = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
+        let log_start = Height(1);
+        history
+            .edit_record(log_start, |progress| progress.position.height = Height(20))
+            .unwrap();
+        let payment = PaymentReceipt {
+            payment: crate::outbox::Payment {
+                reference: crate::parse_reference("INV-1"),
+                payer: saltmarsh_types::AccountId(0),
+                payee: saltmarsh_types::AccountId(1),
+                amount: 1,
+            },
+            receipt: crate::TransferReceipt {
+                batch_key: saltmarsh_types::BatchKey {
+                    id: saltmarsh_types::BatchId::new(0, [0; 10]),
+                    participant: ParticipantId(0),
+                },
+                index: 0,
+                cursor: saltmarsh_api::Cursor::from_height(Height(30)),
+                timestamp_ms: 0,
+                outcome: saltmarsh_types::Outcome::Settled,
+            },
+            is_repeated: true,
+        };
+        // The range of an empty map is not checked.
+        history.add_payments(&[payment], None);
+        let end = Guard {
+            height: Height(10),
+            reference_count: 1,
+        };
+        assert_eq!(history.complete_by_count(end, log_start), Ok(false));
     }
 }

@@ -329,6 +329,15 @@ mod tests {
         assert!(result != Ok(None), "a rejected payment is sent");
     }
 
+    /// The rejection was made an hour ago, by a signer whose clock was 3 s ahead. A recent rejection of
+    /// a clamped batch ID, whose leader was an hour behind, has the same block and batch.
+    #[test]
+    #[should_panic(expected = "a retry is not sent")]
+    fn an_old_rejection_whose_signer_was_ahead_precedes_the_call() {
+        let result = judge_batch(3_600_000, 0, |timestamp_ms| timestamp_ms + 3000);
+        assert!(result == Ok(None), "a retry is not sent");
+    }
+
     /// The rejection was made 60 s ago, while block time was 59 s ahead. A rejection of 1 s ago with
     /// right clocks has the same block.
     #[test]

@@ -149,7 +149,7 @@ async fn read_entries(
     let scan_feed = async |feed: &mut Feed, entries: &mut Entries| {
         while feed.cursor().height <= *heights.end() {
             progress_bar.set_position(feed.cursor().height.0);
-            for entry in feed.next_page(false).await? {
+            for entry in feed.next_final_page().await? {
                 if entry.participant == id
                     && entry.reference.is_none()
                     && heights.contains(&entry.cursor.height)

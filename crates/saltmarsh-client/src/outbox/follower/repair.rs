@@ -22,24 +22,25 @@ fn build_outage_error(validator: ValidatorId, cause: ClientError) -> Option<Outb
 impl Follower {
     /// Reads the unconfirmed part of the log again, up to its `end`.
     pub(super) async fn repair_log(&self, end: Guard) -> Result<(), OutboxError> {
-        self.reset_position().await?;
-        let Some(pruned_height) = self.read_feed(end.height, FeedSource::Merged).await? else {
-            return Ok(());
+        let Some(pruned_height) = self.rescan_feed(end.height, FeedSource::Merged).await? else {
+            // Another process can have reset the position during the scan.
+            return self
+                .read_feed(end.height, FeedSource::Merged)
+                .await
+                .map(drop);
         };
         if self.complete_by_count(end).await? || self.recount_payments(end).await? {
             return Ok(());
         }
         // A single validator can have the payments that the record lacks.
-        self.reset_position().await?;
-        self.read_feed(end.height, FeedSource::Any).await?;
+        self.rescan_feed(end.height, FeedSource::Any).await?;
         if self.recount_payments(end).await? {
             return Ok(());
         }
         let mut outage_error = None;
         for validator in self.list_holders(pruned_height).await {
-            self.reset_position().await?;
             match self
-                .read_feed(pruned_height, FeedSource::Pinned(validator))
+                .rescan_feed(pruned_height, FeedSource::Pinned(validator))
                 .await
             {
                 Err(OutboxError::Submit(SubmitError::NotSent(cause))) => {
@@ -68,6 +69,19 @@ impl Follower {
             }
         })
         .await
+    }
+
+    /// Reads every unconfirmed block up to `end_height` from `source`, and returns the last pruned one.
+    /// The record's position cannot direct this scan: another process advances it over blocks that
+    /// `source` was never asked for.
+    async fn rescan_feed(
+        &self,
+        end_height: Height,
+        source: FeedSource,
+    ) -> Result<Option<Height>, OutboxError> {
+        self.reset_position().await?;
+        let start_height = self.find_payments(Vec::new()).await?.confirmed_height;
+        self.scan_feed(Some(start_height), end_height, source).await
     }
 
     async fn reset_position(&self) -> Result<(), OutboxError> {

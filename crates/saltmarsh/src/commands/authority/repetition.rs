@@ -71,7 +71,7 @@ impl Search {
 
     async fn scan_feed(&self, feed: &mut Feed) -> Result<Option<FeedEntry>, ClientError> {
         while feed.cursor().height <= self.end_height {
-            let mut entries = feed.next_page(false).await?.into_iter();
+            let mut entries = feed.next_final_page().await?.into_iter();
             if let Some(entry) = entries.find(|entry| entry.to_transfer() == self.transfer) {
                 return Ok(Some(entry));
             }

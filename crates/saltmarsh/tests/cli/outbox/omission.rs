@@ -604,7 +604,11 @@ async fn finds_a_pruned_payment_at_a_validator_that_is_too_slow_for_a_health_che
 }
 
 /// The first `holder_count` validators have the first payment in an archive, and the others have pruned it.
-async fn assert_archive_outage_is_no_gap(version: ProtocolVersion, holder_count: usize) {
+async fn assert_archive_outage_is_no_gap(
+    version: ProtocolVersion,
+    holder_count: usize,
+    outbox_count: usize,
+) {
     let mut network = Network::generate(4, |spec| spec.protocol_version = version);
     network.start_validators();
     let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
@@ -640,9 +644,22 @@ async fn assert_archive_outage_is_no_gap(version: ProtocolVersion, holder_count:
         is_durable: false,
         ..build_options(network.get_path("second"))
     };
-    let outbox = Outbox::open(participant, options).await.unwrap();
-    let error = outbox.send_payment(build_payment(0)).await.unwrap_err();
-    assert!(error.to_string().contains("history_unavailable"), "{error}");
+    let mut outboxes = Vec::new();
+    for _ in 0..outbox_count {
+        outboxes.push(
+            Outbox::open(participant.clone(), options.clone())
+                .await
+                .unwrap(),
+        );
+    }
+    let payments = outboxes
+        .iter()
+        .map(|outbox| outbox.send_payment(build_payment(0)));
+    for result in futures_util::future::join_all(payments).await {
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("history_unavailable"), "{error}");
+    }
+    let outbox = &outboxes[0];
     is_archive_down.store(false, Ordering::SeqCst);
     // A call can share the failure of a read that began during the outage.
     let result = match outbox.send_payment(build_payment(0)).await {
@@ -654,15 +671,74 @@ async fn assert_archive_outage_is_no_gap(version: ProtocolVersion, holder_count:
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outage_of_the_only_archive_is_not_taken_for_pruned_history() {
-    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1).await;
+    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outage_of_two_archives_is_not_taken_for_pruned_history() {
-    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 2).await;
+    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 2, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outage_of_two_archives_is_not_taken_for_pruned_history_without_guards() {
-    assert_archive_outage_is_no_gap(ProtocolVersion::V2, 2).await;
+    assert_archive_outage_is_no_gap(ProtocolVersion::V2, 2, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
+    assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1, 8).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
+    let network = Network::start(4);
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    let payment_height = first[0].receipt.cursor.height;
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    for (index, member) in genesis.validator_set().members().iter().enumerate() {
+        let url = member.api_url.clone();
+        let handle_request = move |request: Request<Incoming>| {
+            let url = url.clone();
+            async move {
+                if index > 0 {
+                    return serve_pruned_history(url, request, payment_height.next()).await;
+                }
+                let Some(height) = parse_query_height(&request, "cursor=") else {
+                    return forward_request(url, request, false).await;
+                };
+                anyhow::ensure!(parse_query_height(&request, "min_height=").is_none());
+                let page = FeedPage {
+                    entries: Vec::new(),
+                    next_cursor: Cursor::from_height(height.max(payment_height)),
+                    finalized_height: payment_height.previous(),
+                };
+                Ok(Response::new(serde_json::to_vec(&page)?.into()))
+            }
+        };
+        options.endpoints[index].url = Some(start_proxy(handle_request).await);
+    }
+    let client = Client::new(genesis.clone(), options.clone()).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let outbox = Outbox::open(participant, build_options(network.get_path("second")))
+        .await
+        .unwrap();
+    let result = tokio::time::timeout(TIMEOUT, outbox.send_payment(build_payment(1))).await;
+    assert_eq!(result, Ok(Err(OutboxError::HistoryPruned)));
+
+    options.read_timeout = Duration::from_secs(1);
+    let client = Client::new(genesis, options)
+        .unwrap()
+        .pin_validator(ValidatorId(0));
+    let mut feed = client.open_feed(saltmarsh_client::FeedOptions {
+        cursor: Cursor::from_height(payment_height),
+        ..Default::default()
+    });
+    let result = feed.next_final_page().await;
+    assert!(
+        matches!(result, Err(saltmarsh_client::ClientError::Timeout { .. })),
+        "{result:?}"
+    );
 }
