@@ -118,7 +118,8 @@ impl Client {
     /// Follows validator set changes up to the latest finalized block of the validators that answer,
     /// and at least to [`Self::min_height`]. Returns the verified chain.
     pub async fn sync_transitions(&self) -> Result<TransitionChain, ClientError> {
-        let height = self.get_finalized_height().await?;
+        // A pinned read of the height ignores `min_height`.
+        let height = self.get_finalized_height().await?.max(self.min_height());
         if height > Height(0) {
             let query = ReadQuery {
                 min_height: Some(height),

@@ -179,3 +179,16 @@ async fn new_client_sends_no_token_to_a_previous_address() {
         "the previous address has the token"
     );
 }
+
+#[tokio::test]
+async fn pinned_client_follows_transitions_up_to_its_min_height() {
+    let fixture = start_network().await;
+    let client = create_client(&fixture, 4, 10);
+    publish_address(&fixture, CURRENT_INDEX, 0);
+    client.raise_min_height(fixture.network.ledger.state().get_height());
+    // Its first answer precedes the transition, which another validator has acknowledged.
+    fixture.network.set_behavior([0], Behavior::FalseHeight(0));
+    let client = client.pin_validator(ValidatorId(0));
+    let chain = client.sync_transitions().await.unwrap();
+    assert_eq!(chain.latest_validator_set().epoch().0, 1);
+}
