@@ -11,4 +11,5 @@ for reversed payments, and archived them. One exited with 76 when the archive re
 
 **Cost.** Peers do not regain blocks below headers that are lost everywhere.
 
-**Tests.** `finalization_of_a_reversed_chain_authenticates_no_block_in_a_gap` covers a restart by this release. The restart by release 0.3.0 was checked on real processes.
+**Tests.** `finalization_of_a_reversed_chain_authenticates_no_block_in_a_gap` covers a restart by this release.
+`finalization_of_a_chain_reversed_with_a_small_view_gap_authenticates_no_block_in_a_gap` skips 100 terms, and fails without the revert. The restart by release 0.3.0 itself was checked on real processes.

@@ -28,6 +28,7 @@ where the kernel dropped its SYN. Clients that share an address with a flood sha
 `address_that_reconnects_after_each_turn_does_not_starve_a_queued_one`. All fail if the queue is one FIFO.
 `closed_connections_do_not_displace_a_live_one_of_the_same_address` covers closed connections.
 `tasks_of_one_connection_run_before_the_next_one_is_received` covers the rounds.
+`connection_flood_does_not_delay_another_client_of_the_same_address` is expected to fail.
 
 **Open.** Of the 15 kinds of flood, one still delayed a client at another address: batch proofs on many HTTP/2 connections with a window of 0. Its requests took up to 4.3 s, and one timed out
 after 5 s. That is one run on a loaded machine. The cause is not traced, and no test shows it.

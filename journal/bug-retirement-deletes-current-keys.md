@@ -15,4 +15,8 @@ If an older file is unreadable, or matches no set while one is missing, the reti
 
 **Cost.** The keys of an abandoned request stay until the operator deletes them. The command names them.
 
+**Not fixed.** A pending replacement with a new administration key can reuse keys that a rotation then retires. They are deleted, and the replacement stays valid.
+`governance submit` [refuses it](bug-scheme-change-reinstates-retired-keys.md), but the ledger accepts it from another client, and the validator then lacks its voting key.
+Keeping those keys would not suffice, since they may be stolen. `retirement_deletes_no_key_that_a_valid_replacement_reuses` is expected to fail.
+
 **Tests.** `retirement_keeps_older_key_files_that_a_later_epoch_names` and `retirement_keeps_the_keys_of_a_pending_replacement`.

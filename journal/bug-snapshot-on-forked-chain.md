@@ -17,6 +17,7 @@ A restored backup has no WAL, so a validator that starts with a lost WAL now con
 **Cost.** A disk with a WAL whose tip precedes a restart, or has fewer milliseconds since the genesis than the chain has terms, waits for the archive or a replacement even if its chain is right.
 
 **Not fixed.** A fork by more than f faulty validators, or by a restart of release 0.3.0, leaves no such mark, and a backup of a reversed chain looks like one of the right chain. Such a validator receives the same
-answers as one that must rejoin. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` is expected to fail.
+answers as one that must rejoin. `peers_without_the_header_cause_no_snapshot_on_a_forked_chain` and `restored_backup_of_a_reversed_chain_serves_no_reversed_block` are expected to fail.
 
 **Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain`, `peers_without_the_header_cause_no_snapshot_on_a_reversed_chain` and `restored_backup_from_before_a_restart_rejoins_without_the_header`.
+Without the condition on the WAL, the last one fails because no snapshot is installed.

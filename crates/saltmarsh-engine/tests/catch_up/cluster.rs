@@ -214,6 +214,12 @@ impl Cluster {
     /// Restarts the other validators with data loss from their current blocks, after the subject has
     /// finalized `block_count` more. Does not restart the subject.
     pub fn reverse_blocks(&mut self, block_count: u64) {
+        self.reverse_blocks_with_clock(block_count, Self::get_now);
+    }
+
+    /// Like [`Self::reverse_blocks`]. `get_time` returns the time of the reports, which determines
+    /// the number of skipped terms.
+    pub fn reverse_blocks_with_clock(&mut self, block_count: u64, get_time: fn(&Self) -> Now) {
         let signers = SUBJECT + 1..self.nodes.len();
         let backups = Vec::from_iter(signers.clone().map(|index| {
             self.get_store(index).flush().unwrap();
@@ -223,14 +229,12 @@ impl Cluster {
         self.get_store(SUBJECT).flush().unwrap();
         (0..self.nodes.len()).for_each(|index| self.crash_node(index));
         for (index, backup) in signers.clone().zip(backups) {
-            for name in backup.list_directory("wal").unwrap() {
-                backup.remove_file(&format!("wal/{name}")).unwrap();
-            }
+            remove_wal(&backup);
             self.disks[index] = backup;
         }
         let open_validator = |index: usize| {
             let disk = Arc::new(self.disks[index].clone());
-            StoppedValidator::open(self.configs[index].clone(), disk, self.get_now()).unwrap()
+            StoppedValidator::open(self.configs[index].clone(), disk, get_time(self)).unwrap()
         };
         let validators = signers.clone().map(open_validator);
         let reports = Vec::from_iter(validators.clone().map(|validator| validator.sign_report()));
@@ -470,5 +474,12 @@ impl Cluster {
                 );
             }
         }
+    }
+}
+
+/// Deletes the WAL of `disk`, because a backup has none.
+pub fn remove_wal(disk: &MemoryFileSystem) {
+    for name in disk.list_directory("wal").unwrap() {
+        disk.remove_file(&format!("wal/{name}")).unwrap();
     }
 }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use saltmarsh_engine::sync::Response;
-use saltmarsh_storage::FileSystem;
 use saltmarsh_types::{Header, Height, Reader};
 
-use crate::cluster::{Cluster, SUBJECT};
+use crate::cluster::{Cluster, SUBJECT, remove_wal};
 
 /// Returns a cluster whose chain differs from that of [`Cluster::new`] within `block_count` blocks.
 fn build_diverging_cluster(block_count: u64) -> Cluster {
@@ -93,8 +92,8 @@ fn slow_peers_cause_no_snapshot_on_a_forked_chain() {
     assert_no_snapshot_is_installed(|_| Duration::from_secs(8));
 }
 
-#[test]
-fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
+/// Returns a cluster whose stopped subject has a reversed chain, and whose peers refuse every range.
+fn build_reversed_cluster() -> Cluster {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(4);
     cluster.reverse_blocks(6);
@@ -106,6 +105,12 @@ fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
         }
         Some(Duration::ZERO)
     });
+    cluster
+}
+
+#[test]
+fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
+    let mut cluster = build_reversed_cluster();
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
     assert_eq!(cluster.installed_snapshot_count, 0);
@@ -114,15 +119,36 @@ fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
     cluster.wait_until(|cluster| cluster.fork.is_some());
 }
 
+/// Expected failure: the subject receives the same answers as one that restored a backup from
+/// before the restart, and that one must rejoin.
+#[test]
+#[should_panic(expected = "a validator serves a reversed block below an installed snapshot")]
+fn restored_backup_of_a_reversed_chain_serves_no_reversed_block() {
+    let mut cluster = build_reversed_cluster();
+    remove_wal(&cluster.disks[SUBJECT]);
+    cluster.start_node(SUBJECT);
+    let reversed_tip = cluster.get_store(SUBJECT).get_tip();
+    let has_reversed_tip = |cluster: &Cluster, index| {
+        let block = cluster.get_store(index).get_block(reversed_tip.height);
+        (block.unwrap().into_option()).is_some_and(|block| block.header == reversed_tip)
+    };
+    assert!(has_reversed_tip(&cluster, SUBJECT) && !has_reversed_tip(&cluster, 1));
+    cluster.finalize_blocks(75);
+    assert!(
+        cluster.installed_snapshot_count == 0
+            || !cluster.get_services(SUBJECT).is_serving()
+            || !has_reversed_tip(&cluster, SUBJECT),
+        "a validator serves a reversed block below an installed snapshot"
+    );
+}
+
 #[test]
 fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(20);
     let tip_height = cluster.get_store(SUBJECT).flush().unwrap().height;
     let backup = cluster.disks[SUBJECT].deep_copy();
-    for name in backup.list_directory("wal").unwrap() {
-        backup.remove_file(&format!("wal/{name}")).unwrap();
-    }
+    remove_wal(&backup);
     cluster.finalize_blocks(4);
     cluster.reverse_blocks(6);
     cluster.finalize_blocks(60);

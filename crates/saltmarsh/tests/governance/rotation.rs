@@ -3,8 +3,8 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use saltmarsh_node::{NodeConfig, read_json};
-use saltmarsh_types::{Parameters, ValidatorId};
+use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
+use saltmarsh_types::{Height, Parameters, ValidatorChange, ValidatorId};
 
 use crate::load::Load;
 use crate::network::{Network, select_validator, wait_until};
@@ -128,6 +128,55 @@ fn retirement_keeps_the_keys_of_a_pending_replacement() {
             workspace.get_path(&path).exists()
         };
         assert_eq!([0, 1, 2].map(has_key), [false, true, true]);
+    }
+}
+
+/// Expected failure: the key directory has no record of a pending replacement that reuses keys, and
+/// an update does not revoke one with a new administration key. Only `governance submit` refuses it.
+#[test]
+#[should_panic(expected = "a valid replacement names a deleted voting key")]
+fn retirement_deletes_no_key_that_a_valid_replacement_reuses() {
+    let mut network = start_network(16);
+    let (workspace, command) = (&network.workspace, select_validator(3));
+    workspace.run_command("key generate --output next.key");
+    workspace.run_command(&format!(
+        "{command} request replace --administration-public-key next.key.pub"
+    ));
+    workspace.run_command("validator sign request.json --administration-key next.key");
+    let approval_files = network.approve_proposal("--replace descriptor.json");
+    let rotation_height = Height(network.rotate_keys(3));
+    network.wait_until_voting(3, 1);
+    let workspace = &network.workspace;
+    workspace.assert_failure(
+        &format!(
+            "governance submit proposal.json {}",
+            approval_files.join(" ")
+        ),
+        "a key that it retired after epoch 0",
+    );
+    network.wait_for_validator_height(
+        3,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[3]);
+    workspace.run_command(&format!("{command} retire-keys"));
+    workspace.run_command(&format!("{command} backup rotated"));
+
+    let proposal = read_json(&workspace.get_path("proposal.json")).unwrap();
+    let approvals =
+        (approval_files.iter()).map(|name| read_json(&workspace.get_path(name)).unwrap());
+    let change = ValidatorChange::assemble_membership(proposal, approvals.collect());
+    let current = network.read_validators();
+    let height = current.get_admission_height(rotation_height.next());
+    if let Ok(next) = change.apply(&current, height) {
+        let expected = &next.find_member(ValidatorId(3)).unwrap().voting_key;
+        let key_directory = KeyDirectory::new(workspace.get_path("validators/3/keys"));
+        let keys = key_directory.read_voting_keys().unwrap();
+        assert!(
+            keys.iter()
+                .any(|key| key.public_key().as_bytes() == expected.as_bytes()),
+            "a valid replacement names a deleted voting key"
+        );
     }
 }
 

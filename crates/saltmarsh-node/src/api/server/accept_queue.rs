@@ -228,6 +228,18 @@ mod tests {
 
     #[test]
     fn connection_flood_of_one_address_does_not_delay_another_address() {
+        assert_client_is_served_during_flood(3);
+    }
+
+    /// Expected failure: only the address identifies a client before the handshake.
+    #[test]
+    #[should_panic(expected = "the client's connection was not served in the next round")]
+    fn connection_flood_does_not_delay_another_client_of_the_same_address() {
+        assert_client_is_served_during_flood(2);
+    }
+
+    /// Fills the queue from 127.0.0.2, and then connects from 127.0.0.`client_host`.
+    fn assert_client_is_served_during_flood(client_host: u8) {
         const CAPACITY: usize = 64;
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let server_address = listener.local_addr().unwrap();
@@ -244,14 +256,17 @@ mod tests {
 
         // Nothing is received yet, as if the API's runtime were busy.
         let _flood_streams = Vec::from_iter((0..2 * CAPACITY).map(|_| open_connection(2)));
-        let client_stream = open_connection(3);
+        let client_stream = open_connection(client_host);
         // The refusal of a later connection shows that `client_stream` has been accepted.
         assert_eq!(open_connection(2).read(&mut [0]).unwrap(), 0);
 
         let client_address = client_stream.local_addr().unwrap();
         let is_client_served = (0..CHANNEL_CAPACITY + 3)
             .any(|_| receiver.blocking_recv().unwrap().1 == client_address);
-        assert!(is_client_served);
+        assert!(
+            is_client_served,
+            "the client's connection was not served in the next round"
+        );
         drop(receiver);
         accept_thread.join().unwrap().unwrap();
     }
