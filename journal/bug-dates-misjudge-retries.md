@@ -26,6 +26,10 @@ Taking any row that follows a rejection for a retry would, by analysis, refuse t
 the row first: the next week's payment leaves the same files. Expected to fail: `refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice`.
 An undated row that stays `unconfirmed` after another host's payment still refuses equal dated rows: `pays_the_next_month_of_an_undated_row_that_another_host_has_paid`. No fix was tried.
 
+A second independent review, by a model, found that the third fix paid two retried invoices again if the export had a changing column, such as `2 days overdue`. Another note now makes such rows new only if no value with a digit recurs:
+`refuses_an_export_of_retried_invoices_with_a_changing_column`. So, by analysis, weekly wages with both an employee number and a week number need `--allow-duplicate` for 25 days after a retry of most rows. A single such invoice is still paid again, and no fix was tried:
+`refuses_an_export_of_one_retried_invoice_with_a_changing_column`. The fourth fix takes the day after a rejected daily file for its retry, and refuses the third day: `pays_the_daily_files_after_a_rejected_day_that_was_not_retried`. Both are expected to fail.
+
 **Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
 The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.
 

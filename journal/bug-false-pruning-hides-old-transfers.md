@@ -18,6 +18,10 @@ are refused until one run passes `--accept-pruned-history`; see `refuses_referen
 `transfer --reference` disregarded the gap at first, and now uses the same check and acceptance: `refuses_a_single_reference_until_the_user_accepts_that_the_old_transfers_are_pruned`. Before protocol version 3, it also scans up to its own payment,
 whose pruning would otherwise refuse the next one: `refuses_to_pay_if_the_record_lacks_pruned_payments`. Rows without references still disregard the gap.
 
+**Open: the refusal recurs before protocol version 3**, as an independent review of payment files, by a model, found. Only the command line extends the cache, so a host that runs it less often than the validators prune has a new gap each time,
+even if an SDK keeps its payment record complete. Expected to fail: `pays_a_new_reference_after_a_second_pruning_with_protocol_version_2`. A permanent acceptance would pay twice what release 0.2.0 pays afterwards, which
+`refuses_a_reference_that_an_old_release_has_paid_after_the_acceptance_of_pruned_blocks` excludes. A fix needs the payment record to store the transfers without references.
+
 **Cost.** On a pruned network, a host's first scan reads from all its endpoints, and waits for the slowest unless f + 1 have every block. If none has, it fails while one is down.
 
 **Test.** `a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_endpoints`.

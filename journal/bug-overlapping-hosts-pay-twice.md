@@ -34,6 +34,17 @@ lacks its last batches, on a host without their copy in the state directory, rep
 A list of all compared files would grow quadratically, so a manifest has only those that no other member names, as a commit has parents. A host ID would be copied with the state directory, and separates two users of one directory.
 These fixes cost a token one signature per new file and per earlier equal one, and a second scan of the record if an unknown file has paid the accounts and amount of a row.
 
+A second independent review, by a model, found three more; the last by reading.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A resumed export paid an invoice whose retry another host had paid. | The retry has the reference of a compared file, whose rejected row the comparison had skipped. | Such a payment counts unless a compared file has sent its batch. | `does_not_resume_an_invoice_whose_retry_another_host_has_paid`, `resumes_a_file_after_a_local_retry_of_another_invoice_with_an_equal_amount` |
+| After the loss of the state directory, a resumed file withheld a row because of a later file beside it. | That file named it only through a journal in another directory. | A manifest also names the latest files of its own directory. | `resumes_a_file_after_a_later_one_in_its_directory_and_the_loss_of_the_state_directory` |
+| A transient error of a token gave random references. | Every error counted as a refusal of deterministic signatures. | A refusal must recur after a successful hedged signature; if that one fails, so does the run. | `does_not_take_an_outage_for_a_refusal_of_deterministic_signatures` |
+
+Another host's retry of another invoice with an equal amount now withholds the row too, because the chain lacks the notes. A token that refuses deterministic signatures gets two more requests per new file.
+One that fails both deterministic requests by chance, but not the one between them, still gives random references.
+
 **Open.** Hosts still generate different references if the files differ, or if a token refuses deterministic signatures. So they do for an undated file if a record lacks pruned payments: that host cannot tell the file from the next month's
 equal payroll, which would repeat the references of a pruned one. Expected to fail: `pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files`,
 `pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_send_at_once`.

@@ -117,8 +117,9 @@ impl Participant {
     }
 
     /// See [`Signer::compute_keyed_digest`].
-    pub fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
-        self.signer.compute_keyed_digest(input)
+    pub fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SubmitError> {
+        let result = self.signer.compute_keyed_digest(input);
+        result.map_err(|error| SubmitError::Signer(error.to_string()))
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch

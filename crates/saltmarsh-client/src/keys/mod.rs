@@ -32,9 +32,9 @@ pub trait Signer: Send + Sync + 'static {
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError>;
 
     /// Returns a digest of `input` that only the holders of the secret key can compute, or `None`
-    /// if this signer cannot.
-    fn compute_keyed_digest(&self, _input: &Digest) -> Option<Digest> {
-        None
+    /// if this signer never can. A failure that can be transient is an error.
+    fn compute_keyed_digest(&self, _input: &Digest) -> Result<Option<Digest>, SignerError> {
+        Ok(None)
     }
 }
 
@@ -50,9 +50,10 @@ impl Signer for SecretKey {
         Ok(self.sign(message).into())
     }
 
-    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SignerError> {
         // The fixed length of `input` excludes length extension.
-        Some(hash_parts(&[KEYED_DIGEST_TAG, &self.to_bytes(), &input.0]))
+        let digest = hash_parts(&[KEYED_DIGEST_TAG, &self.to_bytes(), &input.0]);
+        Ok(Some(digest))
     }
 }
 
@@ -65,7 +66,7 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
         T::sign_message(self, message)
     }
 
-    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SignerError> {
         T::compute_keyed_digest(self, input)
     }
 }

@@ -109,11 +109,24 @@ impl Signer for Pkcs11Signer {
     }
 
     /// Hashes a deterministic signature, which is never published. A token may refuse to create one.
-    fn compute_keyed_digest(&self, input: &Digest) -> Option<Digest> {
+    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>> {
         let message = [&KEYED_DIGEST_TAG[..], &input.0].concat();
-        let signature = self.create_signature(&message, HedgeType::DeterministicRequired);
-        Some(hash_parts(&[KEYED_DIGEST_TAG, &signature.ok()?]))
+        let signature =
+            sign_deterministically(|hedge_type| self.create_signature(&message, hedge_type))?;
+        Ok(signature.map(|signature| hash_parts(&[KEYED_DIGEST_TAG, &signature])))
     }
+}
+
+/// Returns `None` if the token refuses a deterministic signature both before and after it has created
+/// a hedged one. Return codes cannot tell a refusal from an outage, because they differ by token.
+fn sign_deterministically(
+    mut create_signature: impl FnMut(HedgeType) -> Result<Vec<u8>>,
+) -> Result<Option<Vec<u8>>> {
+    if let Ok(signature) = create_signature(HedgeType::DeterministicRequired) {
+        return Ok(Some(signature));
+    }
+    create_signature(HedgeType::Preferred)?;
+    Ok(create_signature(HedgeType::DeterministicRequired).ok())
 }
 
 /// Returns the result of `operation` after its thread has run all thread-local destructors.
@@ -308,6 +321,27 @@ mod tests {
         thread_local!(static MODULE_STATE: ModuleState = const { ModuleState });
         let result = run_on_temporary_thread(|| MODULE_STATE.with(|_| Ok(7)));
         assert_eq!((result.unwrap(), *IS_DESTROYED.lock()), (7, true));
+    }
+
+    #[test]
+    fn does_not_take_an_outage_for_a_refusal_of_deterministic_signatures() {
+        for (failure_count, is_supported, expected) in [
+            (0, true, Some(Some(vec![1]))),
+            (1, true, Some(Some(vec![1]))),
+            (2, true, None),
+            (0, false, Some(None)),
+        ] {
+            let mut call_count = 0;
+            let result = sign_deterministically(|hedge_type| {
+                call_count += 1;
+                let is_deterministic = matches!(hedge_type, HedgeType::DeterministicRequired);
+                match call_count <= failure_count || (is_deterministic && !is_supported) {
+                    true => Err("CKR_FUNCTION_FAILED".into()),
+                    false => Ok(vec![u8::from(is_deterministic)]),
+                }
+            });
+            assert_eq!(result.ok(), expected, "failure_count {failure_count}");
+        }
     }
 
     #[test]

@@ -410,10 +410,12 @@ impl Comparison<'_> {
                         .find(is_due)
                 {
                     let is_similar = self.has_similar_details(index, row);
-                    // Soon after a retry, a later date alone makes no row new, but with another note it does.
+                    // Soon after a retry, a later date alone makes no row new. With another note it does,
+                    // unless a value such as `Invoice 17` recurs.
                     let stored_time = self.find_stored_time(row).0;
                     let is_next_period = unpaid.get_execution_time(index).is_after(stored_time)
-                        && self.is_latest_retry(index, row);
+                        && self.is_latest_retry(index, row)
+                        && !self.has_equal_number(row);
                     if is_similar
                         || (!is_next_period
                             && (has_equal_contents || self.has_equal_date(index, row)))
@@ -576,10 +578,15 @@ impl Comparison<'_> {
         // Unknown details can be equal.
         (!self.has_details && self.unpaid.file.has_number(index))
             || self.has_equal_date(index, row)
-            || self.list_comparable_values(row).any(|(column, value)| {
-                value.contains(|character: char| character.is_ascii_digit())
-                    && self.unpaid.has_value(&row.transfer, column, value)
-            })
+            || self.has_equal_number(row)
+    }
+
+    /// Whether an unpaid row with the content of `row` shares a value with a digit with it.
+    fn has_equal_number(&self, row: &ManifestRow<'_>) -> bool {
+        self.list_comparable_values(row).any(|(column, value)| {
+            value.contains(|character: char| character.is_ascii_digit())
+                && self.unpaid.has_value(&row.transfer, column, value)
+        })
     }
 
     /// Extends [`Self::list_shared_values`] by each column that can be a renamed one of `row`.

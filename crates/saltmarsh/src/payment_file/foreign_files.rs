@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::build_error_reporter;
 use super::file::remove_reference;
 use super::history::History;
-use super::instruction::{get_source_id, has_low_index, split_generated_reference};
+use super::instruction::{has_low_index, split_generated_reference};
 use super::lookup::Rows;
 use super::state::RowState;
 use crate::output::format_timestamp;
@@ -68,8 +68,8 @@ impl Rows<'_> {
         if contents.is_empty() {
             return Ok(start.unwrap_or_default());
         }
-        let known_ids = match own_id {
-            Some(own_id) => history.list_compared_files(own_id),
+        let known_ids: HashSet<_> = match own_id {
+            Some(own_id) => HashSet::from([own_id]),
             None => history.files.keys().copied().collect(),
         };
         let is_allowed = self.arguments.allow_duplicate;
@@ -87,13 +87,7 @@ impl Rows<'_> {
         };
         let (mut payments, height) = self.outbox.list_settled_payments(is_match).await?;
         if let Some(own_id) = own_id {
-            let mut results_by_id = HashMap::new();
-            payments.retain(|paid| {
-                get_source_id(paid.payment.reference).is_some_and(|id| {
-                    let is_unknown = || !history.list_compared_files(id).contains(&own_id);
-                    *results_by_id.entry(id).or_insert_with(is_unknown)
-                })
-            });
+            history.remove_compared_payments(own_id, &mut payments);
         }
         let mut rows =
             RowsByContent::from_iter(payments.iter().map(|paid| (get_content(paid), Vec::new())));

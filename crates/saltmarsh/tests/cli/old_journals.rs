@@ -638,9 +638,18 @@ async fn start_pruned_network(validator_count: usize, stopped_count: usize) -> N
     network.start_validators();
     let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
     execute_batch(&network, &batch).await;
+    write_pruning_config(&network, stopped_count).await;
+    let text = format_file("EndToEndId", &[(0, "A")]);
+    fs::write(network.get_path("copy.csv"), text).unwrap();
+    network
+}
+
+/// Writes `proxy.toml`, through which the first `stopped_count` validators do not answer, and the
+/// others have pruned all blocks so far.
+async fn write_pruning_config(network: &Network, stopped_count: usize) {
     let report = network.get_json("transfer --from 0 --to 0 --amount 0");
     let first_height = Height(report["height"].as_u64().unwrap());
-    let config = start_proxies(&network, move |index, url, request| async move {
+    let config = start_proxies(network, move |index, url, request| async move {
         anyhow::ensure!(index >= stopped_count);
         // The outbox's scan succeeds, as with a complete record.
         match request.uri().to_string().contains("include_rejected") {
@@ -650,9 +659,37 @@ async fn start_pruned_network(validator_count: usize, stopped_count: usize) -> N
     })
     .await;
     fs::write(network.get_path("proxy.toml"), config).unwrap();
-    let text = format_file("EndToEndId", &[(0, "A")]);
-    fs::write(network.get_path("copy.csv"), text).unwrap();
-    network
+}
+
+/// Accepts the pruned blocks of a network with protocol version 2, and returns the exit code for the
+/// reference `A` after the pruning of later blocks. With `has_old_run`, release 0.2.0 pays it in those.
+async fn pay_after_second_pruning(has_old_run: bool) -> i32 {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let command = "transfer --config proxy.toml --from 0 --to 700 --amount 1 --reference";
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    write_pruning_config(&network, 0).await;
+    network.get_json(&format!("{command} C --accept-pruned-history"));
+    if has_old_run {
+        let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
+        execute_batch(&network, &batch).await;
+    }
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    write_pruning_config(&network, 0).await;
+    network.run_command(&format!("{command} A")).exit_code
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_reference_that_an_old_release_has_paid_after_the_acceptance_of_pruned_blocks() {
+    assert_eq!(pay_after_second_pruning(true).await, 1);
+}
+
+/// The host cannot tell these pruned blocks from those with a run of release 0.2.0.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the new reference is refused")]
+async fn pays_a_new_reference_after_a_second_pruning_with_protocol_version_2() {
+    let exit_code = pay_after_second_pruning(false).await;
+    assert_eq!(exit_code, 0, "the new reference is refused");
 }
 
 #[tokio::test(flavor = "multi_thread")]

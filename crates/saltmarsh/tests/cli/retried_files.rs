@@ -7,8 +7,8 @@ use crate::edited_files::generate_later_time;
 use crate::equal_files::{UUID, fund_payer, pay_on_host, retry_rows};
 use crate::file_sequences::downgrade_journal;
 use crate::payment_files::assert_paid_amount;
-use crate::repeated_files::{pay_lines, read_text};
-use crate::support::{Network, Output};
+use crate::repeated_files::{pay_lines, read_text, start_file};
+use crate::support::{Network, Output, STATE_DIRECTORY};
 
 #[test]
 fn retries_a_recurring_row_and_pays_it_in_the_next_export() {
@@ -526,4 +526,101 @@ fn refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice() {
     pay_rows(&network, "tuesday.csv", &format!("{row}2|1,701,2,,,")).assert_result(0, "");
     let output = pay_rows(&network, "retry.csv", &format!("{row}3"));
     assert_ne!(output.exit_code, 0, "the invoice was paid twice");
+}
+
+#[test]
+fn does_not_resume_an_invoice_whose_retry_another_host_has_paid() {
+    let (network, row) = (Network::start(1), "0,700,100001,,Invoice 17,");
+    let monday_rows = format!("{row}|1,701,1,,,");
+    pay_rows(&network, "a/monday.csv", &monday_rows).assert_result(3, "");
+    fund_payer(&network);
+    let rows = format!("{row}|1,702,1,,,|1,702,2,,,");
+    start_file(&network, "a/tuesday.csv", &rows);
+    let reference = &list_references(&network, "a/monday.results.csv")[0];
+    let retry_row = format!("0,700,100001,{reference},Invoice 17,");
+    pay_on_host(&network, "host", "b/retry.csv", &retry_row).assert_result(0, "");
+    // The rerun of the first file replaces its stored rejection.
+    for _ in 0..2 {
+        pay_rows(&network, "a/tuesday.csv", &rows).assert_result(8, "1 unconfirmed");
+        pay_rows(&network, "a/monday.csv", &monday_rows).assert_result(0, "");
+    }
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
+fn resumes_a_file_after_a_local_retry_of_another_invoice_with_an_equal_amount() {
+    let network = Network::start(1);
+    let rows = "0,700,100001,,Invoice 17,|1,701,1,,,";
+    pay_rows(&network, "monday.csv", rows).assert_result(3, "");
+    fund_payer(&network);
+    let rows = "0,700,100001,,Invoice 18,|1,702,1,,,|1,702,2,,,";
+    start_file(&network, "tuesday.csv", rows);
+    retry_rows(&network, "monday", "retry.csv").assert_result(0, "");
+    pay_rows(&network, "tuesday.csv", rows).assert_result(0, "");
+    assert_paid_amount(&network, 200_002);
+}
+
+#[test]
+fn resumes_a_file_after_a_later_one_in_its_directory_and_the_loss_of_the_state_directory() {
+    let network = Network::start(1);
+    let rows = "0,700,1,,Invoice 17,|0,701,1,,,|0,701,2,,,";
+    start_file(&network, "a/first.csv", rows);
+    for (path, rows) in [
+        ("b/second.csv", "0,702,1,,,"),
+        ("a/third.csv", "0,702,2,,,"),
+        ("b/fourth.csv", "0,702,3,,,"),
+        ("a/fifth.csv", "0,700,1,,Invoice 27,|0,703,1,,,|0,703,2,,,"),
+    ] {
+        pay_rows(&network, path, rows).assert_result(0, "");
+    }
+    fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
+    pay_rows(&network, "a/first.csv", rows).assert_result(0, "");
+    assert_paid_amount(&network, 2);
+}
+
+/// Retries `invoice_count` invoices, and returns the exit code of the next day's export, in which
+/// their date and their age have changed.
+fn export_overdue_invoices(invoice_count: u32) -> i32 {
+    let network = Network::start(1);
+    let pay_day = |day: u32| {
+        let mut lines = "payer,payee,amount_minor_units,value date,note,description".to_owned();
+        for number in 1..=invoice_count {
+            lines +=
+                &format!("|0,700,10000{number},2020-01-0{day},Invoice {number},{day} days overdue");
+        }
+        lines += &format!("|1,701,{day},2020-01-0{day},,");
+        pay_lines(&network, &format!("{day}.csv"), &lines)
+    };
+    pay_day(1).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "1", "retry.csv").assert_result(0, "");
+    pay_day(2).exit_code
+}
+
+#[test]
+fn refuses_an_export_of_retried_invoices_with_a_changing_column() {
+    assert_eq!(export_overdue_invoices(2), 1);
+}
+
+/// The next week's wage with an employee number leaves the same files.
+#[test]
+#[should_panic(expected = "the invoice was paid twice")]
+fn refuses_an_export_of_one_retried_invoice_with_a_changing_column() {
+    assert_ne!(export_overdue_invoices(1), 0, "the invoice was paid twice");
+}
+
+/// A retry with a new date, and then an export that lists its row again, leave the same files.
+#[test]
+#[should_panic(expected = "the third day is refused")]
+fn pays_the_daily_files_after_a_rejected_day_that_was_not_retried() {
+    let network = Network::start(1);
+    let pay_day = |day: u32| {
+        let details = format!("Daily fee,2020-01-0{day}");
+        let rows = format!("0,700,100001,,{details}|0,700,100002,,{details}");
+        pay_rows(&network, &format!("{day}/fees.csv"), &rows)
+    };
+    pay_day(1).assert_result(3, "");
+    fund_payer(&network);
+    pay_day(2).assert_result(0, "");
+    assert_eq!(pay_day(3).exit_code, 0, "the third day is refused");
 }
