@@ -9,7 +9,7 @@ client at another address failed after its timeout of 15 s, and so did a suspens
 A busy client makes a round last a millisecond or more. The kernel's listen queue is one FIFO for all addresses, so it stayed full, and every limit per address came after it.
 
 **Fix.** A thread drains the kernel's queue into one with a turn per address. When that is full, the address with the most entries loses its newest one.
-Connections that were reset use no turn. The runtime admits one connection per round. In the same scenario, three transfers took 0.4 to 0.8 s, and 0.4 s without the flood.
+Connections that were reset use no turn. The runtime admits connections one at a time, between other tasks.
 
 Admitting connections on the new thread was not built: a burst would evict unauthenticated connections before their handshakes, and evicted ones would hold
 their descriptors until the runtime ran them.
@@ -21,14 +21,18 @@ A fair queue alone was not enough. Under HTTP/2 floods with 300 requests per con
 `block_on`, which polls its future after a fixed number of tasks, not after a round, so new connections added tasks faster than they ran. As a spawned task, it yields to the whole
 run queue. That client's slowest request then took 0.53 s in five such floods, and 4.8 s if it shared the flood's address. Each figure is one run on a loaded machine.
 
-**Costs.** A busy runtime admits connections more slowly. One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
+That change was undone. An independent test, by a model, saturated the API with plain reads of 128 clients: it then admitted about 10 connections per second, and 442 of 600 new ones
+timed out, against none before. The same test found that a low `RLIMIT_NOFILE` left a queue of 64, which closed up to 178 of 250 simultaneous connections on an idle validator.
+A queue that is smaller than the kernel's now stops accepting while it is full.
+
+**Costs.** One thread, which a flood can keep busy. 72 more descriptors are reserved, and up to 4,096 are used if the limit allows. Beyond the queue, a connection is closed,
 where the kernel dropped its SYN. Clients that share an address with a flood share its turns, since nothing identifies them before the handshake.
 
 **Tests.** `connection_flood_of_one_address_does_not_delay_another_address`, `addresses_alternate_and_the_longest_queue_overflows` and
 `address_that_reconnects_after_each_turn_does_not_starve_a_queued_one`. All fail if the queue is one FIFO.
 `closed_connections_do_not_displace_a_live_one_of_the_same_address` covers closed connections.
-`tasks_of_one_connection_run_before_the_next_one_is_received` covers the rounds.
-`connection_flood_does_not_delay_another_client_of_the_same_address` is expected to fail.
+`busy_runtime_receives_several_connections_per_round` and `burst_waits_in_the_listen_queue_while_a_small_queue_is_full` cover the two regressions.
+`connection_flood_does_not_delay_another_client_of_the_same_address` and `tasks_of_one_connection_run_before_the_next_one_is_received` are expected to fail.
 
-**Open.** Of the 15 kinds of flood, one still delayed a client at another address: batch proofs on many HTTP/2 connections with a window of 0. Its requests took up to 4.3 s, and one timed out
+**Open.** The HTTP/2 floods above delay other clients' new connections. Even with the undone change, one of 15 kinds of flood delayed a client at another address: batch proofs on many HTTP/2 connections with a window of 0. Its requests took up to 4.3 s, and one timed out
 after 5 s. That is one run on a loaded machine. The cause is not traced, and no test shows it.

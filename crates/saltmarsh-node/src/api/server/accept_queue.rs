@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::io::Interest;
 use tokio::sync::mpsc;
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::yield_now;
 
 use crate::api::state::connections::normalize_address;
 
@@ -21,6 +21,15 @@ pub const CHANNEL_CAPACITY: usize = 8;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub type AcceptedConnection = (TcpStream, SocketAddr);
+
+/// What happens to a new connection while the queue is full.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Overflow {
+    /// The address with the most entries loses its newest one.
+    Close,
+    /// It stays in the kernel's listen queue.
+    Wait,
+}
 
 /// The entries of one address, which have consecutive rounds.
 struct AddressEntries {
@@ -114,6 +123,7 @@ impl FairQueue<(tokio::net::TcpStream, SocketAddr)> {
 pub fn run_accept_queue(
     listener: TcpListener,
     capacity: usize,
+    overflow: Overflow,
     sender: mpsc::Sender<AcceptedConnection>,
 ) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -123,6 +133,7 @@ pub fn run_accept_queue(
         let listener = tokio::net::TcpListener::from_std(listener)?;
         let mut queue = FairQueue::new(capacity);
         loop {
+            let may_accept = overflow == Overflow::Close || queue.entries.len() < capacity;
             tokio::select! {
                 biased;
                 () = sender.closed() => return Ok(()),
@@ -131,7 +142,7 @@ pub fn run_accept_queue(
                         permit.send(connection);
                     }
                 }
-                result = listener.accept() => match result {
+                result = listener.accept(), if may_accept => match result {
                     Ok(connection) => {
                         queue.drop_closed_connections();
                         if let Some((_, client_address)) = queue.push_entry(connection.1.ip(), connection) {
@@ -148,22 +159,18 @@ pub fn run_accept_queue(
     })
 }
 
-/// Passes one value of `receiver` to `handle_value` per round of the runtime, which leaves the
-/// thread to the open connections.
-pub async fn receive_once_per_round<T: Send + 'static>(
+/// Passes the values of `receiver` to `handle_value`, and runs other tasks between them.
+///
+/// Poll it from `block_on`, which resumes it after a fixed number of tasks. As a spawned task, it
+/// would wait for the whole run queue, whose length busy clients determine.
+pub async fn receive_between_tasks<T>(
     mut receiver: mpsc::Receiver<T>,
-    mut handle_value: impl FnMut(T) + Send + 'static,
+    mut handle_value: impl FnMut(T),
 ) {
-    // Only a spawned task yields to the whole run queue. `block_on` polls its future after a
-    // fixed number of tasks, so new connections could add tasks faster than they run.
-    let mut tasks = JoinSet::new();
-    tasks.spawn(async move {
-        while let Some(value) = receiver.recv().await {
-            handle_value(value);
-            yield_now().await;
-        }
-    });
-    tasks.join_all().await;
+    while let Some(value) = receiver.recv().await {
+        handle_value(value);
+        yield_now().await;
+    }
 }
 
 #[cfg(test)]
@@ -171,6 +178,7 @@ mod tests {
     use std::io::Read;
     use std::net::Shutdown;
     use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
     use std::thread;
 
     use socket2::{Domain, Socket, Type};
@@ -180,20 +188,74 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(60);
 
+    /// Expected failure: admission does not know what a connection's requests will cost.
     #[tokio::test]
+    #[should_panic(expected = "a connection is admitted before the tasks of the previous one")]
     async fn tasks_of_one_connection_run_before_the_next_one_is_received() {
         let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         (0..CHANNEL_CAPACITY).for_each(|index| sender.try_send(index).unwrap());
         drop(sender);
         let task_reference = Arc::new(());
-        receive_once_per_round(receiver, move |index| {
+        receive_between_tasks(receiver, move |index| {
             let pending_task_count = Arc::strong_count(&task_reference) - 1;
-            assert_eq!(pending_task_count, 0, "index = {index}");
+            assert_eq!(
+                pending_task_count, 0,
+                "a connection is admitted before the tasks of the previous one, index = {index}"
+            );
             for reference in std::iter::repeat_n(task_reference.clone(), 1000) {
                 tokio::spawn(async move { drop(reference) });
             }
         })
         .await;
+    }
+
+    #[tokio::test]
+    async fn busy_runtime_receives_several_connections_per_round() {
+        const TASK_COUNT: usize = 10_000;
+        let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        (0..CHANNEL_CAPACITY).for_each(|index| sender.try_send(index).unwrap());
+        drop(sender);
+        let poll_count = Arc::new(AtomicUsize::new(0));
+        for poll_count in std::iter::repeat_n(poll_count.clone(), TASK_COUNT) {
+            tokio::spawn(async move {
+                loop {
+                    poll_count.fetch_add(1, Ordering::Relaxed);
+                    yield_now().await;
+                }
+            });
+        }
+        receive_between_tasks(receiver, drop).await;
+        let round_count = poll_count.load(Ordering::Relaxed) / TASK_COUNT;
+        assert_eq!(round_count, 0);
+    }
+
+    #[test]
+    fn burst_waits_in_the_listen_queue_while_a_small_queue_is_full() {
+        const CONNECTION_COUNT: usize = 100;
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let server_address = listener.local_addr().unwrap();
+        let mut streams =
+            [(); CONNECTION_COUNT].map(|()| TcpStream::connect(server_address).unwrap());
+        let (sender, mut receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let accept_thread =
+            thread::spawn(move || run_accept_queue(listener, 4, Overflow::Wait, sender));
+
+        let last_stream = streams.last_mut().unwrap();
+        last_stream
+            .set_read_timeout(Some(Duration::from_millis(500)))
+            .unwrap();
+        assert!(
+            last_stream.read(&mut [0]).is_err(),
+            "the connection was closed"
+        );
+        for stream in &streams {
+            assert_eq!(
+                receiver.blocking_recv().unwrap().1,
+                stream.local_addr().unwrap()
+            );
+        }
+        drop(receiver);
+        accept_thread.join().unwrap().unwrap();
     }
 
     #[test]
@@ -252,7 +314,8 @@ mod tests {
             TcpStream::from(socket)
         };
         let (sender, mut receiver) = mpsc::channel(CHANNEL_CAPACITY);
-        let accept_thread = thread::spawn(move || run_accept_queue(listener, CAPACITY, sender));
+        let accept_thread =
+            thread::spawn(move || run_accept_queue(listener, CAPACITY, Overflow::Close, sender));
 
         // Nothing is received yet, as if the API's runtime were busy.
         let _flood_streams = Vec::from_iter((0..2 * CAPACITY).map(|_| open_connection(2)));
@@ -282,7 +345,8 @@ mod tests {
             stream
         };
         let (sender, mut receiver) = mpsc::channel(CHANNEL_CAPACITY);
-        let accept_thread = thread::spawn(move || run_accept_queue(listener, CAPACITY, sender));
+        let accept_thread =
+            thread::spawn(move || run_accept_queue(listener, CAPACITY, Overflow::Close, sender));
         let mut streams = [(); CHANNEL_CAPACITY + CAPACITY].map(|()| open_connection());
         assert_eq!(open_connection().read(&mut [0]).unwrap(), 0);
         for stream in &streams {

@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Receiver, channel};
 
 use self::accept_queue::{
-    AcceptedConnection, CHANNEL_CAPACITY, receive_once_per_round, run_accept_queue,
+    AcceptedConnection, CHANNEL_CAPACITY, Overflow, receive_between_tasks, run_accept_queue,
 };
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
@@ -95,9 +95,14 @@ impl ApiServer {
                 build_thread("api-pool").spawn_scoped(scope, || api.read_pool.run_worker())?;
             }
             let (limits, queue_capacity) = get_connection_limits(&api.node);
+            // A smaller queue would close connections that the kernel's can hold.
+            let overflow = match queue_capacity < LISTEN_BACKLOG as usize {
+                true => Overflow::Wait,
+                false => Overflow::Close,
+            };
             let (sender, receiver) = channel(CHANNEL_CAPACITY);
             let accept_thread = build_thread("api-accept").spawn_scoped(scope, move || {
-                run_accept_queue(self.listener, queue_capacity, sender)
+                run_accept_queue(self.listener, queue_capacity, overflow, sender)
             })?;
             run_runtime(api, receiver, limits, acceptor)?;
             accept_thread
@@ -133,7 +138,7 @@ fn run_runtime(
             .notify_waiters(&waiter_api.node)
             .await
     });
-    let admission = receive_once_per_round(receiver, {
+    let admission = receive_between_tasks(receiver, {
         let handler = handler.clone();
         move |connection| spawn_connection(connection, &handler, &table)
     });
