@@ -13,10 +13,14 @@ Without guards, that applies if f + 1 validators claim the block, because fewer 
 An independent review of that fix, by a model, found three more defects:
 
 - The scan of a holder followed the record's shared position. If another process advanced that, the scan ended without a request, a gap was recorded, and references were paid again.
-  Each scan of a repair now has its own cursor. Test: `outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history`, which does not force the race, and passed once without the fix. The review's script with 24 commands paid twice in 4 of 48 rounds before the fix, and in none of 51 after it.
+  Each scan of a repair now has its own cursor. Test: `outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history`. Its first version only ran eight outboxes at once, and passed without the fix; now a proxy holds a page of one scan while another outbox stores its position. The review's script with 24 commands paid twice in 4 of 48 rounds before the fix, and in none of 51 after it.
 - A position above the end of the log with a lower count caused a panic. Test: `a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete`.
 - A holder that lagged below the block returned empty pages forever. Its scan now ends at a page that does not advance. `authority submit` and the search for old transfers of a payment file had the same loop;
   there the validator fails after the read timeout. Test: `a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan`.
+
+The review also noted that one failed status request hid a holder, with the same result. A failed request is now repeated for 2 s, and a validator that answers only with retryable errors counts as a holder.
+Blocks without guards use the same list. A stopped validator thus delays a gap by 2 s, and a silent one by a second timeout.
+Tests: `one_failed_status_request_does_not_hide_an_archive`, `a_status_error_does_not_hide_an_archive_without_guards`.
 
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 

@@ -18,6 +18,10 @@ the same batch for that command and for a file of one row, so no host can tell t
 A review of that fix, by a model, found that the SDKs' outbox paid the value of another column again even after the import, because only the program looked up aliases.
 The outbox now does, and fails with `ImportedAlias`. That costs a second lookup per batch, and only on a network that began before protocol version 3.
 
+A further review, by a model, found that this refusal could end a resumed payment whose batch from the ended process was still pending, and then settled. Skipping the check would pay an imported row
+again if nothing had been sent. So the outbox follows the chain until every such batch has executed or expired, and refuses only then. The payments behind it wait too, for about 85 s with the default parameters.
+Tests: `an_alias_does_not_refuse_a_resumed_payment_whose_batch_is_pending`, `an_alias_refuses_a_resumed_payment_after_its_batch_has_expired`.
+
 **Open:** the SDKs' outbox is not checked on a host without the import, and neither are pruned blocks. No rule is right in both of these histories:
 
 1. Release 0.2.0 paid a file's row with the reference `A`, which it ignored. An SDK on another host then sends `A` with the same accounts and amount.

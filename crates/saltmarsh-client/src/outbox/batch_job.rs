@@ -38,6 +38,10 @@ pub(super) struct BatchJob {
     unresolved_error: Option<SubmitError>,
     /// The history up to this height had no result when the latest batch was signed.
     checked_height: Height,
+    /// After this block time, no batch of an ended process can execute. Computed on demand.
+    resumed_expiry_ms: Option<u64>,
+    /// Whether the history has every block up to `resumed_expiry_ms`.
+    have_resumed_batches_expired: bool,
     repair_count: usize,
     batch_tag: BatchTag,
     /// Measured on demand.
@@ -57,6 +61,8 @@ impl BatchJob {
             unresolved_keys: Vec::new(),
             unresolved_error: None,
             checked_height: Height(0),
+            resumed_expiry_ms: None,
+            have_resumed_batches_expired: false,
             repair_count: 0,
             batch_tag,
             block_clock: None,
@@ -381,7 +387,7 @@ impl BatchJob {
     }
 
     /// Finishes the payments that an imported row of release 0.1.0 or 0.2.0 may have made, and returns
-    /// whether there were any.
+    /// whether there were any. A resumed one remains while a batch of the ended process can pay it.
     async fn refuse_aliases(&mut self) -> Result<bool, OutboxError> {
         let sender = self.sender.clone();
         let first_version = sender.client.genesis().validator_set().protocol_version();
@@ -395,10 +401,15 @@ impl BatchJob {
             .map(|item| item.payment.derive_alias());
         let lookup = sender.follower.find_payments(aliases.collect()).await?;
         let (mut results, payment_count) = (lookup.results.into_iter(), self.instructions.len());
+        let mut should_wait = false;
         self.instructions.retain(|item| {
             let Some(found) = results.next().and_then(PaymentReceipt::select_result) else {
                 return true;
             };
+            if item.is_resumed && !self.have_resumed_batches_expired {
+                should_wait = true;
+                return true;
+            }
             let key = found.receipt.batch_key;
             let error = OutboxError::ImportedAlias { key };
             sender
@@ -406,7 +417,30 @@ impl BatchJob {
                 .finish_payment(item.payment.reference, Err(error));
             false
         });
-        Ok(self.instructions.len() < payment_count)
+        if should_wait {
+            self.poll_resumed_batches().await?;
+        }
+        Ok(should_wait || self.instructions.len() < payment_count)
+    }
+
+    /// Updates the history and `have_resumed_batches_expired` after `RETRY_DELAY`.
+    async fn poll_resumed_batches(&mut self) -> Result<(), OutboxError> {
+        sleep(RETRY_DELAY).await;
+        let client = self.sender.client.unpin_validator();
+        client.confirm_finalized_height().await?;
+        let certified_ms = client.get_certified_time_ms().await?;
+        let parameters = client.genesis().parameters();
+        // `certified_ms` lags by at most a third of the TTL, and a batch ID leads by at most the skew.
+        let max_id_ms = certified_ms + parameters.batch_ttl_ms / 3 + parameters.max_clock_skew_ms;
+        let expiry_ms = *self
+            .resumed_expiry_ms
+            .get_or_insert(max_id_ms + parameters.batch_ttl_ms);
+        let follower = &self.sender.follower;
+        follower
+            .synchronize_history(SyncTarget::ConfirmedLatest)
+            .await?;
+        self.have_resumed_batches_expired = certified_ms > expiry_ms;
+        Ok(())
     }
 
     /// Fails if the batches have been outdated for longer than the submission timeout.

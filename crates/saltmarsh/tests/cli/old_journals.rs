@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
+use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper::body::Incoming;
-use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentResult};
-use saltmarsh_client::{BatchId, Participant, generate_batch_id};
+use saltmarsh_api::files::ClientFile;
+use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment, PaymentResult};
+use saltmarsh_client::{BatchId, Client, ClientOptions, Participant, generate_batch_id};
 use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
 use serde_json::json;
 
 use crate::file_sequences::{MONTH, set_modification_time};
 use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxies, start_proxy};
-use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
+use crate::outbox::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
-use crate::support::{Network, STATE_DIRECTORY, wait_until};
+use crate::support::{Network, STATE_DIRECTORY, TIMEOUT, wait_until};
 
 const DAY_MS: u64 = 86_400_000;
 const COMMAND: &str = "transfer --file old/payments.csv";
@@ -544,6 +546,87 @@ async fn an_outbox_refuses_a_reference_that_an_imported_row_has_in_any_column() 
         assert!(!result.unwrap().is_repeated);
     }
     assert_paid_amount(&network, 14);
+}
+
+/// An outbox submits payment `A` to a proxy that holds the batch, and is closed. An import then adds
+/// the alias. Returns the result of the resumed payment.
+async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool) -> PaymentResult {
+    let old_batch = write_old_run(network, generate_batch_id(), "Payment ID", ["A", "B"]);
+    execute_batch(network, &old_batch).await;
+    let genesis = load_participant(network, 0).client().genesis().clone();
+    let validator_url = genesis.validator_set().members()[0].api_url.clone();
+    let (request_sender, mut held_requests) = tokio::sync::mpsc::unbounded_channel();
+    let url = validator_url.clone();
+    let hold_submission = move |request: Request<Incoming>| {
+        let (url, request_sender) = (url.clone(), request_sender.clone());
+        async move {
+            if request.uri().path() != saltmarsh_api::paths::BATCHES {
+                return forward_request(url, request, false).await;
+            }
+            let (head, body) = request.into_parts();
+            let body = Full::new(body.collect().await?.to_bytes());
+            let _ = request_sender.send(Request::from_parts(head, body));
+            std::future::pending().await
+        }
+    };
+    let config_path = network.get_path("client.toml");
+    let config = ClientFile::read(&config_path).unwrap();
+    let mut client_options = ClientOptions::from_file(&config).unwrap();
+    client_options.endpoints[0].url = Some(start_proxy(hold_submission).await);
+    let client = Client::new(genesis, client_options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let options = OutboxOptions {
+        state_directory: Some(network.get_path(STATE_DIRECTORY)),
+        ..OutboxOptions::default()
+    };
+    let outbox = Outbox::open(participant, options.clone()).await.unwrap();
+    let payment = Payment::from_transfer(Transfer {
+        reference: Some(saltmarsh_client::parse_reference("A")),
+        ..build_transfer(0, 700, 1)
+    });
+    outbox.enqueue_payments(&[payment.unwrap()]).await.unwrap();
+    let request = tokio::time::timeout(TIMEOUT, held_requests.recv()).await;
+    outbox.close().await.unwrap();
+    drop(outbox);
+    network
+        .run_command("import-journals old")
+        .assert_result(0, "");
+    let outbox = Outbox::open(load_participant(network, 0), options)
+        .await
+        .unwrap();
+    let (_, result) = outbox.take_resumed_payments().remove(0);
+    if should_deliver_batch {
+        // The outbox makes its first attempt during these blocks.
+        add_blocks(network, 10).await;
+        let response = forward_request(validator_url, request.unwrap().unwrap(), false).await;
+        assert!(response.unwrap().status().is_success());
+    }
+    tokio::time::timeout(TIMEOUT, result).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alias_does_not_refuse_a_resumed_payment_whose_batch_is_pending() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let result = resume_payment_with_alias(&network, true).await;
+    assert!(result.unwrap().receipt.outcome.is_settled());
+    assert_paid_amount(&network, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_alias_refuses_a_resumed_payment_after_its_batch_has_expired() {
+    let mut network = Network::generate(1, |spec| {
+        spec.protocol_version = ProtocolVersion::V2;
+        spec.parameters.batch_ttl_ms = 6000;
+        spec.parameters.max_clock_skew_ms = 1000;
+    });
+    network.start_validators();
+    let result = resume_payment_with_alias(&network, false).await;
+    assert!(
+        matches!(result, Err(OutboxError::ImportedAlias { .. })),
+        "{result:?}"
+    );
+    assert_paid_amount(&network, 3);
 }
 
 /// The outbox has the same files and responses as in the next test, but the old transfer had no reference.

@@ -3,13 +3,20 @@
 //! A read reports `history_pruned` once enough validators have, although another one may have the
 //! blocks in an archive that is slow or down. So a gap needs the answer of each one that claims them.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use saltmarsh_types::{Guard, Height, ValidatorId};
+use tokio::time::{Instant, sleep};
 
 use super::{FeedSource, Follower};
 use crate::outbox::OutboxError;
 use crate::outbox::record::Progress;
 use crate::{ClientError, SubmitError};
+
+/// A validator counts as down if its status requests fail for this long after the first failure.
+const STATUS_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns the error that keeps a gap from being recorded, if an honest `validator` can fail with
 /// `cause` and supply its blocks later.
@@ -97,12 +104,29 @@ impl Follower {
         self.complete_by_count(end).await
     }
 
-    /// Returns the validators that claim a block up to `height`. Each has the whole read timeout.
+    /// Returns whether `validator` claims a block up to `height`, or is running but cannot state its
+    /// retention. Each request has the whole read timeout.
+    async fn may_hold_block(&self, validator: ValidatorId, height: Height) -> bool {
+        let client = self.client.pin_validator(validator);
+        let (mut failed_at, mut is_running) = (None, false);
+        loop {
+            match client.list_history_starts().await {
+                Ok(starts) => return starts.iter().any(|&(start, _)| start <= height),
+                Err(error) if error.is_definitive() => return false,
+                Err(error) => is_running |= error.code().is_some(),
+            }
+            if failed_at.get_or_insert_with(Instant::now).elapsed() > STATUS_RETRY_TIMEOUT {
+                return is_running;
+            }
+            sleep(STATUS_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the validators that may have a block up to `height`.
     async fn list_holders(&self, height: Height) -> Vec<ValidatorId> {
         let read_start = async |validator| {
-            let client = self.client.pin_validator(validator);
-            let (start_height, _) = client.list_history_starts().await.ok()?.pop()?;
-            (start_height <= height).then_some(validator)
+            let is_holder = self.may_hold_block(validator, height).await;
+            is_holder.then_some(validator)
         };
         let validators = self.client.list_confirming_validators();
         let holders = join_all(validators.into_iter().map(read_start)).await;
@@ -113,19 +137,18 @@ impl Follower {
     /// No count covers that block, so fewer could not show that it has no further payment.
     pub(super) async fn confirm_pruning(&self, height: Height) -> Result<(), OutboxError> {
         let required_count = self.client.get_confirmation_count();
-        let mut starts = self.client.list_history_starts().await?;
-        starts.retain(|&(start_height, _)| start_height <= height.next());
-        if starts.len() < required_count {
+        let holders = self.list_holders(height.next()).await;
+        if holders.len() < required_count {
             return Ok(());
         }
-        let read_page = async |(_, validator)| {
+        let read_page = async |validator| {
             let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
             match feed.next_page(false).await {
                 Ok(_) => Some(Ok(())),
                 Err(cause) => build_outage_error(validator, cause).map(Err),
             }
         };
-        let results = join_all(starts.into_iter().map(read_page)).await;
+        let results = join_all(holders.into_iter().map(read_page)).await;
         let results = Vec::from_iter(results.into_iter().flatten());
         if results.len() < required_count {
             return Ok(());

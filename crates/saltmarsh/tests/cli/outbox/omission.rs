@@ -628,9 +628,7 @@ async fn assert_archive_outage_is_no_gap(
                     return serve_pruned_history(url, request, first_height).await;
                 }
                 if is_down && cursor_height.is_some_and(|height| height < first_height) {
-                    let body = json!({ "code": "history_unavailable", "message": "outage" });
-                    let response = Response::builder().status(503);
-                    return Ok(response.body(body.to_string().into())?);
+                    return build_outage_response();
                 }
                 forward_request(url, request, false).await
             }
@@ -685,8 +683,137 @@ async fn an_outage_of_two_archives_is_not_taken_for_pruned_history_without_guard
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
+async fn concurrent_outboxes_take_no_archive_outage_for_pruned_history() {
     assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1, 8).await;
+}
+
+fn build_outage_response() -> ProxyResult {
+    let body = json!({ "code": "history_unavailable", "message": "outage" });
+    let response = Response::builder().status(503);
+    Ok(response.body(body.to_string().into())?)
+}
+
+/// Returns a network of four validators, and the height after that of payment 0.
+async fn start_network_with_payment(version: ProtocolVersion) -> (Network, Height) {
+    let mut network = Network::generate(4, |spec| spec.protocol_version = version);
+    network.start_validators();
+    super::reversals::add_blocks(&network, 2).await;
+    let first = pay_numbers(&open_outbox(&network, "first").await, 0..1).await;
+    network.get_json("transfer --from 0 --to 0 --amount 0");
+    (network, first[0].receipt.cursor.height.next())
+}
+
+/// Opens a second host's outbox with `accept_pruned_history`. `handle_request` is that of [`start_proxies`].
+async fn open_outbox_with_proxies<F: Future<Output = ProxyResult> + Send + 'static>(
+    network: &Network,
+    handle_request: impl Fn(usize, String, Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Outbox {
+    let genesis = load_participant(network, 0).client().genesis().clone();
+    let config_path = network.get_path("client.toml");
+    let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    options.read_timeout = TIMEOUT;
+    for (index, member) in genesis.validator_set().members().iter().enumerate() {
+        let (url, handle_request) = (member.api_url.clone(), handle_request.clone());
+        let proxy_url = start_proxy(move |request| handle_request(index, url.clone(), request));
+        options.endpoints[index].url = Some(proxy_url.await);
+    }
+    let client = Client::new(genesis, options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let options = OutboxOptions {
+        accept_pruned_history: true,
+        is_durable: false,
+        ..build_options(network.get_path("second"))
+    };
+    Outbox::open(participant, options).await.unwrap()
+}
+
+async fn assert_history_is_unavailable(outbox: &Outbox) {
+    let result = outbox.send_payment(build_payment(0)).await;
+    assert!(
+        matches!(result, Err(OutboxError::HistoryUnavailable { .. })),
+        "{result:?}"
+    );
+}
+
+/// The proxy holds the first page of one outbox's pinned scan while another advances the shared position.
+#[tokio::test(flavor = "multi_thread")]
+async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let barrier = Arc::new(tokio::sync::Barrier::new(2));
+    let (proxy_barrier, should_hold) = (barrier.clone(), Arc::new(AtomicBool::new(true)));
+    let handle_request = move |index, url, request: Request<Incoming>| {
+        let (barrier, should_hold) = (proxy_barrier.clone(), should_hold.clone());
+        async move {
+            if index > 0 {
+                return serve_pruned_history(url, request, first_height).await;
+            }
+            if parse_query_height(&request, "cursor=").is_none_or(|height| height >= first_height) {
+                return forward_request(url, request, false).await;
+            }
+            let is_pinned = parse_query_height(&request, "min_height=").is_none();
+            if !is_pinned || !should_hold.swap(false, Ordering::SeqCst) {
+                return build_outage_response();
+            }
+            barrier.wait().await;
+            barrier.wait().await;
+            serve_minimal_page(url, request).await
+        }
+    };
+    let held_outbox = open_outbox_with_proxies(&network, handle_request.clone()).await;
+    let other_outbox = open_outbox_with_proxies(&network, handle_request).await;
+    let advance_position = async {
+        tokio::time::timeout(TIMEOUT, barrier.wait()).await.unwrap();
+        assert_history_is_unavailable(&other_outbox).await;
+        // This stores the position at the end of its scan.
+        other_outbox.close().await.unwrap();
+        barrier.wait().await;
+    };
+    tokio::join!(
+        assert_history_is_unavailable(&held_outbox),
+        advance_position
+    );
+}
+
+/// The archive of validator 0 is down, and its first status request after each read of the feed has no response.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_failed_status_request_does_not_hide_an_archive() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let should_fail = Arc::new(AtomicBool::new(false));
+    let handle_request = move |index, url, request: Request<Incoming>| {
+        let should_fail = should_fail.clone();
+        async move {
+            let cursor_height = parse_query_height(&request, "cursor=");
+            should_fail.fetch_or(cursor_height.is_some(), Ordering::SeqCst);
+            if index > 0 {
+                return serve_pruned_history(url, request, first_height).await;
+            }
+            let is_status = request.uri().path() == "/v1/status";
+            anyhow::ensure!(!(is_status && should_fail.swap(false, Ordering::SeqCst)));
+            match cursor_height.is_some_and(|height| height < first_height) {
+                true => build_outage_response(),
+                false => forward_request(url, request, false).await,
+            }
+        }
+    };
+    assert_history_is_unavailable(&open_outbox_with_proxies(&network, handle_request).await).await;
+}
+
+/// The archives of validators 0 and 1 are down, and validator 0 answers status requests with an error.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_status_error_does_not_hide_an_archive_without_guards() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let handle_request = move |index, url, request: Request<Incoming>| async move {
+        if index > 1 {
+            return serve_pruned_history(url, request, first_height).await;
+        }
+        if (index == 0 && request.uri().path() == "/v1/status")
+            || parse_query_height(&request, "cursor=").is_some_and(|height| height < first_height)
+        {
+            return build_outage_response();
+        }
+        forward_request(url, request, false).await
+    };
+    assert_history_is_unavailable(&open_outbox_with_proxies(&network, handle_request).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
