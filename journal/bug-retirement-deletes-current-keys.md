@@ -13,6 +13,8 @@ the rotation, and delete nothing. It now fails if one of those sets names other 
 **Incomplete at first.** An independent review, by a model, ran the backup before the replacement was submitted, and lost the same keys. A file is now deleted only if a set of an earlier epoch in the backup names its key.
 If an older file is unreadable, or matches no set while one is missing, the retirement fails and stays pending.
 
+A second independent review, by a model, found that a retired generation above the current one stayed, although the command said that none remained. Every generation is now compared with the earlier sets.
+
 **Cost.** The keys of an abandoned request stay until the operator deletes them. The command names them.
 
 **Not fixed.** A pending replacement with a new administration key can reuse keys that a rotation then retires. They are deleted, and the replacement stays valid.

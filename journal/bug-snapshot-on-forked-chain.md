@@ -14,6 +14,10 @@ of its tip and its target allow such a restart between them. The terms only ever
 **Failed attempt.** At first every validator waited. An independent review, by a model, restored a backup's `retained/HEIGHT/` after such a restart: the validator never rejoined, although its tip was an ancestor.
 A restored backup has no WAL, so a validator that starts with a lost WAL now continues. By reading, that review also found that after `--above-view` any 100 terms looked like a restart; that is corrected, without a test.
 
+**Incomplete at first.** A second independent review, by a model, remounted a reversed disk after its replacement had voted. The validator detected the rollback and marked its WAL lost, and after a process restart
+it reported reversed payments as final. A lost WAL now ends the wait only if it has no own vote (`detected_rollback_causes_no_snapshot_on_a_reversed_chain`). The warning also suggested replacing a disk
+that could hold the only copy of some blocks. It now says to take a backup first. `intact_disk_from_before_a_restart_rejoins_without_the_header` is expected to fail.
+
 **Cost.** A disk with a WAL whose tip precedes a restart, or has fewer milliseconds since the genesis than the chain has terms, waits for the archive or a replacement even if its chain is right.
 
 **Not fixed.** A fork by more than f faulty validators, or by a restart of release 0.3.0, leaves no such mark, and a backup of a reversed chain looks like one of the right chain. Such a validator receives the same

@@ -34,7 +34,7 @@ pub struct Services {
     pub archive_read_sender: OnceLock<SyncSender<Weak<ArchiveRead>>>,
     pub(crate) own_id: ValidatorId,
     pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,
-    /// Whether the WAL was lost at the start, as after the restore of a backup.
+    /// Whether the WAL was lost and had no own vote at the start, as after the restore of a backup.
     pub(crate) was_wal_lost: bool,
     pub(crate) is_serving: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,

@@ -136,7 +136,7 @@ impl KeyDirectory {
             }))
     }
 
-    /// Deletes the generations before those that `member` names, if `earlier_key_digests` has the
+    /// Deletes the generations other than those that `member` names, if `earlier_key_digests` has the
     /// SHA-256 digest of their public key and no entry of `later_entries` names them.
     pub fn remove_retired_keys(
         &self,
@@ -161,19 +161,25 @@ impl KeyDirectory {
                     .find_key(prefix, public_key)?
                     .map(|(generation, _)| generation))
             };
-            let generation = find_generation(member)?.unwrap_or(0);
+            let Some(current_generation) = find_generation(member)? else {
+                continue;
+            };
             let mut key_files = self.list_key_files(prefix)?;
+            key_files.remove(&current_generation);
             for entry in later_entries {
                 if let Some(generation) = find_generation(entry)? {
                     key_files.remove(&generation);
                 }
             }
-            for (_, path) in key_files.range(..generation) {
+            // A replacement can make a lower generation current after a higher one.
+            for (&generation, path) in &key_files {
                 let is_retired = read_secret_key(path).is_ok_and(|key| {
                     earlier_key_digests.contains(&hash_bytes(key.public_key().as_bytes()))
                 });
                 if !is_retired {
-                    retirement.unmatched_files.push(path.clone());
+                    if generation < current_generation {
+                        retirement.unmatched_files.push(path.clone());
+                    }
                     continue;
                 }
                 fs::remove_file(path).add_file_context("remove", path)?;

@@ -430,7 +430,10 @@ impl CatchUp {
                 tracing::warn!(
                     height = height.0,
                     "a restart with data loss may have reversed the stored tip, and no peer supplies \
-                     the header at its height; catch-up waits for that header, or for a replaced disk"
+                     the header at its height; catch-up waits for that header. This disk may hold \
+                     the only copy of some blocks: run `validator backup` first, and keep the \
+                     backup. Restore it only if no restart has reversed its tip; see \
+                     \"An unconfirmed tip\" in docs/operations.md"
                 );
             }
         }

@@ -66,6 +66,10 @@ pub fn open_engine(
     }
 
     let ledger = restore_ledger(&config.genesis, &snapshots, &block_store)?;
+    // A rolled-back or damaged WAL is marked lost too, but retains votes. A backup has none.
+    let has_own_vote = records
+        .iter()
+        .any(|record| matches!(record, Record::Vote(_)));
     let services = Arc::new(Services {
         genesis: config.genesis.clone(),
         ledger: ledger.get_reader(),
@@ -76,7 +80,7 @@ pub fn open_engine(
         archive_read_sender: Default::default(),
         own_id: config.own_id,
         relay_channel: Default::default(),
-        was_wal_lost: wal.is_lost(),
+        was_wal_lost: wal.is_lost() && !has_own_vote,
         is_serving: false.into(),
         has_connected_quorum: Default::default(),
         peer_positions: Default::default(),

@@ -1,8 +1,10 @@
 //! A validator whose stored chain contradicts that of its peers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_engine::sync::Response;
+use saltmarsh_storage::{MemoryFileSystem, Wal};
 use saltmarsh_types::{Header, Height, Reader};
 
 use crate::cluster::{Cluster, SUBJECT, remove_wal};
@@ -110,7 +112,22 @@ fn build_reversed_cluster() -> Cluster {
 
 #[test]
 fn peers_without_the_header_cause_no_snapshot_on_a_reversed_chain() {
-    let mut cluster = build_reversed_cluster();
+    assert_reversed_subject_waits(build_reversed_cluster());
+}
+
+#[test]
+fn detected_rollback_causes_no_snapshot_on_a_reversed_chain() {
+    let cluster = build_reversed_cluster();
+    let config = &cluster.configs[SUBJECT];
+    let disk = Arc::new(cluster.disks[SUBJECT].clone());
+    let network_id = *config.genesis.network_id();
+    let (mut wal, _) = Wal::open(disk, network_id, config.wal_owner, config.wal).unwrap();
+    wal.mark_lost().unwrap();
+    drop(wal);
+    assert_reversed_subject_waits(cluster);
+}
+
+fn assert_reversed_subject_waits(mut cluster: Cluster) {
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
     assert_eq!(cluster.installed_snapshot_count, 0);
@@ -144,11 +161,24 @@ fn restored_backup_of_a_reversed_chain_serves_no_reversed_block() {
 
 #[test]
 fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
+    assert_ancestor_tip_rejoins(remove_wal);
+}
+
+/// Expected failure: the subject receives the same answers as one with a reversed tip, and that one
+/// must wait.
+#[test]
+#[should_panic(expected = "a validator whose tip is an ancestor installed no snapshot")]
+fn intact_disk_from_before_a_restart_rejoins_without_the_header() {
+    assert_ancestor_tip_rejoins(|_| {});
+}
+
+/// Starts the subject on a copy of its disk from before a restart, after `prepare_disk`.
+fn assert_ancestor_tip_rejoins(prepare_disk: fn(&MemoryFileSystem)) {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(20);
     let tip_height = cluster.get_store(SUBJECT).flush().unwrap().height;
     let backup = cluster.disks[SUBJECT].deep_copy();
-    remove_wal(&backup);
+    prepare_disk(&backup);
     cluster.finalize_blocks(4);
     cluster.reverse_blocks(6);
     cluster.finalize_blocks(60);
@@ -168,6 +198,10 @@ fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
     cluster.disks[SUBJECT] = backup;
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
+    assert_ne!(
+        cluster.installed_snapshot_count, 0,
+        "a validator whose tip is an ancestor installed no snapshot"
+    );
     assert_eq!(cluster.installed_snapshot_count, 1);
     assert!(cluster.get_services(SUBJECT).is_serving());
     // No later certificate can prove the blocks below the missing headers.

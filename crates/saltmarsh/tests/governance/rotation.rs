@@ -102,6 +102,25 @@ fn retirement_keeps_older_key_files_that_a_later_epoch_names() {
         };
         assert_eq!([0, 1].map(has_key), [false, true]);
     }
+
+    // Generation 2 was retired before epoch 2, although it is above the current one.
+    network.cluster.restart_validator(3).unwrap();
+    network.wait_until_voting(3, 2);
+    network.wait_for_validator_height(
+        3,
+        &network.prove_new_transfer("second.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[3]);
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("{command} backup latest"));
+    workspace.run_command(&format!("{command} retire-keys --backup latest"));
+    for name in ["voting", "transport"] {
+        let has_key = |generation| {
+            let path = format!("validators/3/keys/{name}-{generation}.key");
+            workspace.get_path(&path).exists()
+        };
+        assert_eq!([0, 1, 2].map(has_key), [false, true, false]);
+    }
 }
 
 #[test]
