@@ -192,12 +192,14 @@ impl PeerTable {
         })
     }
 
-    /// Returns the median of all validators' delays, which lies between two honest ones (L7).
-    pub fn compute_median_delay(&self, own_delay_ms: u16) -> Duration {
+    /// Returns the lower and the upper median of all validators' delays, which lie between two honest ones (L7).
+    pub fn compute_median_delays(&self, own_delay_ms: u16) -> [Duration; 2] {
         let mut delays_ms = vec![own_delay_ms];
         delays_ms.extend(self.list_statuses().map(|(_, status)| status.delay_ms));
         delays_ms.resize(self.peers.len(), 0);
-        Duration::from_millis((*delays_ms.select_nth_unstable(self.peers.len() / 2).1).into())
+        delays_ms.sort_unstable();
+        [(delays_ms.len() - 1) / 2, delays_ms.len() / 2]
+            .map(|index| Duration::from_millis(delays_ms[index].into()))
     }
 
     /// Returns the lowest delay that a quorum of validators with a message since `earliest_time` does

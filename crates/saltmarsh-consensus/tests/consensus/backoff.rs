@@ -34,6 +34,30 @@ fn faulty_peers_can_neither_raise_the_timeout_nor_hide_slow_honest_ones() {
     }
 }
 
+/// The first case has one false delay and one slow disk. The fixture's own delay is 0.
+#[test]
+fn service_timeout_includes_the_whole_raise_only_if_a_majority_of_four_is_late() {
+    for (delays_ms, expected_ms) in [
+        ([u16::MAX, 450, 0], (4000, 1450)),
+        ([u16::MAX, 0, 0], (600, 600)),
+        ([u16::MAX, 200, 200], (1560, 1560)),
+        ([450; 3], (4000, 4000)),
+    ] {
+        let mut fixture = Fixture::start_leader(4, 0);
+        for (peer, delay_ms) in fixture.peers.clone().into_iter().zip(delays_ms) {
+            fixture.peer_status.delay_ms = delay_ms;
+            fixture.deliver_body(peer, Body::Status);
+        }
+        fixture.advance_time(Duration::from_secs(1));
+        let service_timeout_ms = fixture.consensus.get_service_timeout().as_millis();
+        assert_eq!(
+            (get_timeout_ms(&fixture), service_timeout_ms),
+            expected_ms,
+            "delays_ms {delays_ms:?}"
+        );
+    }
+}
+
 #[test]
 fn after_two_failed_terms_the_timeout_follows_the_quorum_but_not_f_peers() {
     let mut fixture = Fixture::start_leader(7, 0);
