@@ -1,12 +1,14 @@
-//! Faulty validators together with starved threads or a saturated link.
+//! Faulty validators or a backlog together with starved threads or a saturated link.
 //!
 //! Each test with `should_panic` is an expected failure. `journal/bug-faults-during-overload.md` has the measured values.
 
 use std::time::Duration;
 
+use saltmarsh_consensus::FailureCause;
 use saltmarsh_engine::Lane;
-use saltmarsh_sim::{Cluster, ClusterConfig, Envelope, FilterAction, Payload, WanConfig};
+use saltmarsh_sim::{Cluster, ClusterConfig, Envelope, FilterAction, HostLoad, Payload, WanConfig};
 use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Parameters, Reference, Transfer};
 
 use super::run_scenario;
 
@@ -46,6 +48,62 @@ fn censor_delays_no_batch_by_10_s_while_batch_threads_are_late() {
         report.load.max < MAX_LATENCY,
         "a censor delays a batch: {report}"
     );
+}
+
+/// Four honest nodes have batch threads that are up to `relay_delay` late. One that does not lead gets
+/// 16 large batches every 7 s. Returns whether the term ends after a suspicion of censorship.
+fn does_backlog_end_term(seed: u64, relay_delay: Duration) -> bool {
+    let mut config = ClusterConfig::new(4);
+    config.seed = seed;
+    config.message_delay = Duration::from_millis(1)..=Duration::from_millis(1);
+    config.genesis.parameters = Parameters {
+        term_duration_ms: 60_000,
+        ..Parameters::for_new_network()
+    };
+    let mut cluster = Cluster::new(config);
+    cluster.start_all_nodes();
+    cluster.run_for(Duration::from_secs(3));
+    let ingress = (cluster.get_leader(0).unwrap() + 1) % 4;
+    let get_term = |cluster: &Cluster| cluster.get_consensus(0).unwrap().get_leadership().term;
+    let initial_term = get_term(&cluster);
+    let load = HostLoad {
+        relay_delay,
+        ..HostLoad::default()
+    };
+    (0..4).for_each(|node| cluster.set_host_load(node, load));
+    let mut is_suspected = false;
+    for _ in 0..2 {
+        for batch_index in 0..16 {
+            let transfer = Transfer {
+                reference: Some(Reference(uuid::Uuid::max())),
+                ..build_transfer(batch_index % 7, 7, 1 << 40)
+            };
+            let batch = cluster.build_batch(vec![transfer; 3900]);
+            // A full mempool may refuse the batch.
+            let _ = cluster.submit_batch(ingress, &batch).unwrap();
+        }
+        for _ in 0..700 {
+            cluster.run_for(Duration::from_millis(10));
+            is_suspected |= (0..4).any(|node| {
+                let suspicion = cluster.get_consensus(node).unwrap().get_suspicion();
+                suspicion == Some(FailureCause::Censorship)
+            });
+        }
+    }
+    is_suspected && get_term(&cluster) != initial_term
+}
+
+/// `journal/bug-backlog-with-late-batch-threads.md` describes this failure.
+#[test]
+#[should_panic(expected = "an honest term ends for censorship")]
+fn backlog_with_late_batch_threads_replaces_no_honest_leader() {
+    for seed in 8..10 {
+        assert!(!does_backlog_end_term(seed, Duration::ZERO), "seed {seed}");
+        assert!(
+            !does_backlog_end_term(seed, Duration::from_secs(1)),
+            "seed {seed}: an honest term ends for censorship"
+        );
+    }
 }
 
 /// Nodes 0 and 1 do not vote, and each sends node 2 `flood_bytes` per 100 ms, whatever it has read.
