@@ -9,7 +9,7 @@ client at another address failed after its timeout of 15 s, and so did a suspens
 A busy client makes a round last a millisecond or more. The kernel's listen queue is one FIFO for all addresses, so it stayed full, and every limit per address came after it.
 
 **Fix.** A thread drains the kernel's queue into one with a turn per address. When that is full, the address with the most entries loses its newest one.
-Connections that were reset use no turn. The runtime admits connections one at a time, between other tasks.
+Connections that were reset use no turn. The runtime admits connections one at a time, between other tasks. In the same scenario, three transfers took 0.4 s each.
 
 Admitting connections on the new thread was not built: a burst would evict unauthenticated connections before their handshakes, and evicted ones would hold
 their descriptors until the runtime ran them.
