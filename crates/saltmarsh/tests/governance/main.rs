@@ -2,6 +2,7 @@
 
 mod authority;
 mod ceremony;
+mod conflicts;
 mod load;
 mod membership;
 mod network;

@@ -28,14 +28,19 @@ impl Workspace {
         fs::write(self.get_path(relative_path), contents).unwrap();
     }
 
-    /// Runs the program with `arguments`, split at whitespace, and asserts its exit code.
-    pub fn run_expecting(&self, arguments: &str, expected_code: i32) -> Output {
+    /// Runs the program with `arguments`, split at whitespace.
+    pub fn run_program(&self, arguments: &str) -> Output {
         let mut command = Command::new(PROGRAM);
         command
             .args(arguments.split_whitespace())
             .current_dir(self.0.path())
             .env_remove("SALTMARSH_CONFIG");
-        let output = command.output().unwrap();
+        command.output().unwrap()
+    }
+
+    /// Like [`Self::run_program`], and asserts the exit code.
+    pub fn run_expecting(&self, arguments: &str, expected_code: i32) -> Output {
+        let output = self.run_program(arguments);
         assert_eq!(
             output.status.code(),
             Some(expected_code),

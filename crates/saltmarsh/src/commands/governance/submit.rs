@@ -52,12 +52,16 @@ pub async fn submit_change(arguments: Arguments) -> Result<()> {
     if !was_final {
         let result = tokio::select! {
             result = check_and_submit(&arguments, &client, &chain, change.clone()) => result.map(|()| true),
-            () = wait_for_transition(&client, &change) => Ok(false),
+            result = wait_for_transition(&client, &change, &arguments.file) => result.map(|()| false),
         };
         // A concurrent submission can also fail the checks, or make the validators refuse this batch.
         let latest_chain = client.sync_transitions().await;
         is_own = match (result, &latest_chain) {
             (Err(_), Ok(chain)) if find_transition(chain, &change).is_some() => false,
+            (Err(error), Ok(latest)) if latest.transitions().len() > chain.transitions().len() => {
+                check_superseded(latest.latest_validator_set(), &change, &arguments.file)?;
+                return Err(error);
+            }
             (result, _) => result?,
         };
         chain = latest_chain.context("the change is final, but its transition is unavailable")?;
@@ -115,18 +119,46 @@ async fn check_and_submit(
     Ok(())
 }
 
-/// Waits until `change` is final. If another batch had it, the own one stays pending until it expires.
-async fn wait_for_transition(client: &Client, change: &ValidatorChange) {
-    let mut is_final = false;
+/// Waits until `change` is final, and fails once it is superseded. In either case, another batch can
+/// leave the own one pending until it expires.
+async fn wait_for_transition(client: &Client, change: &ValidatorChange, path: &Path) -> Result<()> {
     loop {
-        // The last pause lets the acknowledgement of the own batch arrive first.
         tokio::time::sleep(TRANSITION_POLL_INTERVAL).await;
-        if is_final {
-            return;
-        }
-        let chain = client.sync_transitions().await;
-        is_final = chain.is_ok_and(|chain| find_transition(&chain, change).is_some());
+        let Ok(chain) = client.sync_transitions().await else {
+            continue;
+        };
+        let result = match find_transition(&chain, change) {
+            Some(_) => Ok(()),
+            None => match check_superseded(chain.latest_validator_set(), change, path) {
+                Ok(()) => continue,
+                result => result,
+            },
+        };
+        // This lets the acknowledgement of the own batch arrive first.
+        tokio::time::sleep(TRANSITION_POLL_INTERVAL).await;
+        return result;
     }
+}
+
+/// Fails if `current` has replaced the state that `change` names. No transition may have `change`.
+fn check_superseded(current: &ValidatorSet, change: &ValidatorChange, path: &Path) -> Result<()> {
+    let is_superseded = match change {
+        ValidatorChange::Membership { proposal, .. } => {
+            proposal.membership_revision < current.fields().membership_revision
+        }
+        ValidatorChange::Update { descriptor, .. } => matches!(
+            descriptor.context,
+            DescriptorContext::Update { validator, changed_height, .. } if current
+                .find_member(validator)
+                .is_none_or(|member| member.changed_height > changed_height)
+        ),
+    };
+    ensure!(
+        !is_superseded,
+        "{}: another change became final first, so this one cannot execute; if it is still needed, export the validator set and create it again",
+        describe_inapplicable(path, current)
+    );
+    Ok(())
 }
 
 /// Fails if `next` gives a member a key that it has replaced. Before protocol version 4, or with a new
