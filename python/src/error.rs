@@ -86,7 +86,7 @@ impl IntoException for OutboxError {
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::HistoryUnavailable { .. } => ("OutboxError", "history_unavailable", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
-            Self::Pending(_) | Self::OutdatedBatches { .. } => {
+            Self::Pending(_) | Self::OutdatedBatches { .. } | Self::ConstantBlockTime { .. } => {
                 ("UnresolvedError", "unresolved", None)
             }
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),

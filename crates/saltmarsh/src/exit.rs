@@ -62,7 +62,8 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(
             OutboxError::UnsignedRetry { .. }
             | OutboxError::OldBatch { .. }
-            | OutboxError::UnorderedRejection { .. },
+            | OutboxError::UnorderedRejection { .. }
+            | OutboxError::Closed,
         ) => {
             return UNRESOLVED.into();
         }

@@ -42,6 +42,8 @@ pub(super) struct BatchJob {
     resumed_expiry_ms: Option<u64>,
     /// Whether the history has every block up to `resumed_expiry_ms`.
     have_resumed_batches_expired: bool,
+    /// The latest block time during that wait, and when it was first read.
+    polled_time: Option<(u64, Instant)>,
     repair_count: usize,
     batch_tag: BatchTag,
     /// Measured on demand.
@@ -63,6 +65,7 @@ impl BatchJob {
             checked_height: Height(0),
             resumed_expiry_ms: None,
             have_resumed_batches_expired: false,
+            polled_time: None,
             repair_count: 0,
             batch_tag,
             block_clock: None,
@@ -423,7 +426,8 @@ impl BatchJob {
         Ok(should_wait || self.instructions.len() < payment_count)
     }
 
-    /// Updates the history and `have_resumed_batches_expired` after `RETRY_DELAY`.
+    /// Updates the history and `have_resumed_batches_expired` after `RETRY_DELAY`. Fails if block time
+    /// has been constant for longer than the submission timeout, because no batch expires then.
     async fn poll_resumed_batches(&mut self) -> Result<(), OutboxError> {
         sleep(RETRY_DELAY).await;
         let client = self.sender.client.unpin_validator();
@@ -440,6 +444,14 @@ impl BatchJob {
             .synchronize_history(SyncTarget::ConfirmedLatest)
             .await?;
         self.have_resumed_batches_expired = certified_ms > expiry_ms;
+        self.polled_time
+            .take_if(|(time_ms, _)| *time_ms != certified_ms);
+        let (timestamp_ms, read_at) = *self
+            .polled_time
+            .get_or_insert((certified_ms, Instant::now()));
+        if read_at.elapsed() > client.shared.options.submit_timeout {
+            return Err(OutboxError::ConstantBlockTime { timestamp_ms });
+        }
         Ok(())
     }
 

@@ -172,14 +172,16 @@ impl Outbox {
             last_failure: watch::Sender::new(None),
             executed_height: watch::Sender::new(Height(0)),
             batch_recorder: Mutex::default(),
+            has_panicked: watch::Sender::new(false),
         });
         let timer_sender = sender.clone();
+        let close_groups = async move { timer_sender.pending.close_due_groups().await };
         let tasks = [
-            tokio::spawn(async move { timer_sender.pending.close_due_groups().await })
-                .abort_handle(),
-            tokio::spawn(sender.clone().dispatch_groups(groups)).abort_handle(),
-            tokio::spawn(sender.clone().maintain_history()).abort_handle(),
-        ];
+            tokio::spawn(sender.supervise_task(close_groups)),
+            tokio::spawn(sender.supervise_task(sender.clone().dispatch_groups(groups))),
+            tokio::spawn(sender.supervise_task(sender.clone().maintain_history())),
+        ]
+        .map(|task| task.abort_handle());
         Ok(Self(Arc::new(Handle {
             sender,
             tasks,
@@ -399,8 +401,12 @@ impl Outbox {
             follower,
             pending,
             executed_height,
+            has_panicked,
             ..
         } = &*self.0.sender;
+        if *has_panicked.borrow() {
+            return pending.close_queue().await;
+        }
         let height = *executed_height.borrow();
         if height > Height(0) {
             let synchronization = follower.synchronize_history(SyncTarget::Height(height));

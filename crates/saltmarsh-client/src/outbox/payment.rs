@@ -168,6 +168,11 @@ pub enum OutboxError {
         "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"
     )]
     OutdatedBatches { batch_count: usize },
+    /// Occurs as the cause of [`Self::Pending`].
+    #[error(
+        "block time is constant at {timestamp_ms} ms, so a batch of an ended process can still make a resumed payment that equals an imported row; the outbox waits until that batch has executed or expired"
+    )]
+    ConstantBlockTime { timestamp_ms: u64 },
     /// A durable outbox retains the payment, and keeps trying to pay it.
     #[error("the payment is stored and will be retried: {0}")]
     Pending(Box<Self>),
@@ -183,6 +188,7 @@ pub enum OutboxError {
     Record(String),
     #[error("an outbox requires a client with verify_proofs")]
     UnverifiedClient,
+    /// Also the result of a panic in one of the outbox's tasks.
     #[error("the outbox was closed, and the payment may have executed or may still execute")]
     Closed,
 }

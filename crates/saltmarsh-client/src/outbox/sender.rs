@@ -1,10 +1,12 @@
 //! Combines groups of payments into batch jobs, and maintains the state that the jobs share.
 
 use std::collections::VecDeque;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use saltmarsh_types::{BatchId, Height, MAX_TRANSFERS};
 use tokio::sync::{RwLock, Semaphore, mpsc, watch};
@@ -43,6 +45,8 @@ pub(super) struct Sender {
     /// The height of the last batch that this outbox has executed.
     pub executed_height: watch::Sender<Height>,
     pub batch_recorder: Mutex<Option<Arc<BatchRecorder>>>,
+    /// Whether a task has panicked, which can leave the history in memory inconsistent.
+    pub has_panicked: watch::Sender<bool>,
 }
 
 type BatchRecorder = dyn Fn(BatchId) -> Result<(), OutboxError> + Send + Sync;
@@ -81,6 +85,26 @@ impl Backlog {
 }
 
 impl Sender {
+    /// Runs `task` until any task panics. That closes the outbox, and its payments stay in the queue.
+    pub fn supervise_task<F: Future<Output = ()>>(
+        self: &Arc<Self>,
+        task: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (sender, task) = (self.clone(), Box::pin(task));
+        async move {
+            let mut panics = sender.has_panicked.subscribe();
+            tokio::select! {
+                biased;
+                _ = panics.wait_for(|&has_panicked| has_panicked) => return,
+                result = AssertUnwindSafe(task).catch_unwind() => if result.is_ok() {
+                    return;
+                },
+            }
+            sender.has_panicked.send_replace(true);
+            sender.pending.reject_waiters();
+        }
+    }
+
     /// Dropping the future cancels all batches.
     pub async fn dispatch_groups(
         self: Arc<Self>,
@@ -118,10 +142,10 @@ impl Sender {
             drop(permits.split(max_count - weight));
             let job = BatchJob::new(self.clone(), instructions, batch_tag);
             if has_guards {
-                tasks.spawn(async move {
+                tasks.spawn(self.supervise_task(async move {
                     job.finish_payments(&mut Sequence::default()).await;
                     drop(permits);
-                });
+                }));
             } else {
                 self.wait_for_jobs(job.finish_payments(&mut sequence), &mut backlog)
                     .await;

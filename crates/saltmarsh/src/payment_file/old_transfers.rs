@@ -84,7 +84,8 @@ impl OldTransfers {
         ensure!(
             accept_pruned_history,
             "the validators have pruned blocks in which release 0.1.0 or 0.2.0 may have made these payments from a file, without their references. \
-             If those releases paid files, run `saltmarsh import-journals` on this host for their directories. Then pass --accept-pruned-history once"
+             If those releases paid files, run `saltmarsh import-journals` on this host for their directories. Then pass --accept-pruned-history for this run. \
+             It is needed again whenever the validators prune blocks before protocol version 3 that this host has not read"
         );
         self.gap_end_ms = 0;
         Ok(true)

@@ -17,7 +17,9 @@ use serde_json::json;
 
 use crate::file_sequences::{MONTH, set_modification_time};
 use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxies, start_proxy};
-use crate::outbox::reversals::{DATA_DIRECTORY, add_blocks, copy_directory};
+use crate::outbox::reversals::{
+    DATA_DIRECTORY, add_blocks, copy_directory, start_with_constant_block_time,
+};
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
 use crate::support::{Network, STATE_DIRECTORY, TIMEOUT, wait_until};
@@ -549,11 +551,13 @@ async fn an_outbox_refuses_a_reference_that_an_imported_row_has_in_any_column() 
 }
 
 /// An outbox submits payment `A` to a proxy that holds the batch, and is closed. An import then adds
-/// the alias. Returns the result of the resumed payment.
-async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool) -> PaymentResult {
-    let old_batch = write_old_run(network, generate_batch_id(), "Payment ID", ["A", "B"]);
+/// the alias. Returns the options of that outbox, and a future that delivers the batch.
+async fn hold_payment_with_alias(network: &Network) -> (OutboxOptions, impl Future<Output = ()>) {
+    let client = load_participant(network, 0).client().clone();
+    let old_id = client.generate_batch_id().await.unwrap();
+    let old_batch = write_old_run(network, old_id, "Payment ID", ["A", "B"]);
     execute_batch(network, &old_batch).await;
-    let genesis = load_participant(network, 0).client().genesis().clone();
+    let genesis = client.genesis().clone();
     let validator_url = genesis.validator_set().members()[0].api_url.clone();
     let (request_sender, mut held_requests) = tokio::sync::mpsc::unbounded_channel();
     let url = validator_url.clone();
@@ -591,6 +595,16 @@ async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool
     network
         .run_command("import-journals old")
         .assert_result(0, "");
+    let deliver_batch = async move {
+        let response = forward_request(validator_url, request.unwrap().unwrap(), false).await;
+        assert!(response.unwrap().status().is_success());
+    };
+    (options, deliver_batch)
+}
+
+/// Returns the result of the payment of [`hold_payment_with_alias`] in a new outbox.
+async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool) -> PaymentResult {
+    let (options, deliver_batch) = hold_payment_with_alias(network).await;
     let outbox = Outbox::open(load_participant(network, 0), options)
         .await
         .unwrap();
@@ -598,10 +612,51 @@ async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool
     if should_deliver_batch {
         // The outbox makes its first attempt during these blocks.
         add_blocks(network, 10).await;
-        let response = forward_request(validator_url, request.unwrap().unwrap(), false).await;
-        assert!(response.unwrap().status().is_success());
+        deliver_batch.await;
     }
     tokio::time::timeout(TIMEOUT, result).await.unwrap()
+}
+
+/// Resumes a payment with an alias while block time is constant, and checks that it is reported as
+/// pending and that its batch still pays it. Returns the result of a new payment during that wait.
+pub async fn pay_during_alias_wait_at_constant_block_time() -> PaymentResult {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    start_with_constant_block_time(&mut network);
+    let (options, deliver_batch) = hold_payment_with_alias(&network).await;
+    let config_path = network.get_path("client.toml");
+    let client_options = ClientOptions {
+        submit_timeout: Duration::from_secs(2),
+        ..ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap()
+    };
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let client = Client::new(genesis, client_options).unwrap();
+    let participant = Participant::from_client(client, &config_path).unwrap();
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let (payment, result) = outbox.take_resumed_payments().remove(0);
+    let result = tokio::time::timeout(TIMEOUT, result).await.unwrap();
+    assert!(
+        matches!(&result, Err(OutboxError::Pending(cause)) if cause.to_string().contains("block time is constant")),
+        "{result:?}"
+    );
+    let new_payment = Payment {
+        reference: saltmarsh_client::parse_reference("C"),
+        amount: 0,
+        ..payment
+    };
+    let new_result = tokio::time::timeout(TIMEOUT, outbox.send_payment(new_payment)).await;
+    deliver_batch.await;
+    let repeat_call = async {
+        loop {
+            match outbox.send_payment(payment).await {
+                Err(OutboxError::Pending(_)) => {}
+                result => return result.unwrap(),
+            }
+        }
+    };
+    let paid = tokio::time::timeout(TIMEOUT, repeat_call).await.unwrap();
+    assert!(paid.receipt.outcome.is_settled());
+    assert_paid_amount(&network, 4);
+    new_result.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -752,6 +807,9 @@ async fn pay_after_second_pruning(has_old_run: bool) -> i32 {
     let command = "transfer --config proxy.toml --from 0 --to 700 --amount 1 --reference";
     network.get_json("transfer --from 0 --to 0 --amount 0");
     write_pruning_config(&network, 0).await;
+    network
+        .run_command(&format!("{command} C"))
+        .assert_result(1, "needed again whenever");
     network.get_json(&format!("{command} C --accept-pruned-history"));
     if has_old_run {
         let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", ["A", "B"]);
@@ -783,9 +841,9 @@ async fn refuses_references_until_the_user_accepts_that_the_old_transfers_are_pr
     let text = format_file("EndToEndId", &[(3, "D")]);
     fs::write(network.get_path("next.csv"), text).unwrap();
     for (arguments, expected_code, expected_text) in [
-        ("copy.csv", 1, "pass --accept-pruned-history once"),
+        ("copy.csv", 1, "pass --accept-pruned-history for this run"),
         ("new.csv --check --accept-pruned-history", 0, ""),
-        ("copy.csv", 1, "pass --accept-pruned-history once"),
+        ("copy.csv", 1, "pass --accept-pruned-history for this run"),
         ("new.csv --accept-pruned-history", 0, ""),
         ("next.csv", 0, ""),
     ] {
@@ -801,11 +859,11 @@ async fn refuses_a_single_reference_until_the_user_accepts_that_the_old_transfer
     let network = start_pruned_network(1, 0).await;
     let command = "transfer --config proxy.toml --from 0 --to 700 --amount 1 --reference";
     for (arguments, expected_code, expected_text) in [
-        ("A", 1, "pass --accept-pruned-history once"),
+        ("A", 1, "pass --accept-pruned-history for this run"),
         (
             "A --allow-duplicate",
             1,
-            "pass --accept-pruned-history once",
+            "pass --accept-pruned-history for this run",
         ),
         ("C --accept-pruned-history", 0, ""),
         ("D", 0, ""),

@@ -825,10 +825,11 @@ async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
     let genesis = load_participant(&network, 0).client().genesis().clone();
     let config_path = network.get_path("client.toml");
     let mut options = ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap();
+    let page_count = Arc::new(AtomicU64::new(0));
     for (index, member) in genesis.validator_set().members().iter().enumerate() {
-        let url = member.api_url.clone();
+        let (url, page_count) = (member.api_url.clone(), page_count.clone());
         let handle_request = move |request: Request<Incoming>| {
-            let url = url.clone();
+            let (url, page_count) = (url.clone(), page_count.clone());
             async move {
                 if index > 0 {
                     return serve_pruned_history(url, request, payment_height.next()).await;
@@ -837,6 +838,7 @@ async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
                     return forward_request(url, request, false).await;
                 };
                 anyhow::ensure!(parse_query_height(&request, "min_height=").is_none());
+                page_count.fetch_add(1, Ordering::SeqCst);
                 let page = FeedPage {
                     entries: Vec::new(),
                     next_cursor: Cursor::from_height(height.max(payment_height)),
@@ -863,7 +865,12 @@ async fn a_validator_that_lags_below_a_pruned_payment_does_not_hang_a_scan() {
         cursor: Cursor::from_height(payment_height),
         ..Default::default()
     });
+    outbox.close().await.unwrap();
+    page_count.store(0, Ordering::SeqCst);
     let result = feed.next_final_page().await;
+    // Each page that does not advance is followed by a delay of 50 ms.
+    let page_count = page_count.load(Ordering::SeqCst);
+    assert!(page_count <= 25, "{page_count} requests in 1 s");
     assert!(
         matches!(result, Err(saltmarsh_client::ClientError::Timeout { .. })),
         "{result:?}"

@@ -12,7 +12,9 @@ use saltmarsh_client::{Client, ClientOptions, ParticipantId, PublicKey, Scheme, 
 use saltmarsh_types::testing::derive_key;
 use tokio::time::timeout;
 
+use super::omission::{forward_request, start_proxy};
 use super::*;
+use crate::old_journals::pay_during_alias_wait_at_constant_block_time;
 use crate::support::TIMEOUT;
 
 /// Runs `hook` before each signature.
@@ -33,11 +35,20 @@ impl<F: Fn() + Send + Sync + 'static> Signer for HookedSigner<F> {
 }
 
 async fn open_hooked_outbox(network: &Network, hook: impl Fn() + Send + Sync + 'static) -> Outbox {
+    open_outbox_with_url(network, None, hook).await
+}
+
+async fn open_outbox_with_url(
+    network: &Network,
+    url: Option<String>,
+    hook: impl Fn() + Send + Sync + 'static,
+) -> Outbox {
     let file = ClientFile::read(&network.get_path("client.toml")).unwrap();
-    let options = ClientOptions {
+    let mut options = ClientOptions {
         submit_timeout: Duration::from_secs(2),
         ..ClientOptions::from_file(&file).unwrap()
     };
+    options.endpoints[0].url = url.or(options.endpoints[0].url.take());
     let genesis = load_participant(network, 0).client().genesis().clone();
     let key = load_signer(file.get_key_location().unwrap(), || unreachable!()).unwrap();
     let client = Client::new(genesis, options).unwrap();
@@ -104,6 +115,67 @@ async fn pays_with_a_signer_that_is_slower_than_the_guard_window() {
         result.unwrap().is_ok(),
         "a slow host cannot pay while another one does"
     );
+}
+
+/// During each read of the feed, another host pays in more blocks than a guard covers.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a host that lags cannot pay while another one does")]
+async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
+    let mut network = Network::generate(1, |spec| spec.parameters.block_interval_ms = 1);
+    network.start_validators();
+    let other_host = load_participant(&network, 0);
+    let members = other_host.client().genesis().validator_set().members();
+    let validator_url = members[0].api_url.clone();
+    let transfer = Payment {
+        amount: 0,
+        ..build_payment(1)
+    };
+    let _ = other_host.send_transfer(transfer.into()).await.unwrap();
+    let is_slow = Arc::new(AtomicBool::new(true));
+    let is_feed_slow = is_slow.clone();
+    let proxy_url = start_proxy(move |request| {
+        let is_delayed =
+            is_feed_slow.load(Ordering::SeqCst) && request.uri().path().ends_with("/feed");
+        let response = forward_request(validator_url.clone(), request, false);
+        let other_host = other_host.clone();
+        async move {
+            let response = response.await;
+            for _ in (0..=saltmarsh_types::GUARD_WINDOW_BLOCKS).filter(|_| is_delayed) {
+                let _ = other_host.send_transfer(transfer.into()).await?;
+            }
+            response
+        }
+    });
+    let outbox = open_outbox_with_url(&network, Some(proxy_url.await), || {}).await;
+    let result = timeout(TIMEOUT, outbox.send_payment(build_payment(0))).await;
+    is_slow.store(false, Ordering::SeqCst);
+    repeat_payment(&outbox, 0, None).await;
+    crate::payment_files::assert_paid_amount(&network, 1);
+    assert!(
+        result.unwrap().is_ok(),
+        "a host that lags cannot pay while another one does"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_panic_in_a_task_closes_the_outbox_and_keeps_its_payments() {
+    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
+        let network = start_network(1, version);
+        let outbox = open_outbox(&network, "host").await;
+        let _ = pay_numbers(&outbox, 0..1).await;
+        outbox.set_batch_recorder(|_| panic!("injected failure"));
+        for number in [1, 2] {
+            let result = timeout(TIMEOUT, outbox.send_payment(build_payment(number))).await;
+            assert_eq!(result, Ok(Err(OutboxError::Closed)));
+        }
+        outbox.close().await.unwrap();
+        let outbox = open_outbox(&network, "host").await;
+        for (_, result) in outbox.take_resumed_payments() {
+            assert!(result.await.unwrap().receipt.outcome.is_settled());
+        }
+        assert!(pay_numbers(&outbox, 0..1).await[0].is_repeated);
+        assert_paid_once(&network, 2).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -183,4 +255,22 @@ async fn resumes_the_alternating_payments_of_two_outboxes_in_full_batches() {
         let batch_ids = BTreeSet::from_iter(receipts.iter().map(|paid| paid.receipt.batch_key.id));
         assert_eq!(batch_ids.len(), expected_count);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+async fn reports_the_wait_for_an_alias_at_constant_block_time() {
+    let result = pay_during_alias_wait_at_constant_block_time().await;
+    assert!(
+        matches!(result, Ok(_) | Err(OutboxError::Pending(_))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
+#[should_panic(expected = "the new payment waits for the resumed one")]
+async fn pays_a_new_reference_during_the_wait_for_an_alias_at_constant_block_time() {
+    let result = pay_during_alias_wait_at_constant_block_time().await;
+    assert!(result.is_ok(), "the new payment waits for the resumed one");
 }
