@@ -66,6 +66,13 @@ pub(super) fn record_restart(
     }
 }
 
+/// Whether the archive names a restart block below `end_height`.
+pub(super) fn has_restart_below(objects: &dyn ObjectStore, end_height: u64) -> Result<bool> {
+    let names = objects.list_directory(DIRECTORY)?.into_keys();
+    let mut restarts = names.filter_map(|name| parse_restart(&name));
+    Ok(restarts.any(|[height, ..]| height < end_height))
+}
+
 /// Returns the height, the view and the parent's view in a name of [`record_restart`].
 fn parse_restart(name: &str) -> Option<[u64; 3]> {
     let fields = name.strip_prefix(RESTART_PREFIX)?.split('.');

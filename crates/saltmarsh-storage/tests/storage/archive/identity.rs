@@ -328,3 +328,34 @@ fn restart_above_the_named_view_makes_a_refused_archive_usable() {
     );
     assert!(first.run_writer().is_err());
 }
+
+#[test]
+fn failed_read_does_not_replace_an_object_of_a_reversed_chain_without_a_copy() {
+    for prefix in [
+        "000000000000/000000000000-000000001023.blocks",
+        "000000000000/000000000000-000000001023.metadata",
+    ] {
+        let objects = Fixture::create_pruned().objects;
+        let expected = objects.objects.lock()[prefix].clone();
+        let has_reversed_object = || {
+            objects
+                .objects
+                .lock()
+                .values()
+                .any(|item| *item == expected)
+        };
+        let current = Fixture::open(MemoryFileSystem::new(), objects.clone());
+        append_restart_block(&current.store, 50_000_000);
+        current.run_writer().unwrap();
+        append_empty_blocks(&current.store, 50_000_001, 1100);
+        *objects.unreadable_prefix.lock() = Some(prefix);
+        let result = current.run_writer();
+        assert!(has_reversed_object(), "{prefix} was overwritten");
+        assert!(result.unwrap_err().to_string().contains("reversed chain"));
+
+        *objects.unreadable_prefix.lock() = None;
+        current.run_writer().unwrap();
+        assert_eq!(current.store.get_archive_height(), Height(1024));
+        assert!(has_reversed_object() && objects.objects.lock()[prefix] != expected);
+    }
+}

@@ -314,3 +314,29 @@ fn block_without_a_catalog_reads_as_pruned_only_if_the_archive_lacks_it() {
         assert!(read_block() == expected);
     }
 }
+
+#[test]
+fn partial_range_without_its_blocks_is_a_fault_until_its_metadata_is_deleted() {
+    let fixture = Fixture::create_partly_pruned();
+    let intact = fixture.objects.objects.lock().clone();
+    fixture.objects.damage_block(1100);
+    fixture.objects.damage_block(1501);
+    fixture.archive_and_prune().unwrap();
+    fixture.objects.objects.lock().extend(intact);
+    fixture.run_writer().unwrap();
+    let find_fault = || {
+        let index = IndexWindow::from_height(Height(1024));
+        let mut window = ArchiveWindow::open(fixture.objects.clone(), index).unwrap();
+        window.get_block(Height(1024)).unwrap().err()
+    };
+    assert!(find_fault().is_none());
+
+    // A validator or a backup whose catalog names this range cannot read its blocks.
+    let stem = "000000001024/000000001024-000000001099";
+    fixture.objects.remove_objects(&format!("{stem}.blocks"));
+    let fault = find_fault().unwrap();
+    assert!(fault.is_missing && fault.description.starts_with(stem));
+    fixture.objects.remove_objects(&format!("{stem}.metadata"));
+    assert!(find_fault().is_none());
+    fixture.assert_blocks(1024..2048);
+}

@@ -10,7 +10,7 @@ use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Batch, Encode, ExecutedBlock, Header, Height};
 
 use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
-use crate::block_store::archive::identity::Identity;
+use crate::block_store::archive::identity::{Identity, has_restart_below};
 use crate::block_store::archive::metadata::{BlockEntry, Metadata};
 use crate::block_store::archive::replaced::{get_copy_name, open_replaced_windows};
 use crate::block_store::archive::window::{
@@ -313,6 +313,19 @@ impl Upload {
         Ok(false)
     }
 
+    /// Whether this is the store's first upload of a window that ends after a restart block.
+    fn may_have_reversed_objects(&self) -> Result<bool> {
+        let has_catalog = self
+            .store
+            .0
+            .state
+            .lock()
+            .archive
+            .heights
+            .overlaps(&self.heights);
+        Ok(!has_catalog && has_restart_below(&*self.objects, self.heights.end)?)
+    }
+
     pub fn store_object(&mut self, name: &str, contents: Vec<u8>) -> Result<()> {
         let contents = Bytes::from(contents);
         self.store_valid_object(name, contents.clone(), |stored| stored == contents)
@@ -326,7 +339,16 @@ impl Upload {
         contents: Bytes,
         is_valid: impl Fn(Bytes) -> bool,
     ) -> Result<()> {
-        let stored = ignore_archive_error(self.window.read_object(name))?.flatten();
+        let stored = match self.window.read_object(name) {
+            Err(StorageError::Archive { reason, .. }) if self.may_have_reversed_objects()? => {
+                let reason = format!(
+                    "it may be of a reversed chain, and is not replaced until it can be copied; \
+                     if it stays unreadable, delete it: {reason}"
+                );
+                return Err(StorageError::archive(name, reason));
+            }
+            result => ignore_archive_error(result)?.flatten(),
+        };
         if stored.clone().is_some_and(&is_valid) {
             return Ok(());
         }
