@@ -71,7 +71,7 @@ impl Drop for S3Server {
 }
 
 impl Network {
-    fn get_gauge(&self, index: usize, name: &str) -> u64 {
+    pub fn get_gauge(&self, index: usize, name: &str) -> u64 {
         let config = NodeConfig::load(&self.generated.layout.get_node_config_file(index)).unwrap();
         let mut stream = TcpStream::connect(config.api.listen_address).unwrap();
         let request = "GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n";
@@ -84,7 +84,7 @@ impl Network {
     }
 
     /// The timeout applies to each 100 blocks, because a window takes long on a busy machine.
-    fn wait_for_height(&self, height: u64) {
+    pub fn wait_for_height(&self, height: u64) {
         for height in (0..height).step_by(100).chain([height]) {
             wait_until(|| self.get_gauge(0, "finalized_height") >= height);
         }

@@ -1,6 +1,7 @@
 //! Backups, and the coordinated restart after more than f disks are lost.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -195,6 +196,87 @@ fn restart_from_a_backup_alone_requires_accepting_data_loss() {
              repeat them before clients can reach the API",
         );
     network.restart_network(&[0], &format!("{sign_arguments} --accept-data-loss"));
+    network.assert_transfer_count(1);
+}
+
+#[test]
+fn restart_reports_the_archived_blocks_that_it_reverses() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.block_interval_ms = 2;
+        // An idle chain has ten blocks per term.
+        spec.parameters.term_duration_ms = 50;
+        spec.parameters.checkpoint_interval_blocks = 128;
+        spec.node_config.archive = Some(toml::from_str("location = 'archive'").unwrap());
+    });
+    let directory = network.generated.layout.get_validator_directory(0);
+    let [data, archive] = ["data", "archive"].map(|name| directory.join(name));
+    fs::create_dir(&archive).unwrap();
+    network.start_validators();
+    network.settle_transfer();
+    network.cluster.stop_all();
+    network
+        .run_validator_command(0, "backup old")
+        .assert_result(0, "");
+    let disk_snapshot = network.get_path("disk-snapshot");
+    let mut copy = Command::new("cp");
+    let status = copy.arg("-Rp").args([&data, &disk_snapshot]).status();
+    assert!(status.unwrap().success());
+    network.start_validators();
+    // The window of this height has a certificate above the backup.
+    let end_height = (network.settle_transfer() + 256).next_multiple_of(1024);
+    network.wait_for_height(end_height);
+    network.cluster.stop_all();
+    network.start_validators();
+    wait_until(|| {
+        let height = network.get_gauge(0, "finalized_height");
+        network.get_gauge(0, "archive_pending_blocks") + end_height <= height + 512
+    });
+    network.cluster.stop_all();
+    let run_plan = |network: &Network| {
+        let sign_arguments = network.plan_restart(&[0]);
+        let output = network.run_validator_command(0, "recover plan 0.report");
+        (sign_arguments, output)
+    };
+    let (_, output) = run_plan(&network);
+    assert_eq!(parse_field(&output, "Archive"), "no later certified block");
+    output.assert_result(0, "every final block is kept");
+
+    // This WAL appears to be intact, so only the archive shows the loss.
+    network.restore_backup(0, "disk-snapshot");
+    let (sign_arguments, output) = run_plan(&network);
+    assert!(!output.stdout.contains("every final block is kept"));
+    output.assert_result(0, "--above-view");
+    network
+        .run_validator_command(0, &sign_arguments)
+        .assert_result(1, "the archive has a final block");
+
+    network.restore_backup(0, "old");
+    let (sign_arguments, output) = run_plan(&network);
+    let field = parse_field(&output, "Archive");
+    let height: u64 = field.split([' ', ',']).nth(3).unwrap().parse().unwrap();
+    assert!(height >= end_height - 128, "{field}");
+    let restart_height = parse_field(&output, "Restart height");
+    output.assert_result(0, &format!("heights {restart_height} to {height}"));
+
+    let unmounted = archive.with_extension("unmounted");
+    fs::rename(&archive, &unmounted).unwrap();
+    let (_, output) = run_plan(&network);
+    assert!(parse_field(&output, "Archive").starts_with("unreadable"));
+    fs::create_dir(&archive).unwrap();
+    let (_, output) = run_plan(&network);
+    assert!(parse_field(&output, "Archive").starts_with("empty"));
+    fs::rename(&unmounted, &archive).unwrap();
+
+    // The certificates that are still archived then belong to a chain that is already reversed.
+    let arguments = format!("{sign_arguments} --accept-data-loss");
+    for arguments in [&arguments, "recover finish 0.vote"] {
+        network
+            .run_validator_command(0, arguments)
+            .assert_result(0, "");
+    }
+    let (_, output) = run_plan(&network);
+    assert_eq!(parse_field(&output, "Archive"), "no later certified block");
+    network.start_validators();
     network.assert_transfer_count(1);
 }
 

@@ -51,6 +51,11 @@ impl RestartPlan {
         &self.header
     }
 
+    /// Returns the view of the last certificate that the plan keeps.
+    pub fn certified_view(&self) -> View {
+        self.certified_view
+    }
+
     /// Returns the digest that operators compare: that of the restart block, or that of the vote if the
     /// block is the last of its epoch, and therefore does not contain the restart view.
     pub fn compute_digest(&self) -> Digest {

@@ -1,12 +1,15 @@
 //! `saltmarsh validator recover`: the coordinated restart after more than f disks are lost.
 
+mod archive;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_engine::restart::{ReportStatus, RestartPlan, SignedReport, StoppedValidator};
 use saltmarsh_node::{NodeConfig, open_stopped_validator};
-use saltmarsh_types::{Digest, Encode, SignedVote, View};
+use saltmarsh_types::{Digest, Encode, Header, SignedVote, View};
 
+use self::archive::{ArchiveStatus, read_archive_status};
 use crate::files::{create_directory, decode_contents, decode_file, read_file, write_private_file};
 use crate::output::{format_timestamp, print_field};
 
@@ -83,19 +86,27 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             print_field("Blocks in the WAL", signed.report.blocks.len())?;
             write_output(output_directory, "report", &signed.to_bytes())
         }
-        Step::Plan(reports) => show_plan(&mut validator, &reports).map(drop),
+        Step::Plan(reports) => show_plan(&mut validator, config, &reports).map(drop),
         Step::Sign {
             reports,
             block,
             accept_data_loss,
             output_directory,
         } => {
-            let plan = show_plan(&mut validator, &reports)?;
+            let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
             let digest = plan.compute_digest();
             ensure!(
                 digest == block,
                 "the reports give the restart block {digest}, but --block is {block}"
             );
+            // `--above-view` names an earlier restart, whose reversed chain can still be archived.
+            if let Some(header) = archived_header {
+                ensure!(
+                    accept_data_loss || reports.above_view.is_some(),
+                    "the archive has a final block at height {} that this restart reverses; restore a newer disk or backup, or pass --accept-data-loss",
+                    header.height
+                );
+            }
             let vote = validator.sign_plan(plan, accept_data_loss)?;
             write_output(output_directory, "vote", &vote.to_bytes())
         }
@@ -119,8 +130,13 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
     }
 }
 
-/// Builds the plan from the reports in `arguments`, prints it and returns it.
-fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> Result<RestartPlan> {
+/// Builds the plan from the reports in `arguments`, and prints it. Returns it with the highest
+/// certified block in the archive that it reverses.
+fn show_plan(
+    validator: &mut StoppedValidator,
+    config: &NodeConfig,
+    arguments: &ReportArguments,
+) -> Result<(RestartPlan, Option<Box<Header>>)> {
     let reports: Vec<SignedReport> = arguments
         .report_files
         .iter()
@@ -175,6 +191,16 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         print_field("End of the epoch", plan.vote().digest)?;
     }
     print_field("Restart block", plan.compute_digest())?;
+    let mut archived_header = None;
+    if let Some(archive) = &config.archive {
+        let status = read_archive_status(archive, validator.validators(), &plan)
+            .unwrap_or_else(ArchiveStatus::Unreadable);
+        print_field("Archive", &status)?;
+        if let ArchiveStatus::LaterBlock(header) = status {
+            print_archive_warning(&plan, &header, arguments)?;
+            archived_header = Some(header);
+        }
+    }
     if !list_ids(Some(ReportStatus::Outdated)).is_empty() {
         print_line!(
             "An outdated report does not count as intact, because it is not dated between the last loss of a WAL \
@@ -182,6 +208,7 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
         )?;
     }
     match plan.check_completeness() {
+        Ok(()) if archived_header.is_some() => {}
         Ok(()) => {
             print_line!("If the reports of intact WALs are truthful, every final block is kept.")?
         }
@@ -192,5 +219,43 @@ fn show_plan(validator: &mut StoppedValidator, arguments: &ReportArguments) -> R
              Obtain more reports, or sign with --accept-data-loss."
         )?,
     }
-    Ok(plan)
+    Ok((plan, archived_header))
+}
+
+/// Describes the loss that the archived, certified `header` proves.
+fn print_archive_warning(
+    plan: &RestartPlan,
+    header: &Header,
+    arguments: &ReportArguments,
+) -> Result<()> {
+    let restart = plan.header();
+    // The last block of an epoch is kept, and is itself the restart block.
+    let first_height = match restart.view == plan.vote().view {
+        true => restart.height,
+        false => restart.height.next(),
+    };
+    let blocks = match header.height >= first_height {
+        true => format!("heights {first_height} to {}", header.height),
+        false => format!(
+            "the chain of an earlier restart, to height {}",
+            header.height
+        ),
+    };
+    print_line!(
+        "WARNING: the archive has final blocks that this restart does not keep: at least {blocks}, until {}. \
+         Their transfers were acknowledged, and will be reversed unless an earlier restart has reversed them. \
+         A newer disk or backup would keep them. Otherwise copy the archive before signing, to reconcile them, and \
+         follow \"After --accept-data-loss\" in docs/operations.md.",
+        format_timestamp(header.timestamp_ms)
+    )?;
+    // A plan that appears to be complete skips too few terms to pass a reversed chain.
+    if plan.vote().view <= header.view
+        || (plan.check_completeness().is_ok() && arguments.above_view.is_none())
+    {
+        print_line!(
+            "To restart all the same, everyone adds --above-view {} to `plan` and `sign`.",
+            header.view
+        )?;
+    }
+    Ok(())
 }
