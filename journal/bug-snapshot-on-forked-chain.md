@@ -12,7 +12,7 @@
 of its tip and its target allow such a restart between them. The terms only ever cause a wait; they [authenticate nothing](bug-backfill-spreads-reversed-chain.md).
 
 **Failed attempt.** At first every validator waited. An independent review, by a model, restored a backup's `retained/HEIGHT/` after such a restart: the validator never rejoined, although its tip was an ancestor.
-A restored backup has no WAL, so a validator that starts with a lost WAL now continues. By reading, that review also found that after `--above-view` any 100 terms looked like a restart; that is corrected, without a test.
+A restored backup has no WAL, so a validator that starts with a lost WAL now continues. By reading, that review also found that after `--above-view` any 100 terms looked like a restart; that is corrected (`terms_after_a_restart_with_above_view_show_only_a_further_restart`).
 
 **Incomplete at first.** A second independent review, by a model, remounted a reversed disk after its replacement had voted. The validator detected the rollback and marked its WAL lost, and after a process restart
 it reported reversed payments as final. A lost WAL now ends the wait only if it has no own vote (`detected_rollback_causes_no_snapshot_on_a_reversed_chain`). The warning also suggested replacing a disk

@@ -85,3 +85,29 @@ pub(crate) fn may_be_reversed(
         || term_count >= count_ms(lower.timestamp_ms, higher) / MIN_MEAN_TERM_MS;
     higher.view <= lower.view || (term_count >= MIN_RESTART_GAP_TERMS && has_skipped_terms)
 }
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_consensus::Term;
+    use saltmarsh_types::testing::{TestConfig, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn terms_after_a_restart_with_above_view_show_only_a_further_restart() {
+        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+        let layout = TermLayout::new(genesis.validator_set());
+        let build_header = |age_ms: u64, term| Header {
+            timestamp_ms: genesis.fields().timestamp_ms + age_ms,
+            view: layout.get_first_view(Term(term)),
+            ..Header::default()
+        };
+        let (age_ms, hour_ms) = (86_400_000, 3_600_000);
+        let lower = build_header(age_ms, 3 * age_ms);
+        // The terms of an hour, and those that a further `--above-view` skips.
+        for (term_count, expected) in [(200, false), (age_ms + hour_ms, true)] {
+            let higher = build_header(age_ms + hour_ms, 3 * age_ms + term_count);
+            assert_eq!(may_be_reversed(&genesis, layout, &lower, &higher), expected);
+        }
+    }
+}

@@ -161,7 +161,12 @@ fn restored_backup_of_a_reversed_chain_serves_no_reversed_block() {
 
 #[test]
 fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
-    assert_ancestor_tip_rejoins(remove_wal);
+    assert_ancestor_tip_rejoins(remove_wal, false);
+}
+
+#[test]
+fn restored_backup_rejoins_after_process_restarts_during_catch_up() {
+    assert_ancestor_tip_rejoins(remove_wal, true);
 }
 
 /// Expected failure: the subject receives the same answers as one with a reversed tip, and that one
@@ -169,11 +174,12 @@ fn restored_backup_from_before_a_restart_rejoins_without_the_header() {
 #[test]
 #[should_panic(expected = "a validator whose tip is an ancestor installed no snapshot")]
 fn intact_disk_from_before_a_restart_rejoins_without_the_header() {
-    assert_ancestor_tip_rejoins(|_| {});
+    assert_ancestor_tip_rejoins(|_| {}, false);
 }
 
-/// Starts the subject on a copy of its disk from before a restart, after `prepare_disk`.
-fn assert_ancestor_tip_rejoins(prepare_disk: fn(&MemoryFileSystem)) {
+/// Starts the subject on a copy of its disk from before a restart, after `prepare_disk`. With
+/// `should_crash`, it crashes after ever longer runs until one has installed a snapshot.
+fn assert_ancestor_tip_rejoins(prepare_disk: fn(&MemoryFileSystem), should_crash: bool) {
     let mut cluster = Cluster::new(4);
     cluster.finalize_blocks(20);
     let tip_height = cluster.get_store(SUBJECT).flush().unwrap().height;
@@ -196,13 +202,24 @@ fn assert_ancestor_tip_rejoins(prepare_disk: fn(&MemoryFileSystem)) {
         Some(Duration::ZERO)
     });
     cluster.disks[SUBJECT] = backup;
+    let mut block_count = 1;
+    while should_crash && cluster.installed_snapshot_count == 0 {
+        assert!(
+            block_count <= 128,
+            "a restarted process installs no snapshot"
+        );
+        cluster.start_node(SUBJECT);
+        cluster.finalize_blocks(block_count);
+        cluster.crash_node(SUBJECT);
+        block_count *= 2;
+    }
     cluster.start_node(SUBJECT);
     cluster.finalize_blocks(75);
     assert_ne!(
         cluster.installed_snapshot_count, 0,
         "a validator whose tip is an ancestor installed no snapshot"
     );
-    assert_eq!(cluster.installed_snapshot_count, 1);
+    assert!(should_crash || cluster.installed_snapshot_count == 1);
     assert!(cluster.get_services(SUBJECT).is_serving());
     // No later certificate can prove the blocks below the missing headers.
     let lookup = cluster
