@@ -17,8 +17,9 @@ A second independent review, by a model, found that a retired generation above t
 
 **Cost.** The keys of an abandoned request stay until the operator deletes them. The command names them.
 
-**Not fixed.** A pending replacement with a new administration key can reuse keys that a rotation then retires. They are deleted, and the replacement stays valid.
-`governance submit` [refuses it](bug-scheme-change-reinstates-retired-keys.md), but the ledger accepts it from another client, and the validator then lacks its voting key.
-Keeping those keys would not suffice, since they may be stolen. `retirement_deletes_no_key_that_a_valid_replacement_reuses` is expected to fail.
+**A replacement that reuses keys.** One with a new administration key survives a rotation, and so made deleted keys current if another client than `governance submit`
+[sent it](bug-scheme-change-reinstates-retired-keys.md). `request replace` now leaves a copy in the key directory, and the retirement fails until a membership change has revoked that request, or the
+operator deletes the copy. An abandoned request therefore delays a retirement. Requests of release 0.3.0, or from another copy of the key directory, leave no record. The ledger still accepts such a replacement.
 
-**Tests.** `retirement_keeps_older_key_files_that_a_later_epoch_names` and `retirement_keeps_the_keys_of_a_pending_replacement`.
+**Tests.** `retirement_keeps_older_key_files_that_a_later_epoch_names`, `retirement_keeps_the_keys_of_a_pending_replacement`, `retirement_deletes_no_key_that_a_valid_replacement_reuses`
+and `retirement_fails_with_a_stale_export_or_an_unreadable_key_file`.

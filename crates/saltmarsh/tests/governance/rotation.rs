@@ -150,10 +150,9 @@ fn retirement_keeps_the_keys_of_a_pending_replacement() {
     }
 }
 
-/// Expected failure: the key directory has no record of a pending replacement that reuses keys, and
-/// an update does not revoke one with a new administration key. Only `governance submit` refuses it.
+/// An update does not revoke a replacement with a new administration key. Only `governance submit`
+/// refuses it.
 #[test]
-#[should_panic(expected = "a valid replacement names a deleted voting key")]
 fn retirement_deletes_no_key_that_a_valid_replacement_reuses() {
     let mut network = start_network(16);
     let (workspace, command) = (&network.workspace, select_validator(3));
@@ -197,6 +196,69 @@ fn retirement_deletes_no_key_that_a_valid_replacement_reuses() {
             "a valid replacement names a deleted voting key"
         );
     }
+    workspace.assert_failure(
+        &format!("{command} retire-keys --backup rotated"),
+        "can make a retired key current again",
+    );
+
+    // Any membership change revokes that replacement.
+    network.cluster.restart_validator(3).unwrap();
+    network.wait_until_voting(3, 1);
+    let workspace = &network.workspace;
+    workspace.run_command(&format!(
+        "{command} request replace --administration-public-key next.key.pub"
+    ));
+    workspace.run_command("validator sign request.json --administration-key next.key");
+    let approval_files = network.approve_proposal("--replace descriptor.json");
+    network.submit_change(&format!("proposal.json {}", approval_files.join(" ")));
+    workspace.run_command(&format!("{command} retire-keys --backup rotated"));
+    assert!(
+        !workspace
+            .get_path("validators/3/keys/voting-0.key")
+            .exists()
+    );
+}
+
+#[test]
+fn retirement_fails_with_a_stale_export_or_an_unreadable_key_file() {
+    let mut network = start_network(16);
+    let (workspace, command) = (&network.workspace, select_validator(3));
+    fs::copy(
+        workspace.get_path("validators.json"),
+        workspace.get_path("stale.json"),
+    )
+    .unwrap();
+    network.rotate_keys(3);
+    network.wait_until_voting(3, 1);
+    network.wait_for_validator_height(
+        3,
+        &network.prove_new_transfer("first.bin")["certified_height"],
+    );
+    network.cluster.stop_validators(&[3]);
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("{command} backup rotated"));
+    let [key_file, pending_file] = ["voting-0.key", "pending-retirement.json"]
+        .map(|name| workspace.get_path(&format!("validators/3/keys/{name}")));
+    for arguments in ["", "--backup rotated"] {
+        workspace.assert_failure(
+            &format!("{command} retire-keys --validators stale.json {arguments}"),
+            "export the validators again",
+        );
+    }
+    assert!(key_file.exists() && !pending_file.exists());
+
+    workspace.run_command(&format!("{command} retire-keys"));
+    let contents = fs::read(&key_file).unwrap();
+    let retire_command = format!("{command} retire-keys --backup rotated");
+    for (length, mode) in [(contents.len() / 2, 0o600), (contents.len(), 0o644)] {
+        fs::write(&key_file, &contents[..length]).unwrap();
+        fs::set_permissions(&key_file, Permissions::from_mode(mode)).unwrap();
+        workspace.assert_failure(&retire_command, "voting-0.key is retired");
+        assert!(key_file.exists() && pending_file.exists());
+    }
+    fs::set_permissions(&key_file, Permissions::from_mode(0o600)).unwrap();
+    workspace.run_command(&retire_command);
+    assert!(!key_file.exists() && !pending_file.exists());
 }
 
 #[test]

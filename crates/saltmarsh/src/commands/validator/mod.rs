@@ -3,6 +3,7 @@
 
 mod backup;
 pub mod descriptor;
+mod pending_replacement;
 mod recover;
 mod request;
 mod retire;

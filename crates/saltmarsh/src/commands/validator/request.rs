@@ -13,7 +13,7 @@ use saltmarsh_types::{
 };
 
 use super::descriptor::{parse_api_url, parse_name, parse_peer_address, print_changes};
-use super::find_own_entry;
+use super::{find_own_entry, pending_replacement};
 use crate::keys::read_public_key;
 use crate::output::print_field;
 use crate::output_file::{check_json_output, write_json_output};
@@ -194,12 +194,16 @@ impl EntryChange {
             peer_address: self.peer_address.unwrap_or(member.peer_address),
             api_url: self.api_url.unwrap_or(member.api_url),
         };
-        Ok(ValidatorDescriptor::sign_request(
+        let request = ValidatorDescriptor::sign_request(
             context,
             fields,
             &keys.voting_key,
             &keys.transport_key,
-        ))
+        );
+        if !self.new_keys {
+            pending_replacement::record_request(directory, &request)?;
+        }
+        Ok(request)
     }
 }
 

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_api::files::read_secret_key;
+use saltmarsh_crypto::hash_bytes;
 use saltmarsh_node::{KeyDirectory, NodeConfig, read_json};
 use saltmarsh_types::{Epoch, Validator, ValidatorSet};
 
-use super::{backup, find_own_entry};
+use super::{backup, find_own_entry, pending_replacement};
 use crate::files::write_file;
 
 /// Returns the file that holds the validator set of a `retire-keys` that awaits a backup.
@@ -38,7 +39,7 @@ pub fn retire_keys(
             "No key is deleted yet, because a restart from an older history backup needs them. The next `saltmarsh validator backup` deletes those retired before epoch {epoch}"
         );
     };
-    delete_keys(config, member, epoch, &later_entries, backup_directory)
+    delete_keys(config, validators, member, &later_entries, backup_directory)
 }
 
 /// Returns the entries of `member` after `epoch` that the validator, or a restart from the backup,
@@ -59,14 +60,21 @@ fn list_later_entries(
 
 fn delete_keys(
     config: &NodeConfig,
+    validators: &ValidatorSet,
     member: &Validator,
-    epoch: Epoch,
     later_entries: &[Validator],
     backup_directory: &Path,
 ) -> Result<()> {
-    let keys = KeyDirectory::new(&config.key_directory);
+    let (keys, epoch) = (KeyDirectory::new(&config.key_directory), validators.epoch());
     let (earlier_key_digests, missing_epoch) =
         backup::list_earlier_key_digests(config, backup_directory, epoch)?;
+    let mut retired_key_digests =
+        &earlier_key_digests & &keys.list_key_digests().into_iter().collect();
+    for entry in later_entries.iter().chain([member]) {
+        retired_key_digests.remove(&hash_bytes(entry.voting_key.as_bytes()));
+        retired_key_digests.remove(&hash_bytes(&entry.transport_key));
+    }
+    pending_replacement::check_requests(&keys, validators, &retired_key_digests)?;
     let retirement = keys.remove_retired_keys(member, &earlier_key_digests, later_entries)?;
     for path in retirement.removed_files {
         print_line!("Deleted {}", path.display())?;
@@ -104,7 +112,13 @@ pub fn finish_pending_retirement(config: &NodeConfig, backup_directory: &Path) {
         let keys = KeyDirectory::new(&config.key_directory);
         let (member, epoch) = (find_own_entry(&keys, &validators)?, validators.epoch());
         let later_entries = list_later_entries(config, member, epoch, Some(backup_directory))?;
-        delete_keys(config, member, epoch, &later_entries, backup_directory)
+        delete_keys(
+            config,
+            &validators,
+            member,
+            &later_entries,
+            backup_directory,
+        )
     };
     if let Err(error) = finish_retirement() {
         print_diagnostic!("warning: `retire-keys` is still pending: {error:#}");
