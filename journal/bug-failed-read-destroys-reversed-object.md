@@ -1,6 +1,6 @@
 # One failed read destroyed an archived object of a reversed chain
 
-**Found by** a review of [what a restart does to the archive](bug-restart-ignores-archive.md), by a model.
+**Found by** a review of [what a restart does to the archive](bug-restart-ignores-archive.md), by a model, and by an independent test of the operator's tools, by a model.
 
 **Symptom.** After a restart with data loss, the new chain overwrote an object without a copy in `replaced/` if its one read of that object failed. That object can be the only record of acknowledged transfers.
 

@@ -20,7 +20,7 @@ use crate::block_store::{
     COMMIT_PATHS, IMMUTABLE_DIRECTORIES, MUTABLE_DIRECTORY, SEGMENT_DIRECTORY,
 };
 use crate::error::check_argument;
-use crate::file_system::{IoContext, copy_sparse_file, sync_path};
+use crate::file_system::{IoContext, copy_sparse_file, count_unreadable_pages, sync_path};
 use crate::{
     BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, ObjectStore, Result, SnapshotStore,
     evidence_store, snapshot_store,
@@ -44,6 +44,8 @@ pub struct BackupSize {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BackupSummary {
     pub size: BackupSize,
+    /// The time of the last block.
+    pub tip_timestamp_ms: u64,
     /// The heights whose blocks are in the backup.
     pub local_heights: Vec<RangeInclusive<Height>>,
     /// The same, together with those that are pruned and whose objects the archive lists.
@@ -237,7 +239,7 @@ impl BackupWriter<'_> {
         genesis: &Genesis,
         archive: Option<Arc<dyn ObjectStore>>,
     ) -> Result<BackupSummary> {
-        let has_archive = archive.is_some();
+        let (has_archive, initial_page_count) = (archive.is_some(), count_unreadable_pages());
         // The catalogs are kept even if the validator has no archive now.
         let config = BlockStoreConfig {
             has_archive: true,
@@ -255,6 +257,9 @@ impl BackupWriter<'_> {
             )
         };
         let previous = self.previous_directory.map(open_source).transpose()?;
+        // A failed read removes its blocks from these ranges.
+        let previous_heights =
+            Vec::from_iter(previous.iter().flat_map(BlockStore::list_available_ranges));
         if let Some((previous, previous_directory)) = previous.as_ref().zip(self.previous_directory)
         {
             store.merge_history(previous, archive.as_ref(), |path| {
@@ -298,8 +303,18 @@ impl BackupWriter<'_> {
             store.list_stored_ranges(has_archive),
             store.get_tip().height,
         );
+        let has_previous_blocks = previous_heights.iter().all(|range| {
+            (heights.iter()).any(|own| own.contains(range.start()) && own.contains(range.end()))
+        }) && !previous.as_ref().is_some_and(BlockStore::is_tip_lowered);
+        // Unlike damaged contents, an I/O error can be temporary.
+        check_argument!(
+            has_previous_blocks || count_unreadable_pages() == initial_page_count,
+            OPERATION,
+            "reads failed with I/O errors, so this backup would lack blocks of the previous one; keep that backup, and repeat this one. If the errors are permanent, pass a copy of its readable sectors as --previous"
+        );
         let summary = BackupSummary {
             size: self.size,
+            tip_timestamp_ms: store.get_tip().timestamp_ms,
             local_heights: store.list_stored_ranges(false),
             is_complete: heights == [Height(0)..=tip_height]
                 && store.list_missing_ranges().is_empty(),

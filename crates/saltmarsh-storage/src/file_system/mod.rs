@@ -14,7 +14,7 @@ pub use disk::{DiskFileSystem, create_private_directory};
 pub(crate) use disk::{IoContext, copy_sparse_file, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;
-pub(crate) use sectors::check_readable;
+pub(crate) use sectors::{check_readable, count_unreadable_pages};
 
 use crate::Result;
 

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::StorageError;
 
@@ -15,6 +16,13 @@ const PAGE_BYTES: u64 = 4096;
 const DAMAGE_BYTE: u8 = 0xdb;
 /// A transient error must not count as damage.
 const READ_ATTEMPT_COUNT: usize = 3;
+
+static UNREADABLE_PAGE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how often this process has treated an unreadable page as damaged.
+pub(crate) fn count_unreadable_pages() -> u64 {
+    UNREADABLE_PAGE_COUNT.load(Ordering::Relaxed)
+}
 
 /// Whether the device, or a checksumming layer below, failed to return the stored data.
 pub(super) fn is_media_error(error: &io::Error) -> bool {
@@ -80,6 +88,7 @@ pub(super) fn read_sectors(
             Some(result) => drop(result?),
             None => {
                 page.fill(DAMAGE_BYTE);
+                UNREADABLE_PAGE_COUNT.fetch_add(1, Ordering::Relaxed);
                 is_damaged = true;
             }
         }

@@ -7,12 +7,17 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use saltmarsh_crypto::{Digest, hash_bytes};
-use saltmarsh_node::{ArchiveStore, NodeConfig, read_json};
+use saltmarsh_node::{ArchiveStore, NodeConfig, read_clocks, read_json};
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, Lookup, ObjectStore, SnapshotStore,
     back_up_history, can_restore_ledger,
 };
 use saltmarsh_types::{Epoch, Genesis, Height, Validator};
+
+use crate::output::format_timestamp;
+
+/// Three flush intervals.
+const MAX_FLUSH_DELAY_MS: u64 = 15_000;
 
 pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Path>) -> Result<()> {
     config.check_outside_data_directory("the backup", directory)?;
@@ -21,6 +26,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
         Some(archive) => Some(Arc::new(ArchiveStore::open(archive, genesis.network_id())?)),
         None => None,
     };
+    let started_at_ms = read_clocks().unix_ms;
     let summary = back_up_history(
         &genesis,
         &config.data_directory,
@@ -37,6 +43,14 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     if !summary.is_complete {
         print_diagnostic!(
             "warning: the backup lacks blocks or epoch files that are damaged, or that the validator has pruned or not yet downloaded, and that no readable archive has; pass the last backup as --previous, and back up more often than the validator prunes"
+        );
+    }
+    let age_ms = started_at_ms.saturating_sub(summary.tip_timestamp_ms);
+    if age_ms > MAX_FLUSH_DELAY_MS + genesis.parameters().block_interval_ms {
+        print_diagnostic!(
+            "warning: the backup ends at {}, {} s before its start, and lacks any later payment; the validator is stopped or behind, or the network is stalled. Keep the older backups",
+            format_timestamp(summary.tip_timestamp_ms),
+            age_ms / 1000
         );
     }
     for path in &summary.retained_paths {
