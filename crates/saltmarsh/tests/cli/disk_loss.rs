@@ -134,7 +134,7 @@ fn format_file_names(indexes: &[usize], extension: &str) -> String {
 }
 
 #[track_caller]
-fn parse_field<'a>(output: &'a Output, name: &str) -> &'a str {
+pub fn parse_field<'a>(output: &'a Output, name: &str) -> &'a str {
     output.assert_result(0, name);
     output
         .stdout

@@ -4,6 +4,7 @@ mod administration;
 mod api_limits;
 mod archive;
 mod authority;
+mod command_faults;
 mod compatibility;
 mod data_directory;
 mod disk_loss;

@@ -39,6 +39,7 @@ pub struct StoppedValidator {
     /// Present if the report cannot be complete.
     loss_time_ms: Option<u64>,
     earlier_restart_view: Option<View>,
+    trusts_report_times: bool,
 }
 
 /// The result of [`StoppedValidator::finish_restart`].
@@ -58,7 +59,8 @@ impl Validator {
         Ok(self.wal.write_loss_time(loss_time_ms)?)
     }
 
-    /// Returns the time by which the WAL had been lost, and records `now` if no start has.
+    /// Returns the time by which the WAL had been lost, and records `now` if no start has, or if the
+    /// clock of that start was ahead.
     fn find_loss_time(&self, now: Now) -> Result<Option<u64>, RestartError> {
         // Records of a later epoch are not reported, so the report must not count as complete.
         let mut records = self.unreplayed_records.iter();
@@ -67,7 +69,11 @@ impl Validator {
         if !self.wal.is_lost() && !has_later_epoch {
             return Ok(None);
         }
-        let stored_ms = self.wal.read_loss_time()?;
+        let max_ms = now.unix_ms + self.validators.parameters().max_clock_skew_ms;
+        let stored_ms = self
+            .wal
+            .read_loss_time()?
+            .filter(|&time_ms| time_ms <= max_ms);
         if stored_ms.is_none() {
             self.wal.write_loss_time(Some(now.unix_ms))?;
         }
@@ -101,6 +107,7 @@ impl StoppedValidator {
             opened_at_ms: now.unix_ms,
             loss_time_ms: validator.find_loss_time(now)?,
             earlier_restart_view: None,
+            trusts_report_times: true,
             validator,
             own_index,
             voting_key,
@@ -110,6 +117,12 @@ impl StoppedValidator {
     /// Makes later plans pass `view`, and every view that a reversed chain can have reached from it.
     pub fn set_earlier_restart_view(&mut self, view: Option<View>) {
         self.earlier_restart_view = view;
+    }
+
+    /// Makes later plans count no report as intact if a WAL is lost. They keep the same blocks, and
+    /// equal the plan of an operator for whom too many reports were dated in the future.
+    pub fn distrust_report_times(&mut self) {
+        self.trusts_report_times = false;
     }
 
     pub fn own_id(&self) -> ValidatorId {

@@ -26,7 +26,8 @@ pub enum ReportStatus {
     Outdated,
 }
 
-/// The block that a quorum must sign. Equal reports give every validator the same one.
+/// The block that a quorum must sign. Equal reports give every validator the same one, unless one
+/// is dated in its future; see [`StoppedValidator::distrust_report_times`].
 pub struct RestartPlan {
     pub(super) vote: Vote,
     pub(super) header: Header,
@@ -198,7 +199,9 @@ impl StoppedValidator {
         let classify_report = |report: &Report| match (min_ms, report.timestamp_ms) {
             _ if report.is_wal_lost => ReportStatus::LostWal,
             (None, _) => ReportStatus::IntactWal,
-            (Some(min_ms), Some(timestamp_ms)) if (min_ms..=max_ms).contains(&timestamp_ms) => {
+            (Some(min_ms), Some(timestamp_ms))
+                if self.trusts_report_times && (min_ms..=max_ms).contains(&timestamp_ms) =>
+            {
                 ReportStatus::IntactWal
             }
             _ => ReportStatus::Outdated,

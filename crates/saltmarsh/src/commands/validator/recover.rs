@@ -93,10 +93,24 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             accept_data_loss,
             output_directory,
         } => {
-            let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
+            let (mut plan, archived_header) = show_plan(&mut validator, config, &reports)?;
             let digest = plan.compute_digest();
+            // Others may have signed while a report was still dated in the future.
+            if digest != block && accept_data_loss {
+                drop(validator);
+                validator = open_stopped_validator(config)?;
+                validator.distrust_report_times();
+                validator.set_earlier_restart_view(reports.above_view.map(View));
+                plan = validator.build_plan(&read_reports(&reports)?)?;
+                if plan.compute_digest() == block {
+                    print_line!(
+                        "--block keeps the same blocks, in view {}. It was planned while a report was dated in the future.",
+                        plan.vote().view
+                    )?;
+                }
+            }
             ensure!(
-                digest == block,
+                plan.compute_digest() == block,
                 "the reports give the restart block {digest}, but --block is {block}"
             );
             // `--above-view` names an earlier restart, whose reversed chain can still be archived.
@@ -130,14 +144,8 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
     }
 }
 
-/// Builds the plan from the reports in `arguments`, and prints it. Returns it with the highest
-/// certified block in the archive that it reverses.
-fn show_plan(
-    validator: &mut StoppedValidator,
-    config: &NodeConfig,
-    arguments: &ReportArguments,
-) -> Result<(RestartPlan, Option<Box<Header>>)> {
-    let reports: Vec<SignedReport> = arguments
+fn read_reports(arguments: &ReportArguments) -> Result<Vec<SignedReport>> {
+    arguments
         .report_files
         .iter()
         .map(|path| {
@@ -145,7 +153,17 @@ fn show_plan(
                 .context("cannot load a report of at most --max-report-mib")?;
             decode_contents(path, contents)
         })
-        .collect::<Result<_>>()?;
+        .collect()
+}
+
+/// Builds the plan from the reports in `arguments`, and prints it. Returns it with the highest
+/// certified block in the archive that it reverses.
+fn show_plan(
+    validator: &mut StoppedValidator,
+    config: &NodeConfig,
+    arguments: &ReportArguments,
+) -> Result<(RestartPlan, Option<Box<Header>>)> {
+    let reports = read_reports(arguments)?;
     validator.set_earlier_restart_view(arguments.above_view.map(View));
     let plan = validator.build_plan(&reports)?;
     for report in reports.iter().map(|signed| &signed.report) {

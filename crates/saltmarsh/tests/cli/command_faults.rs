@@ -1,0 +1,140 @@
+//! Backups and coordinated restarts with the wrong clocks and failed reads of `command_faults.c`.
+
+use std::process::Command;
+
+use crate::disk_loss::parse_field;
+use crate::support::{Network, Output, build_command, wait_until};
+
+const REPORT_FILES: &str = "0.report 1.report 2.report 3.report";
+
+impl Network {
+    /// Runs a command of validator `index` with the environment variable `fault`.
+    fn run_with_fault(&self, index: usize, arguments: &str, fault: (&str, &str)) -> Output {
+        let library = self.get_path("command_faults.so");
+        if !library.exists() {
+            let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/command_faults.c");
+            let mut command = Command::new("cc");
+            command
+                .args([source, "-shared", "-fPIC", "-o"])
+                .arg(&library);
+            assert!(command.status().unwrap().success());
+        }
+        let arguments = format!("validator --config validators/{index}/node.toml {arguments}");
+        let mut command = build_command(self.directory.path(), &arguments);
+        let output = command
+            .env("LD_PRELOAD", library)
+            .envs([fault])
+            .output()
+            .unwrap();
+        Output {
+            exit_code: output.status.code().unwrap(),
+            stdout: String::from_utf8(output.stdout).unwrap(),
+            stderr: String::from_utf8(output.stderr).unwrap(),
+        }
+    }
+
+    fn write_reports(&self, indexes: &[usize]) {
+        for &index in indexes {
+            self.run_validator_command(index, "recover report")
+                .assert_result(0, "Wrote");
+        }
+    }
+}
+
+/// Returns four stopped validators, of which 2 and 3 have restored a backup of validator 0.
+fn build_network_with_two_lost_wals() -> Network {
+    let mut network = Network::start(4);
+    network.settle_transfer();
+    network.cluster.stop_all();
+    for index in [2, 3] {
+        network
+            .run_validator_command(0, "backup copy")
+            .assert_result(0, "Wrote copy");
+        network.restore_backup(index, "copy");
+    }
+    network
+}
+
+#[test]
+fn backup_fails_if_read_errors_hide_blocks_of_the_previous_one() {
+    let mut network = Network::generate(1, |spec| {
+        spec.parameters.block_interval_ms = 2;
+        // An idle chain has ten blocks per term.
+        spec.parameters.term_duration_ms = 50;
+        spec.parameters.checkpoint_interval_blocks = 128;
+    });
+    network.start_validators();
+    let height = network.settle_transfer();
+    network.cluster.stop_all();
+    network
+        .run_validator_command(0, "backup previous")
+        .assert_result(0, "Wrote");
+    let (arguments, fault) = (
+        "backup next --previous previous",
+        ("UNREADABLE_PATH", "/previous/segments/"),
+    );
+    // The validator still has these blocks.
+    network
+        .run_with_fault(0, "backup unpruned --previous previous", fault)
+        .assert_result(0, "with blocks 0 to");
+
+    network.edit_config(0, |config| {
+        config.storage.max_payload_bytes = Some(0);
+        config.storage.prune_without_archive = true;
+    });
+    network.start_validators();
+    wait_until(|| network.get_gauge(0, "prune_height") > height);
+    network.cluster.stop_all();
+    network
+        .run_with_fault(0, arguments, fault)
+        .assert_result(1, "I/O errors");
+    network
+        .run_validator_command(0, arguments)
+        .assert_result(0, "Wrote");
+    assert_eq!(network.get_json("audit next")["transfer_count"], 1);
+}
+
+#[test]
+fn backup_warns_if_its_last_block_is_old() {
+    let mut network = Network::start(1);
+    network.settle_transfer();
+    network.cluster.stop_all();
+    for (offset_s, expected) in [("-3600", false), ("60", true)] {
+        let arguments = format!("backup backup{offset_s}");
+        let output = network.run_with_fault(0, &arguments, ("CLOCK_OFFSET_S", offset_s));
+        output.assert_result(0, "Wrote");
+        assert_eq!(output.stderr.contains("lacks any later payment"), expected);
+    }
+}
+
+#[test]
+fn agreed_restart_block_can_be_signed_after_a_future_report_becomes_current() {
+    let network = build_network_with_two_lost_wals();
+    network.write_reports(&[2, 3, 0]);
+    network
+        .run_with_fault(1, "recover report", ("CLOCK_OFFSET_S", "3600"))
+        .assert_result(0, "intact");
+    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
+    assert_eq!(parse_field(&plan, "Outdated report"), "validators [1]");
+    let digest = parse_field(&plan, "Restart block");
+    let arguments = format!("recover sign {REPORT_FILES} --block {digest} --accept-data-loss");
+    for (index, offset_s) in [(0, "0"), (2, "0"), (3, "7200")] {
+        network
+            .run_with_fault(index, &arguments, ("CLOCK_OFFSET_S", offset_s))
+            .assert_result(0, "Wrote");
+    }
+    network
+        .run_validator_command(3, "recover finish 0.vote 2.vote 3.vote")
+        .assert_result(0, "is final");
+}
+
+#[test]
+fn loss_time_of_a_clock_that_was_ahead_does_not_outdate_new_reports() {
+    let network = build_network_with_two_lost_wals();
+    network
+        .run_with_fault(3, "recover report", ("CLOCK_OFFSET_S", "3600"))
+        .assert_result(0, "lost");
+    network.write_reports(&[2, 3, 0, 1]);
+    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
+    assert_eq!(parse_field(&plan, "Intact WAL"), "validators [0, 1]");
+}
