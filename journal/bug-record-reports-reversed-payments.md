@@ -35,3 +35,9 @@ Tests: `pays_a_payment_again_that_was_reversed_while_block_time_stood_still`, `k
 without a proof. A settled payment at or below it is reported only if its own block is proven, and otherwise its reference gets `HistoryPruned`. Removing such payments
 would pay those twice that were not reversed. **Costs:** that refusal also occurs without a reversal, and `list_settled_payments` still lists them, because it serves to refuse copies.
 Test: `reports_no_reversed_payment_as_settled_after_its_header_is_lost`.
+
+**A record of two chains** kept its reversed payments, as an independent test of the clients, by a model, found. Release 0.3.0 had added a payment of the new chain above them, and the comparison ended at that block.
+Every block of a record without anchors is now compared, except those below a proven tip. After a reversal its position is counted again from the remaining payments, because 0.3.0 can have counted either chain.
+Comparing only after a wrong count would miss chains with equal counts, and a settled result is returned before any count is read. **Cost:** the first use of such a record takes one proof per 256 blocks with payments, or per 8 windows
+of the archive, which must be available; an interrupted comparison starts again. This was not measured on a large record.
+Test: `removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record_without_anchors`.

@@ -81,7 +81,8 @@ impl Follower {
             return Err(OutboxError::ChainReplaced { height });
         }
         if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
-            return self.remove_reversed_blocks().await.map(|()| false);
+            let removal = self.remove_reversed_blocks(lookup.metadata.is_anchored);
+            return removal.await.map(|()| false);
         }
         let mut known = self.history.anchors.lock();
         known.tips = &(&known.tips - &anchors) | &comparison.tips;
@@ -213,7 +214,8 @@ impl Follower {
     }
 
     /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
-    async fn remove_reversed_blocks(&self) -> Result<(), OutboxError> {
+    /// Unless `is_anchored`, the blocks can be of two chains, so none covers the lower ones but a tip.
+    async fn remove_reversed_blocks(&self, is_anchored: bool) -> Result<(), OutboxError> {
         let (tips, blocks) = self
             .access_history(|history, log_start| history.list_blocks(log_start))
             .await?;
@@ -221,6 +223,14 @@ impl Follower {
         self.compare_anchors(&mut comparison, Vec::from_iter(tips.clone()))
             .await?;
         let (mut unchecked, mut chunk_size) = (Vec::from_iter(blocks), 1);
+        if !is_anchored {
+            let covered_height = match comparison.reversed.is_empty() {
+                true => comparison.matched_height,
+                false => Height(0),
+            };
+            let covered_count = unchecked.partition_point(|anchor| anchor.height <= covered_height);
+            chunk_size = chunk_size.max(unchecked.len() - covered_count);
+        }
         let (mut checked, mut common_height) = (BTreeSet::new(), None);
         while common_height.is_none() && !unchecked.is_empty() {
             let chunk = unchecked.split_off(unchecked.len().saturating_sub(chunk_size));

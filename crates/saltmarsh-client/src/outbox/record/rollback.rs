@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, TransactionBehavior};
 use saltmarsh_types::Height;
 
-use super::{Record, Result, Root, read_payment};
+use super::{Progress, Record, Result, Root, read_payment};
 use crate::outbox::anchor::{Anchor, KnownAnchors};
 use crate::outbox::index::Index;
 use crate::outbox::{OutboxError, PaymentReceipt};
@@ -75,6 +75,9 @@ impl Record {
                     }
                     let sql = "DELETE FROM payments WHERE id >= ?1";
                     connection.execute(sql, [root.payment_count.cast_signed()])?;
+                    if !root.metadata.is_anchored && root.progress.gap_start.is_none() {
+                        root.recount_position(connection, log_start)?;
+                    }
                 }
                 let metadata = &mut root.metadata;
                 metadata.is_anchored = true;
@@ -88,6 +91,25 @@ impl Record {
 }
 
 impl Root {
+    /// Replaces the counts that release 0.3.0 can have made of two chains. No part of the log stays
+    /// confirmed, so a repair reads all of it if the chain has another count.
+    fn recount_position(&mut self, connection: &Connection, log_start: Height) -> Result<()> {
+        let Progress {
+            position,
+            confirmed,
+            ..
+        } = &mut self.progress;
+        position.reference_count = 0;
+        for chunk in read_chunks(connection, self.payment_count) {
+            let mut chunk = chunk?;
+            chunk.retain(|payment| (log_start..=position.height).contains(&payment.height()));
+            position.reference_count += chunk.len() as u64;
+        }
+        confirmed.height = confirmed.height.min(log_start.previous());
+        confirmed.reference_count = 0;
+        Ok(())
+    }
+
     fn rewind_progress(
         &mut self,
         connection: &Connection,

@@ -192,6 +192,36 @@ async fn removes_an_imported_payment_that_was_reversed_below_one_of_the_current_
     assert_eq!(found.unwrap(), [None, Some(kept)]);
 }
 
+/// Release 0.3.0 continues its record on the new chain, and writes no anchors.
+#[tokio::test]
+async fn removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record_without_anchors() {
+    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
+        let mut network = start_network(1, version);
+        assert_already_paid(&network, &[false]);
+        copy_directory(&mut network, DATA_DIRECTORY, "backup");
+        assert_already_paid(&network, &[true, false]);
+        let height = network.get_json(EMPTY_TRANSFER)["height"].clone();
+        copy_directory(&mut network, "backup", DATA_DIRECTORY);
+        wait_for_height(&network, height);
+        let receipts = pay_numbers(&open_outbox(&network, "other").await, 2..3).await;
+        let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+        outbox.import_payments(receipts).await.unwrap();
+        outbox.close().await.unwrap();
+        drop(outbox);
+        for path in list_files(&network.get_path(STATE_DIRECTORY)) {
+            if path.ends_with("participant-0.imported") {
+                fs::remove_dir_all(path).unwrap();
+            } else if path.ends_with("participant-0.record.sqlite") {
+                let connection = rusqlite::Connection::open(path).unwrap();
+                let row_count = connection.execute("DELETE FROM root WHERE id = 1", []);
+                assert_eq!(row_count, Ok(1));
+            }
+        }
+        assert_already_paid(&network, &[true, false, true, false]);
+        assert_paid_once(&network, 4).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outbox_that_outlives_a_reversal_lists_no_reversed_payment() {
     let mut network = start_network(1, ProtocolVersion::V3);
