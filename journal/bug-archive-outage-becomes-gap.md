@@ -22,6 +22,12 @@ The review also noted that one failed status request hid a holder, with the same
 Blocks without guards use the same list. A stopped validator thus delays a gap by 2 s, and a silent one by a second timeout.
 Tests: `one_failed_status_request_does_not_hide_an_archive`, `a_status_error_does_not_hide_an_archive_without_guards`.
 
+An independent test of the clients, by a model, found that a gap outlasted the outage of its holder: an outbox with `accept_pruned_history`, which a new file without references implies, never searched it again, and paid a reference and a copy twice.
+Such an outbox now reads, before its first payment, from the validators that claim the whole gap. It returns to the gap's start if one has an unknown payment or all the blocks, and fails with `HistoryUnavailable` if they fail temporarily.
+That costs a host with a gap one status request per validator at each start. The search of an outbox without the option was not reused, because it scans all retained blocks, which every command would repeat for a permanent gap.
+An outbox that stays open does not search again, and an archive that begins inside the gap is read only without the option.
+Tests: `an_accepted_gap_is_closed_after_the_only_archive_has_returned`, `an_accepted_gap_is_closed_after_two_archives_have_returned_without_guards`.
+
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 
 **Costs.** If a record does lack pruned payments, a faulty validator that claims them stops that host until its endpoint is omitted; the error names it. It could already [slow that search](bug-few-validators-hang-client.md) at will.

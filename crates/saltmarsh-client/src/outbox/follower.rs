@@ -192,9 +192,13 @@ impl Follower {
         }
         // This also follows the validator set changes, which determine the start of the log.
         self.client.get_certified_time_ms().await?;
-        if let Some(gap_start) = current.gap_start.filter(|_| !self.accepts_pruned_history) {
-            self.reopen_gap(gap_start, current.guard.height, state)
-                .await?;
+        if let Some(gap_start) = current.gap_start {
+            if !self.accepts_pruned_history {
+                self.reopen_gap(gap_start, current.guard.height, state)
+                    .await?;
+            } else if !self.has_synchronized.load(Ordering::Relaxed) {
+                self.reopen_accepted_gap(gap_start, current.gap_end).await?;
+            }
         }
         let log_start = self.get_log_start();
         if log_start == Height(u64::MAX) {
@@ -315,6 +319,11 @@ impl Follower {
                 Ok(_) => {}
             }
         }
+        self.rewind_to_gap(gap_start).await
+    }
+
+    /// Removes the gap, so that the blocks above `gap_start` are read again.
+    async fn rewind_to_gap(&self, gap_start: Guard) -> Result<(), OutboxError> {
         let progress = Progress {
             position: gap_start,
             confirmed: gap_start,

@@ -133,6 +133,46 @@ impl Follower {
         holders.into_iter().flatten().collect()
     }
 
+    /// Returns to `gap_start` if a validator that was down when the gap was recorded has its blocks.
+    /// Only those that claim the whole gap are read, so a permanent gap costs no scan.
+    pub(super) async fn reopen_accepted_gap(
+        &self,
+        gap_start: Guard,
+        gap_end: Height,
+    ) -> Result<(), OutboxError> {
+        let mut holders = self.client.list_history_starts().await?;
+        holders.retain(|&(start, _)| start <= gap_start.height.next());
+        // No count covers the blocks below the log, so fewer validators cannot complete them.
+        if gap_start.height.next() < self.get_log_start()
+            && holders.len() < self.client.get_confirmation_count()
+        {
+            return Ok(());
+        }
+        let mut outage_error = None;
+        for (_, validator) in holders {
+            let mut feed = self.open_feed(gap_start.height, FeedSource::Pinned(validator));
+            loop {
+                let cursor = feed.cursor();
+                match feed.next_page(false).await {
+                    Ok(entries) => {
+                        if feed.cursor().height > gap_end
+                            || self.has_unknown_payment(&entries).await?
+                        {
+                            return self.rewind_to_gap(gap_start).await;
+                        }
+                    }
+                    Err(cause) => {
+                        outage_error = outage_error.or(build_outage_error(validator, cause))
+                    }
+                }
+                if feed.cursor() == cursor {
+                    break;
+                }
+            }
+        }
+        outage_error.map_or(Ok(()), Err)
+    }
+
     /// Fails if enough validators for a merged page claim the block above `height`, and do not refuse it.
     /// No count covers that block, so fewer could not show that it has no further payment.
     pub(super) async fn confirm_pruning(&self, height: Height) -> Result<(), OutboxError> {

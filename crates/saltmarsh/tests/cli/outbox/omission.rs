@@ -735,6 +735,47 @@ async fn assert_history_is_unavailable(outbox: &Outbox) {
     );
 }
 
+/// The first `holder_count` validators have payment 0, and claim it only after a gap is recorded.
+async fn assert_gap_is_closed(version: ProtocolVersion, holder_count: usize) {
+    let (network, first_height) = start_network_with_payment(version).await;
+    let open_outbox = |holder_count, is_archive_down| {
+        open_outbox_with_proxies(&network, move |index, url, request| async move {
+            let cursor_height = parse_query_height(&request, "cursor=");
+            if index >= holder_count {
+                return serve_pruned_history(url, request, first_height).await;
+            }
+            if is_archive_down && cursor_height.is_some_and(|height| height < first_height) {
+                return build_outage_response();
+            }
+            forward_request(url, request, false).await
+        })
+    };
+    for number in [1, 2] {
+        let outbox = open_outbox(0, false).await;
+        pay_numbers(&outbox, number..number + 1).await;
+        assert!(outbox.get_gap_end().await.unwrap() > Height(0));
+        outbox.close().await.unwrap();
+    }
+    let outbox = open_outbox(holder_count, true).await;
+    assert_history_is_unavailable(&outbox).await;
+    outbox.close().await.unwrap();
+    let outbox = open_outbox(holder_count, false).await;
+    let receipts = pay_numbers(&outbox, 0..3).await;
+    assert!(receipts.iter().all(|paid| paid.is_repeated), "{receipts:?}");
+    assert_eq!(outbox.get_gap_end().await, Ok(Height(0)));
+    assert_paid_once(&network, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_gap_is_closed_after_the_only_archive_has_returned() {
+    assert_gap_is_closed(ProtocolVersion::V3, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_gap_is_closed_after_two_archives_have_returned_without_guards() {
+    assert_gap_is_closed(ProtocolVersion::V2, 2).await;
+}
+
 /// The proxy holds the first page of one outbox's pinned scan while another advances the shared position.
 #[tokio::test(flavor = "multi_thread")]
 async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
