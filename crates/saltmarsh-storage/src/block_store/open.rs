@@ -1,5 +1,5 @@
-//! Opens a block store. Unless a file is damaged, only the slots of pruned windows and the listing
-//! of the finalizations make the work depend on the chain's length.
+//! Opens a block store. Unless a file is damaged, only the slots of pruned windows and the listings
+//! of the finalizations and the account index make the work depend on the chain's length.
 
 use std::sync::Arc;
 
@@ -103,7 +103,11 @@ impl BlockStore {
                 // After damage to the commits, those files may be the only evidence of final blocks.
                 if !commit.chain.is_tip_lowered {
                     self.remove_uncommitted_finalizations(&commit.chain)?;
+                    // Later writes of these nodes are not synced, and can be of another chain.
+                    let first_index = history::get_slot_index(0, commit.chain.tip.height.next().0);
+                    shared.history.erase_slots_from(first_index)?;
                 }
+                self.remove_account_indexes_above(commit.chain.tip.height)?;
                 self.resume_pruning(commit.segments_start.segment_id)?;
             }
             writer.segments.start = commit.segments_start;

@@ -138,6 +138,27 @@ impl SlotFile {
         self.sync()
     }
 
+    /// Durably makes every slot from `first_index` on absent.
+    pub fn erase_slots_from(&self, first_index: u64) -> Result<()> {
+        let (Some(file), end_index) = (self.get_writable_file(), self.get_slot_count()?) else {
+            return Ok(());
+        };
+        if end_index <= first_index {
+            return Ok(());
+        }
+        for start in (first_index..end_index).step_by(SLOTS_PER_READ as usize) {
+            let offset = self.get_offset(start);
+            let length = self.get_offset(end_index.min(start + SLOTS_PER_READ)) - offset;
+            let mut contents = file.read_at(offset, length as usize)?;
+            // This keeps holes unallocated.
+            if contents.iter().any(|&byte| byte != 0) {
+                contents.fill(0);
+                file.write_at(offset, &contents)?;
+            }
+        }
+        file.sync()
+    }
+
     /// Frees the disk space of the slots at `indexes`. A crash can restore them.
     pub fn remove_slots(&self, indexes: Range<u64>) -> Result<()> {
         let offsets = self.get_offset(indexes.start)..self.get_offset(indexes.end);

@@ -119,6 +119,21 @@ impl BlockStore {
         windows.try_for_each(|window| self.remove_index_file(&window.get_file_id()))
     }
 
+    /// Durably removes the index files that cover a block above `tip_height`. A restart with data
+    /// loss can replace that block, and nothing in a file identifies its chain.
+    pub(super) fn remove_account_indexes_above(&self, tip_height: Height) -> Result<()> {
+        let directory = &self.0.directory;
+        let mut numbers = directory.list_numbers(INDEX_DIRECTORY, INDEX_SUFFIX)?;
+        numbers.retain(|&number| number >= IndexWindow::from_height(tip_height.next()).0);
+        for &number in &numbers {
+            self.remove_index_file(&IndexWindow(number).get_file_id())?;
+        }
+        if !numbers.is_empty() {
+            directory.file_system.sync_directory(INDEX_DIRECTORY)?;
+        }
+        Ok(())
+    }
+
     /// Returns the windows that have a local index file and whose payloads are all pruned.
     pub(super) fn list_pruned_index_windows(&self) -> Result<Vec<IndexWindow>> {
         let numbers = self

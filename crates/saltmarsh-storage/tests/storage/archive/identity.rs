@@ -359,3 +359,71 @@ fn failed_read_does_not_replace_an_object_of_a_reversed_chain_without_a_copy() {
         assert!(has_reversed_object() && objects.objects.lock()[prefix] != expected);
     }
 }
+
+/// Returns a store at height 100 whose other files are of a chain that had reached height 1100.
+/// A crash before a commit leaves that state, and so does a backup during a flush.
+fn open_store_below_its_files() -> Fixture {
+    let fixture = Fixture::open(MemoryFileSystem::new(), Arc::default());
+    append_empty_blocks(&fixture.store, 100, 100);
+    let file_system = fixture.file_system.clone();
+    let commits = ["blocks/commit-0", "blocks/commit-1"]
+        .map(|path| (path, file_system.read_file(path).unwrap().unwrap()));
+    append_empty_blocks(&fixture.store, 1100, 1100);
+    let window = IndexWindow::from_height(Height(0));
+    assert!(
+        fixture
+            .store
+            .build_account_index(window, 10, || true)
+            .unwrap()
+    );
+    drop(fixture);
+    for (path, contents) in commits {
+        file_system.replace_file(path, &contents).unwrap();
+    }
+    for (path, _) in file_system.list_files() {
+        file_system
+            .open_file(&path)
+            .unwrap()
+            .unwrap()
+            .sync()
+            .unwrap();
+    }
+    file_system.sync_directory("account-index").unwrap();
+    let fixture = Fixture::open(file_system, Arc::default());
+    assert_eq!(fixture.store.get_tip().height, Height(100));
+    fixture
+}
+
+#[test]
+fn account_index_of_a_reversed_chain_is_not_used() {
+    let fixture = open_store_below_its_files();
+    append_empty_blocks(&fixture.store, 5000, 1100);
+    fixture.file_system.lose_power(1);
+    let fixture = Fixture::open(fixture.file_system, fixture.objects);
+    let window = IndexWindow::from_height(Height(0));
+    let find_activity =
+        |store: &BlockStore| store.find_account_activity(window, AccountId(1)).unwrap();
+    assert_eq!(find_activity(&fixture.store), None);
+    assert!(
+        fixture
+            .store
+            .build_account_index(window, 10, || true)
+            .unwrap()
+    );
+    let fixture = Fixture::open(fixture.file_system, fixture.objects);
+    assert!(find_activity(&fixture.store).is_some());
+}
+
+#[test]
+fn power_loss_restores_no_history_node_of_a_reversed_chain() {
+    for seed in 0..8 {
+        let fixture = open_store_below_its_files();
+        append_empty_blocks(&fixture.store, 5000, 300);
+        fixture.file_system.lose_power(seed);
+        let store = Fixture::open(fixture.file_system, fixture.objects).store;
+        for height in (0..300).map(Height) {
+            let header = store.get_header(height).unwrap().into_option().unwrap();
+            assert_header(&store, &header, &store.get_tip());
+        }
+    }
+}
