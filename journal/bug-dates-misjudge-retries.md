@@ -23,12 +23,11 @@ An independent review of these fixes, by a model, found more. They had introduce
 | The refusal of `01/12/2026` after a retry of `01/11/2026` named only `--allow-duplicate`. | | It names `date_order`, which suffices. Without that, the dates can be January 11 and 12. | `names_date_order_if_it_makes_the_month_after_a_retry_new` |
 
 Taking any row that follows a rejection for a retry would, by analysis, refuse the weekly payrolls after each rejection. So a retry with a new date stays unrecognized if its file has other rows, or if an export with an earlier date has paid
-the row first: the next week's payment leaves the same files. Expected to fail: `refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice`.
+the row first: the next week's payment leaves the same files. Expected to fail: `refuses_a_retry_with_a_new_date_after_an_export_has_paid_its_invoice`, `refuses_an_export_after_a_retry_with_a_new_date_among_other_rows`.
 An undated row that stays `unconfirmed` after another host's payment still refuses equal dated rows: `pays_the_next_month_of_an_undated_row_that_another_host_has_paid`. No fix was tried.
 
-A second independent review, by a model, found that the third fix paid two retried invoices again if the export had a changing column, such as `2 days overdue`. Another note now makes such rows new only if no value with a digit recurs:
-`refuses_an_export_of_retried_invoices_with_a_changing_column`. So, by analysis, weekly wages with both an employee number and a week number need `--allow-duplicate` for 25 days after a retry of most rows. A single such invoice is still paid again, and no fix was tried:
-`refuses_an_export_of_one_retried_invoice_with_a_changing_column`. The fourth fix takes the day after a rejected daily file for its retry, and refuses the third day: `pays_the_daily_files_after_a_rejected_day_that_was_not_retried`. Both are expected to fail.
+A second independent review, by a model, found that the third fix paid two retried invoices again if the export had a changing column, such as `2 days overdue`. [Another note now makes such rows new only if no value with a digit recurs](bug-relisted-rows-paid-twice.md).
+The fourth fix takes the day after a rejected daily file for its retry, and refuses the third day: `pays_the_daily_files_after_a_rejected_day_that_was_not_retried`. It is expected to fail.
 
 **Failed attempt.** A first version ended a retry's period at any later payment of its accounts and amount, so another invoice with an equal amount removed the protection.
 The notes must now be equal too: `refuses_a_retried_invoice_until_a_later_file_has_paid_that_note`.

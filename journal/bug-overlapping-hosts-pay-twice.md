@@ -48,6 +48,7 @@ One that fails both deterministic requests by chance, but not the one between th
 **Open.** Hosts still generate different references if the files differ, or if a token refuses deterministic signatures. So they do for an undated file if a record lacks pruned payments: that host cannot tell the file from the next month's
 equal payroll, which would repeat the references of a pruned one. Expected to fail: `pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files`,
 `pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_send_at_once`.
+For tokens, two unit tests with a mock show the differing digests, but make no payment: `token_and_key_file_derive_the_same_digest`, `tokens_that_refuse_deterministic_signatures_derive_the_same_digest`.
 
 **Tests.** `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`, `generates_new_references_for_a_copy_of_a_rejected_file_on_any_host`,
 `does_not_resume_a_file_after_another_host_has_paid_one_of_its_invoices`.

@@ -110,11 +110,19 @@ impl Signer for Pkcs11Signer {
 
     /// Hashes a deterministic signature, which is never published. A token may refuse to create one.
     fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>> {
-        let message = [&KEYED_DIGEST_TAG[..], &input.0].concat();
-        let signature =
-            sign_deterministically(|hedge_type| self.create_signature(&message, hedge_type))?;
-        Ok(signature.map(|signature| hash_parts(&[KEYED_DIGEST_TAG, &signature])))
+        hash_signature(input, |message, hedge_type| {
+            self.create_signature(message, hedge_type)
+        })
     }
+}
+
+fn hash_signature(
+    input: &Digest,
+    create_signature: impl Fn(&[u8], HedgeType) -> Result<Vec<u8>>,
+) -> Result<Option<Digest>> {
+    let message = [&KEYED_DIGEST_TAG[..], &input.0].concat();
+    let signature = sign_deterministically(|hedge_type| create_signature(&message, hedge_type))?;
+    Ok(signature.map(|signature| hash_parts(&[KEYED_DIGEST_TAG, &signature])))
 }
 
 /// Returns `None` if the token refuses a deterministic signature both before and after it has created
@@ -342,6 +350,38 @@ mod tests {
             });
             assert_eq!(result.ok(), expected, "failure_count {failure_count}");
         }
+    }
+
+    /// The references of a payment file's rows are derived from this digest. The token is a mock, whose
+    /// signature a fix must make deterministic.
+    #[test]
+    #[should_panic(expected = "the hosts generate different references")]
+    fn token_and_key_file_derive_the_same_digest() {
+        let key = saltmarsh_crypto::SecretKey::generate(Scheme::ml_dsa44());
+        let input = Digest([1; 32]);
+        let actual = hash_signature(&input, |message, _| Ok(key.sign(message).into()));
+        assert_eq!(
+            actual.unwrap(),
+            key.compute_keyed_digest(&input).unwrap(),
+            "the hosts generate different references"
+        );
+    }
+
+    /// Without a digest, the references of a payment file's rows are random.
+    #[test]
+    #[should_panic(expected = "the hosts generate different references")]
+    fn tokens_that_refuse_deterministic_signatures_derive_the_same_digest() {
+        let key = saltmarsh_crypto::SecretKey::generate(Scheme::ml_dsa44());
+        let create_signature = |message: &[u8], hedge_type| match hedge_type {
+            HedgeType::DeterministicRequired => Err("CKR_MECHANISM_PARAM_INVALID".into()),
+            _ => Ok(key.sign(message).into()),
+        };
+        let [first, second] =
+            [(); 2].map(|()| hash_signature(&Digest([1; 32]), create_signature).unwrap());
+        assert!(
+            first.is_some() && first == second,
+            "the hosts generate different references"
+        );
     }
 
     #[test]

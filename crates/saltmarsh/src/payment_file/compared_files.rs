@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use saltmarsh_client::outbox::PaymentReceipt;
-use saltmarsh_types::Reference;
+use saltmarsh_types::{Reference, Transfer};
 use serde::{Deserialize, Serialize};
 
 use super::history::{EarlierFile, History};
@@ -54,28 +54,35 @@ fn list_closed_references(file: &EarlierFile) -> Option<HashSet<Reference>> {
 impl History {
     /// Removes the `payments` whose rows were compared with the instruction `own_id`, at its admission
     /// or at theirs. Its admission skipped rejected rows, so their retries need a comparison of their own.
-    pub fn remove_compared_payments(&self, own_id: Reference, payments: &mut Vec<PaymentReceipt>) {
+    ///
+    /// Returns the transfers, with any kind of reference, whose batches no compared file has sent.
+    pub fn remove_compared_payments(
+        &self,
+        own_id: Reference,
+        payments: &mut Vec<PaymentReceipt>,
+    ) -> HashSet<Transfer> {
         let earlier_ids = self.list_compared_files(own_id);
         let (mut results_by_id, mut results_by_batch) = (HashMap::new(), HashMap::new());
-        let mut references_by_id = HashMap::new();
+        let (mut references_by_id, mut foreign_transfers) = (HashMap::new(), HashSet::new());
         let mut is_compared = |id| {
             let is_later = || self.list_compared_files(id).contains(&own_id);
             earlier_ids.contains(&id) || *results_by_id.entry(id).or_insert_with(is_later)
         };
         payments.retain(|paid| {
             let (reference, batch_id) = (paid.payment.reference, paid.receipt.batch_key.id);
-            let Some(id) = get_source_id(reference) else {
-                return false;
-            };
-            let Some(source) = self.files.get(&id).filter(|_| earlier_ids.contains(&id)) else {
-                return !is_compared(id);
-            };
             let has_compared_sender = *results_by_batch.entry(batch_id).or_insert_with(|| {
                 let mut files = self.files.iter();
                 files.any(|(&id, file)| {
                     file.entry.batches.contains_key(&batch_id) && is_compared(id)
                 })
             });
+            foreign_transfers.extend((!has_compared_sender).then(|| Transfer::from(paid.payment)));
+            let Some(id) = get_source_id(reference) else {
+                return false;
+            };
+            let Some(source) = self.files.get(&id).filter(|_| earlier_ids.contains(&id)) else {
+                return !is_compared(id);
+            };
             !has_compared_sender
                 && references_by_id
                     .entry(id)
@@ -83,6 +90,7 @@ impl History {
                     .as_ref()
                     .is_none_or(|references| references.contains(&reference))
         });
+        foreign_transfers
     }
 
     /// Returns `id` and the instructions that it was compared with. It omits those that are reachable

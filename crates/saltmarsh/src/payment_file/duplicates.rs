@@ -9,7 +9,7 @@ use saltmarsh_types::{Reference, Transfer};
 
 use super::attribution::compare_titles;
 use super::build_error_reporter;
-use super::file::{PaymentFile, TimeRange, remove_reference};
+use super::file::{PaymentFile, TimeRange, compute_unordered_digest, remove_reference};
 use super::history::{EarlierFile, History};
 use super::instruction::{Instruction, get_source_id};
 use super::lookup::Rows;
@@ -96,6 +96,46 @@ impl Rows<'_> {
             false => check_files(&rejections),
         }
     }
+
+    /// Repeats the comparison for the instruction `own_id`, which resumes, with the stored rows that
+    /// `settled_transfers` have retried since its admission. Returns each unpaid row with the content
+    /// of a duplicate, because the comparison does not tell such rows apart.
+    pub async fn find_retried_rows(
+        &self,
+        history: &History,
+        own_id: Reference,
+        settled_transfers: HashSet<Transfer>,
+    ) -> Result<Vec<usize>> {
+        if settled_transfers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (file, unpaid) = (self.file, UnpaidRows::new(self, history));
+        let stored = StoredPayments::load(&unpaid, history, &self.outbox).await?;
+        let rejections = Rejections {
+            references: RefCell::default(),
+            settled_transfers,
+            is_resumption: true,
+        };
+        let (digest, mut contents) = (compute_unordered_digest(&file.transfers), HashSet::new());
+        for (&id, earlier) in &history.files {
+            if id != own_id && earlier.entry.manifest.is_some() {
+                let has_equal_contents = earlier.entry.instruction.unordered_digest == digest;
+                let indexes = Comparison::new(&unpaid, earlier, history, &stored, &rejections)
+                    .find_duplicates(false, has_equal_contents)
+                    .with_context(|| describe_unreadable_rows(earlier))?;
+                let get_content = |index: usize| remove_reference(&file.transfers[index]);
+                contents.extend(indexes.into_iter().map(get_content));
+            }
+        }
+        let find_rows =
+            |content| unpaid.find_rows(content, ReferenceKind::Absent, ReferenceKind::Uuid);
+        Ok(contents.iter().flat_map(find_rows).copied().collect())
+    }
+}
+
+fn describe_unreadable_rows(earlier: &EarlierFile) -> String {
+    let name = earlier.get_name();
+    format!("{name} may have paid these rows already. Restore its journal, {UNKNOWN_ROWS_HELP}")
 }
 
 /// Whether a reading of the dates can be those of one payment in a retry and in another export.
@@ -111,17 +151,23 @@ struct Rejections {
     references: RefCell<HashSet<Reference>>,
     /// The transfers that the chain has under those references.
     settled_transfers: HashSet<Transfer>,
+    /// Whether those have settled since the admission of the file. Then only their rows are compared,
+    /// and no later file ends their effect, because the file itself is one.
+    is_resumption: bool,
 }
 
 impl Rejections {
     fn may_be_paid(&self, row: &ManifestRow<'_>) -> bool {
-        let reference = Some(row.reference);
-        row.claim.may_be_paid()
-            || matches!(row.claim, Claim::Rejected(_))
-                && self.settled_transfers.contains(&Transfer {
-                    reference,
-                    ..row.transfer
-                })
+        row.claim.may_be_paid() || self.is_retried(row)
+    }
+
+    /// A rerun of the file of `row` replaces its rejection by the position of the retry.
+    fn is_retried(&self, row: &ManifestRow<'_>) -> bool {
+        matches!(row.claim, Claim::Rejected(_) | Claim::Position(..))
+            && self.settled_transfers.contains(&Transfer {
+                reference: Some(row.reference),
+                ..row.transfer
+            })
     }
 }
 
@@ -224,7 +270,7 @@ impl UnpaidRows<'_> {
         let (file, name) = (self.file, earlier.get_name());
         let other = earlier.entry.instruction;
         let has_equal_contents = other.unordered_digest == instruction.unordered_digest;
-        let Some(manifest) = &earlier.entry.manifest else {
+        if earlier.entry.manifest.is_none() {
             let time = TimeRange::from_time(other.max_execution_time_ms);
             // Such a row's reference would be on the chain, unless it has changed.
             let is_recognizable = |index| match is_previous || has_equal_contents {
@@ -241,21 +287,10 @@ impl UnpaidRows<'_> {
                 describe_missing_results(&name)
             );
             return Ok(());
-        };
-        let comparison = Comparison {
-            unpaid: self,
-            earlier,
-            columns: file.match_columns(earlier.get_detail_names()),
-            has_details: manifest.detail_names.is_some(),
-            has_equal_titles: OnceCell::new(),
-            running_numbers: OnceCell::new(),
-            history,
-            stored,
-            rejections,
-        };
-        let row_indexes = comparison
+        }
+        let row_indexes = Comparison::new(self, earlier, history, stored, rejections)
             .find_duplicates(is_previous, has_equal_contents)
-            .with_context(|| format!("{name} may have paid these rows already. Restore its journal, {UNKNOWN_ROWS_HELP}"))?;
+            .with_context(|| describe_unreadable_rows(earlier))?;
         if row_indexes.is_empty() {
             return Ok(());
         }
@@ -289,7 +324,27 @@ struct Comparison<'a> {
     rejections: &'a Rejections,
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
+    fn new(
+        unpaid: &'a UnpaidRows<'a>,
+        earlier: &'a EarlierFile,
+        history: &'a History,
+        stored: &'a StoredPayments,
+        rejections: &'a Rejections,
+    ) -> Self {
+        Self {
+            unpaid,
+            earlier,
+            columns: unpaid.file.match_columns(earlier.get_detail_names()),
+            has_details: earlier.get_detail_names().is_some(),
+            has_equal_titles: OnceCell::new(),
+            running_numbers: OnceCell::new(),
+            history,
+            stored,
+            rejections,
+        }
+    }
+
     /// Returns the indexes of the rows that the earlier file may have paid.
     fn find_duplicates(
         &self,
@@ -350,7 +405,10 @@ impl Comparison<'_> {
             shares_references |= is_shared;
             let find_rows =
                 |min_kind, max_kind| unpaid.find_rows(&row.transfer, min_kind, max_kind);
-            if is_shared || find_rows(Absent, Uuid).is_empty() {
+            if is_shared
+                || find_rows(Absent, Uuid).is_empty()
+                || (self.rejections.is_resumption && !self.rejections.is_retried(row))
+            {
                 return;
             }
             if !may_be_paid {
@@ -410,12 +468,10 @@ impl Comparison<'_> {
                         .find(is_due)
                 {
                     let is_similar = self.has_similar_details(index, row);
-                    // Soon after a retry, a later date alone makes no row new. With another note it does,
-                    // unless a value such as `Invoice 17` recurs.
+                    // Soon after a retry, a later date alone makes no row new. With another note it does.
                     let stored_time = self.find_stored_time(row).0;
                     let is_next_period = unpaid.get_execution_time(index).is_after(stored_time)
-                        && self.is_latest_retry(index, row)
-                        && !self.has_equal_number(row);
+                        && self.is_latest_retry(index, row);
                     if is_similar
                         || (!is_next_period
                             && (has_equal_contents || self.has_equal_date(index, row)))
@@ -426,6 +482,7 @@ impl Comparison<'_> {
                     has_similar_row |= is_similar;
                     if (is_similar && self.is_identified(index, row))
                         || self.is_renumbered(index, row)
+                        || self.is_relisted(index, row)
                     {
                         duplicates.insert(index);
                     }
@@ -453,7 +510,34 @@ impl Comparison<'_> {
 
     fn is_latest_retry(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let time = self.unpaid.get_execution_time(index);
-        (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns, time)
+        self.rejections.is_resumption
+            || (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns, time)
+    }
+
+    /// Whether `row` or the row with `index` is a retry, and the other is of its period.
+    fn is_in_retry_period(&self, index: usize, row: &ManifestRow<'_>) -> bool {
+        let (unpaid, time) = (self.unpaid, self.unpaid.get_execution_time(index));
+        let has_reference = unpaid.file.transfers[index].reference.is_some();
+        is_same_period(time, self.find_stored_time(row).0)
+            && (unpaid.sources.contains_key(&index)
+                || self.stored.has_rejection(row.transfer, time, has_reference)
+                || self.is_latest_retry(index, row))
+    }
+
+    /// Whether one of `row` and the row with `index` is a retry, and the other lists it again with
+    /// a later date. They share a value such as `Invoice 17`; others, such as their age, can differ.
+    fn is_relisted(&self, index: usize, row: &ManifestRow<'_>) -> bool {
+        let (unpaid, stored_time) = (self.unpaid, self.find_stored_time(row).0);
+        let time = unpaid.get_execution_time(index);
+        let is_superseded = || {
+            !self.rejections.is_resumption
+                && (self.stored).has_later_payment(unpaid, self.earlier, row, &self.columns)
+        };
+        let is_pair = match time.is_after(stored_time) {
+            true => self.is_latest_retry(index, row) && !is_superseded(),
+            false => stored_time.is_after(time) && self.is_in_retry_period(index, row),
+        };
+        is_pair && self.has_equal_number(row)
     }
 
     /// Returns the date of `row` or else of its source, and the file that states it.
@@ -514,23 +598,9 @@ impl Comparison<'_> {
     /// Whether another value in the detail `column` makes the row with `index` another payment than
     /// `row`. A date does not if one of them is a retry, and the other is of its period.
     fn can_distinguish_rows(&self, index: usize, row: &ManifestRow<'_>, column: usize) -> bool {
-        let (unpaid, file) = (self.unpaid, self.unpaid.file);
-        let is_retried = || {
-            let (time, stored_time) = (
-                unpaid.get_execution_time(index),
-                self.find_stored_time(row).0,
-            );
-            is_same_period(time, stored_time)
-                && (unpaid.sources.contains_key(&index)
-                    || self.stored.has_rejection(
-                        row.transfer,
-                        time,
-                        file.transfers[index].reference.is_some(),
-                    )
-                    || self.is_latest_retry(index, row))
-        };
-        unpaid.can_distinguish_rows(column)
-            && !(file.date_columns.contains(&column) && is_retried())
+        let is_date = self.unpaid.file.date_columns.contains(&column);
+        self.unpaid.can_distinguish_rows(column)
+            && !(is_date && self.is_in_retry_period(index, row))
     }
 
     /// The row with `index` must not be later than `row`.

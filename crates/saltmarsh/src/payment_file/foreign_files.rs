@@ -82,12 +82,17 @@ impl Rows<'_> {
             shared_time_ms.fetch_max(paid.receipt.timestamp_ms, Ordering::Relaxed);
             !is_allowed
                 && start.is_none_or(|start| start.precedes_payment(paid))
-                && split_generated_reference(paid.payment.reference)
-                    .is_some_and(|(id, _)| !known_ids.contains(&id))
+                && match split_generated_reference(paid.payment.reference) {
+                    Some((id, _)) => !known_ids.contains(&id),
+                    // It can be a retry. `check_for_duplicates` finds those of a new file.
+                    None => own_id.is_some(),
+                }
         };
         let (mut payments, height) = self.outbox.list_settled_payments(is_match).await?;
+        let mut retried_indexes = Vec::new();
         if let Some(own_id) = own_id {
-            history.remove_compared_payments(own_id, &mut payments);
+            let transfers = history.remove_compared_payments(own_id, &mut payments);
+            retried_indexes = self.find_retried_rows(history, own_id, transfers).await?;
         }
         let mut rows =
             RowsByContent::from_iter(payments.iter().map(|paid| (get_content(paid), Vec::new())));
@@ -123,7 +128,7 @@ impl Rows<'_> {
             duplicates.len(),
             self.file.describe_ambiguous_dates(duplicates.keys())
         );
-        for index in duplicates.into_keys() {
+        for index in duplicates.into_keys().chain(retried_indexes) {
             self.states[index] = RowState::Withheld;
         }
         Ok(ChainPosition {

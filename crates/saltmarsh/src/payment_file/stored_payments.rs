@@ -36,6 +36,8 @@ pub struct StoredPayments {
     retried_contents: HashSet<Transfer>,
     /// For those contents.
     attempts: HashMap<RowKey, Attempts>,
+    /// By [`build_shared_key`], for those contents: the start height of the last file that may have paid it.
+    last_start_heights: HashMap<RowKey, Option<Height>>,
     /// The contents of all rejected rows, and not only of those that recur.
     all_rejected_contents: HashSet<Transfer>,
     /// The instructions that have only `all_rejected_contents`, as a retry does.
@@ -121,6 +123,9 @@ impl StoredPayments {
             } else if row.claim.may_be_paid() {
                 let has_source = unpaid.find_source(earlier, row).is_some();
                 (attempts.payments).insert((earlier.get_start_height(), has_source));
+                let key = build_shared_key(unpaid, row, &columns);
+                let height = self.last_start_heights.entry(key).or_default();
+                *height = earlier.get_start_height().max(*height);
             }
         });
         let id = earlier.entry.instruction.first_reference;
@@ -132,6 +137,20 @@ impl StoredPayments {
     pub fn has_rejection(&self, content: Transfer, time: TimeRange, has_reference: bool) -> bool {
         let rejection = self.rejected_rows.get(&(content, time));
         rejection.is_some_and(|&is_generated| is_generated || !has_reference)
+    }
+
+    /// Whether a file after `earlier` has paid a row that has the same values in common with the
+    /// unpaid rows as `row` has.
+    pub fn has_later_payment(
+        &self,
+        unpaid: &UnpaidRows<'_>,
+        earlier: &EarlierFile,
+        row: &ManifestRow<'_>,
+        columns: &[Option<usize>],
+    ) -> bool {
+        let key = build_shared_key(unpaid, row, columns);
+        (self.last_start_heights.get(&key))
+            .is_some_and(|&height| height > earlier.get_start_height())
     }
 
     /// Whether `row` of `earlier` repeats a rejected one, from its results or its input, and no later
@@ -177,6 +196,21 @@ fn build_key(unpaid: &UnpaidRows<'_>, row: &ManifestRow<'_>, columns: &[Option<u
             .into()
     });
     (row.transfer, values.collect())
+}
+
+/// Like [`build_key`], but empties each value that no unpaid row with the content of `row` has.
+fn build_shared_key(
+    unpaid: &UnpaidRows<'_>,
+    row: &ManifestRow<'_>,
+    columns: &[Option<usize>],
+) -> RowKey {
+    let (content, mut values) = build_key(unpaid, row, columns);
+    for (column, value) in unpaid.list_note_columns().zip(&mut values) {
+        if !unpaid.has_value(&content, column, value) {
+            value.clear();
+        }
+    }
+    (content, values)
 }
 
 /// Returns the time of the last payment of `rows`, or `None` if it has none or one can still be paid.

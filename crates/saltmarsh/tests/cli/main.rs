@@ -25,6 +25,7 @@ mod payment_files;
 mod payments;
 mod recovery;
 mod references;
+mod relisted_rows;
 mod repeated_files;
 mod retried_files;
 mod sdk;

@@ -208,7 +208,7 @@ fn refuses_a_retried_invoice_under_a_title_of_the_next_month() {
 }
 
 /// Returns the references in the results at `path`.
-fn list_references(network: &Network, path: &str) -> Vec<String> {
+pub fn list_references(network: &Network, path: &str) -> Vec<String> {
     let results = read_text(network, path);
     let rows = results.lines().skip(1);
     rows.map(|row| row.split(',').nth(6).unwrap().into())
@@ -576,37 +576,6 @@ fn resumes_a_file_after_a_later_one_in_its_directory_and_the_loss_of_the_state_d
     fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
     pay_rows(&network, "a/first.csv", rows).assert_result(0, "");
     assert_paid_amount(&network, 2);
-}
-
-/// Retries `invoice_count` invoices, and returns the exit code of the next day's export, in which
-/// their date and their age have changed.
-fn export_overdue_invoices(invoice_count: u32) -> i32 {
-    let network = Network::start(1);
-    let pay_day = |day: u32| {
-        let mut lines = "payer,payee,amount_minor_units,value date,note,description".to_owned();
-        for number in 1..=invoice_count {
-            lines +=
-                &format!("|0,700,10000{number},2020-01-0{day},Invoice {number},{day} days overdue");
-        }
-        lines += &format!("|1,701,{day},2020-01-0{day},,");
-        pay_lines(&network, &format!("{day}.csv"), &lines)
-    };
-    pay_day(1).assert_result(3, "");
-    fund_payer(&network);
-    retry_rows(&network, "1", "retry.csv").assert_result(0, "");
-    pay_day(2).exit_code
-}
-
-#[test]
-fn refuses_an_export_of_retried_invoices_with_a_changing_column() {
-    assert_eq!(export_overdue_invoices(2), 1);
-}
-
-/// The next week's wage with an employee number leaves the same files.
-#[test]
-#[should_panic(expected = "the invoice was paid twice")]
-fn refuses_an_export_of_one_retried_invoice_with_a_changing_column() {
-    assert_ne!(export_overdue_invoices(1), 0, "the invoice was paid twice");
 }
 
 /// A retry with a new date, and then an export that lists its row again, leave the same files.
