@@ -81,7 +81,9 @@ pub async fn check_file(
         if let Some(instruction) = contents.get_instruction().filter(|_| is_resumed) {
             let (id, height) = (instruction.first_reference, instruction.previous_height);
             rows.find_payments(Some(id), Some(height)).await?;
-            if let Some(start) = instruction.compared_until {
+            // These states lack the rows that release 0.1.0 or 0.2.0 has paid.
+            if contents.old_batches.list_transfers().next().is_none() {
+                let start = rows.find_start_position(contents);
                 let history = History::load(input_path, participant)?;
                 rows.check_foreign_files(&history, Some((id, start)))
                     .await?;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use super::build_error_reporter;
 use super::file::remove_reference;
 use super::history::History;
 use super::instruction::{has_low_index, split_generated_reference};
+use super::journal::{Contents, get_journal_path};
 use super::lookup::Rows;
 use super::state::RowState;
 use crate::output::format_timestamp;
@@ -39,6 +41,28 @@ impl ChainPosition {
 type RowsByContent = HashMap<Transfer, Vec<usize>>;
 
 impl Rows<'_> {
+    /// Returns the position after which payments are new to the run in `contents`. Earlier releases
+    /// stored none, so the earliest time that the input, the journal or its batches show replaces it.
+    pub fn find_start_position(&self, contents: &Contents) -> ChainPosition {
+        if let Some(position) = (contents.get_instruction()).and_then(|own| own.compared_until) {
+            return position;
+        }
+        let manifest = (contents.entries.last()).and_then(|entry| entry.manifest.as_ref());
+        let versions = manifest.into_iter().flat_map(|own| &own.input_versions);
+        // Some file systems store no creation time.
+        let metadata = get_journal_path(self.input_path).metadata();
+        let creation_time = metadata.and_then(|metadata| metadata.created()).ok();
+        let times_ms = (versions.chain([&self.file.input_version]))
+            .map(|version| version.modification_time)
+            .chain(creation_time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()))
+            .map(|time| time.as_millis().try_into().unwrap_or(u64::MAX))
+            .chain((contents.old_batches.first_batch_id).map(|id| id.timestamp_ms()));
+        ChainPosition {
+            height: Height(u64::MAX),
+            timestamp_ms: times_ms.min().unwrap_or_default(),
+        }
+    }
+
     /// Compares the unpaid rows with the payments of unknown files, and returns the end of those. For a
     /// file that resumes, `admission` has its ID and the result of its first comparison, and a file is
     /// unknown unless one of the two was compared with the other. Such a file cannot lose a row, so only

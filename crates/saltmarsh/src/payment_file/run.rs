@@ -107,7 +107,7 @@ impl<'a> Run<'a> {
         }
         rows.block_unverifiable_rows(&history, own, &old_batches, gap_end)?;
         // Another host can have paid a copy while this file was unfinished.
-        let copy_result = match own_id.zip(instruction.and_then(|own| own.compared_until)) {
+        let copy_result = match own_id.zip(own_contents.map(|own| rows.find_start_position(own))) {
             Some(admission) => rows
                 .check_foreign_files(&history, Some(admission))
                 .await

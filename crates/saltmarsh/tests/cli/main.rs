@@ -32,4 +32,5 @@ mod sdk;
 mod streams;
 mod support;
 mod truncated_files;
+mod upgraded_files;
 mod verify;
