@@ -116,10 +116,17 @@ impl Participant {
         self.signer.public_key()
     }
 
-    /// See [`Signer::compute_keyed_digest`].
-    pub fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SubmitError> {
-        let result = self.signer.compute_keyed_digest(input);
-        result.map_err(|error| SubmitError::Signer(error.to_string()))
+    /// Calls [`Signer::compute_keyed_digest`] on another thread, with the signer's timeout of 60 s.
+    pub async fn compute_keyed_digest(
+        &self,
+        input: &Digest,
+    ) -> Result<Option<Digest>, SubmitError> {
+        let (signer, input) = (self.signer.clone(), *input);
+        let compute_digest = move || {
+            let result = signer.compute_keyed_digest(&input);
+            result.map_err(|error| SubmitError::Signer(error.to_string()))
+        };
+        run_signer(compute_digest).await
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch

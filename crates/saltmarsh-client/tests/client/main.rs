@@ -12,4 +12,5 @@ mod moves;
 mod outages;
 mod overload;
 mod reads;
+mod signers;
 mod support;

@@ -37,7 +37,7 @@ impl Rows<'_> {
                 &instruction.details_digest.0,
                 &attempt_count.to_bytes(),
             ]);
-            let Some(seed) = participant.compute_keyed_digest(&input)? else {
+            let Some(seed) = participant.compute_keyed_digest(&input).await? else {
                 break;
             };
             let id = derive_first_reference(&seed.0);
