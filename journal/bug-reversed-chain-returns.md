@@ -34,6 +34,10 @@ finished, and a second restart loses nothing: `lost_member_signs_after_a_restart
 (`validator_below_the_restart_block_does_not_adopt_the_reversed_chain` is expected to fail). It serves and signs nothing: at most f validators have not signed, so its recovery needs the answer of a signer,
 which counts only in the restart view (`validator_below_the_restart_block_neither_serves_nor_extends_the_reversed_chain`). Its disk must then be replaced.
 
+**After a restart by release 0.3.0.** That restart skipped only 100 terms. A finalization of a longer reversed chain is then above the restart view, and is the same evidence as a fork by more than f faulty validators,
+for which a validator must stop. A peer that sends one therefore still stops an honest validator. Only an operator's pin could separate the two cases; that is untried.
+`reversed_finalization_above_a_small_view_gap_stops_no_validator` is expected to fail, and `reversed_finalization_from_a_faulty_peer_stops_no_validator` covers a restart by this release.
+
 **Tests.** `validator_that_returns_with_a_reversed_chain_stops_only_itself`, `restart_with_data_loss_is_above_every_view_of_the_reversed_chain`,
 `restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views`,
 `reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_windows_a_restart_has_reversed`.

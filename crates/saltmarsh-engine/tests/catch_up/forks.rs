@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use saltmarsh_consensus::{Term, TermLayout};
+use saltmarsh_engine::Now;
 use saltmarsh_engine::sync::Response;
-use saltmarsh_storage::{MemoryFileSystem, Wal};
-use saltmarsh_types::{Header, Height, Reader};
+use saltmarsh_storage::{BlockStore, MemoryFileSystem, Wal};
+use saltmarsh_types::testing::certify_header;
+use saltmarsh_types::{Encode, Header, Height, Reader};
 
 use crate::cluster::{Cluster, SUBJECT, remove_wal};
 
@@ -239,5 +242,55 @@ fn peers_without_the_header_cause_no_snapshot_on_a_forked_chain() {
             end_height: Height(60),
         };
         Duration::ZERO
+    });
+}
+
+/// After a restart at `get_restart_time` that reverses over 100 terms, the subject joins the new
+/// chain. While finality is stalled, a peer answers its probe with a reversed finalization.
+fn assert_reversed_finalization_is_refused(get_restart_time: fn(&Cluster) -> Now) {
+    let mut cluster = Cluster::new(4);
+    cluster.finalize_blocks(4);
+    cluster.reverse_blocks_with_clock(6, get_restart_time);
+    let config = &cluster.configs[SUBJECT];
+    let disk = Arc::new(cluster.disks[SUBJECT].clone());
+    let store = BlockStore::open(disk, &config.genesis, config.block_store).unwrap();
+    // This stands for a reversed chain that had run for 200 terms.
+    let (validators, mut header) = (config.genesis.validator_set(), store.get_tip());
+    header.view = TermLayout::new(validators).get_first_view(Term(200));
+    let reversed = certify_header(validators, &header);
+    cluster.finalize_blocks(20);
+    cluster.disks[SUBJECT] = MemoryFileSystem::new();
+    cluster.rejoin_subject();
+    cluster.wait_for_backfill();
+    [2, 3]
+        .into_iter()
+        .for_each(|index| cluster.crash_node(index));
+    cluster.false_claimants = vec![1];
+    cluster.response_filter = Box::new(move |peer, response| {
+        if let (1, Response::Finalization(bytes)) = (peer, response) {
+            *bytes = reversed.to_bytes().into();
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.wait_until(|cluster| cluster.fork.is_some() || cluster.suspended_peers.contains(&1));
+    assert!(
+        cluster.fork.is_none(),
+        "a reversed finalization stopped an honest validator"
+    );
+}
+
+#[test]
+fn reversed_finalization_from_a_faulty_peer_stops_no_validator() {
+    assert_reversed_finalization_is_refused(Cluster::get_now);
+}
+
+/// Expected failure: release 0.3.0 skips only 100 terms, as reports with the genesis time do. A
+/// reversed finalization above that view looks like the evidence of a fork, which must stop it.
+#[test]
+#[should_panic(expected = "a reversed finalization stopped an honest validator")]
+fn reversed_finalization_above_a_small_view_gap_stops_no_validator() {
+    assert_reversed_finalization_is_refused(|cluster| Now {
+        unix_ms: cluster.configs[SUBJECT].genesis.fields().timestamp_ms,
+        ..cluster.get_now()
     });
 }
