@@ -439,6 +439,22 @@ async fn pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_s
     assert_ne!(exit_codes, [0, 0], "the row was paid twice");
 }
 
+/// A new file without references accepts pruned history, even if a validator that is down retains it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the copy was paid")]
+async fn refuses_an_undated_copy_on_a_new_host_while_its_first_payment_appears_pruned() {
+    let (network, row) = (Network::start(1), "0,700,1,,Invoice 17,");
+    pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let first_height = Height(report["height"].as_u64().unwrap());
+    let config = start_proxies(&network, move |_, url, request| {
+        serve_pruned_history(url, request, first_height)
+    });
+    fs::write(network.get_path("client.toml"), config.await).unwrap();
+    let output = pay_on_host(&network, "host", "b/payments.csv", row);
+    assert_ne!(output.exit_code, 0, "the copy was paid");
+}
+
 /// Files with other rows generate other references.
 #[test]
 #[should_panic(expected = "the shared row was paid twice")]
