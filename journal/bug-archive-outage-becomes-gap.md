@@ -28,6 +28,10 @@ That costs a host with a gap one status request per validator at each start. The
 An outbox that stays open does not search again, and an archive that begins inside the gap is read only without the option.
 Tests: `an_accepted_gap_is_closed_after_the_only_archive_has_returned`, `an_accepted_gap_is_closed_after_two_archives_have_returned_without_guards`.
 
+That test found two more. Without guards, a gap was recorded without a read of the holders if they were fewer than f + 1, so one liar of two endpoints hid a file, which was paid again. Their payments, which are proven, are now stored
+before the gap is recorded, and a holder's outage is `HistoryUnavailable` there too. Test: `finds_a_payment_without_a_guard_that_only_one_validator_has`. And a proxy's 502 counted as the answer of a running validator, which
+blocked a new host. Other errors of a proxy still do, because they can hide a running holder. Test: `the_proxy_of_a_stopped_validator_claims_no_blocks`.
+
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 
 **Costs.** If a record does lack pruned payments, a faulty validator that claims them stops that host until its endpoint is omitted; the error names it. It could already [slow that search](bug-few-validators-hang-client.md) at will.

@@ -53,4 +53,7 @@ Expected to fail: `an_old_rejection_whose_signer_was_ahead_precedes_the_call`. *
 knew only a much older block, or in protocol versions 1 and 2, whose IDs have the time of a period. The block and its batch then equal those of an earlier rejection with right clocks, after which the payment must be sent.
 Expected to fail: `a_rejection_whose_leader_and_signer_were_both_behind_does_not_precede_the_call`.
 
+An independent test of the clients, by a model, resumed a funded payment from a queue of release 0.3.0, and got a rejection from before its call. Such a row has no time, so it now ends with `UnorderedRejection`,
+also if the rejection was its own. It is not sent in either case. Test: `a_row_without_a_time_gets_no_rejection_as_its_result`.
+
 **Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.

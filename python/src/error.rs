@@ -86,6 +86,10 @@ impl IntoException for OutboxError {
             Self::HistoryPruned => ("OutboxError", "history_pruned", None),
             Self::HistoryUnavailable { .. } => ("OutboxError", "history_unavailable", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
+            // No retry of this outbox can succeed.
+            Self::Pending(ref cause) if matches!(**cause, Self::ChainReplaced { .. }) => {
+                ("OutboxError", "chain_replaced", None)
+            }
             Self::Pending(_) | Self::OutdatedBatches { .. } | Self::ConstantBlockTime { .. } => {
                 ("UnresolvedError", "unresolved", None)
             }

@@ -1,6 +1,7 @@
 """The outbox pays each reference once, through concurrent workers and crashes."""
 
 import asyncio
+import shutil
 import subprocess
 import sys
 from collections import Counter
@@ -151,3 +152,28 @@ def test_resumes_a_payment_from_an_outage_and_rotates_the_key(tmp_path):
         bank = Participant(directory / "client.toml")
         run_with_outbox(bank, tmp_path, use_outbox)
         assert bank.client.get_statement(700).total_credits == 3
+
+
+def test_reports_a_replaced_chain(tmp_path):
+    directory, backup = tmp_path / "devnet", tmp_path / "backup"
+    with run_devnet(directory):
+        pass
+    shutil.copytree(directory, backup)
+
+    async def pay_across_reversal():
+        with ExitStack() as network:
+            network.enter_context(run_devnet(directory))
+            async with open_outbox(Participant(directory / "client.toml"), tmp_path) as outbox:
+                paid = await outbox.send_payment(Transfer(0, 700, 1, "reversed"))
+                network.close()
+                shutil.rmtree(directory)
+                backup.rename(directory)
+                network.enter_context(run_devnet(directory))
+                bank = Participant(directory / "client.toml")
+                while bank.send_transfer(Transfer(0, 0, 0)).height <= paid.receipt.height + 20:
+                    pass
+                with pytest.raises(OutboxError) as error:
+                    await outbox.send_payment(Transfer(0, 700, 1, "reversed"))
+                assert error.value.code == "chain_replaced"
+
+    asyncio.run(pay_across_reversal())

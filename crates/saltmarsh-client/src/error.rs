@@ -113,6 +113,12 @@ impl ClientError {
         }
     }
 
+    /// Whether a proxy answered 502, as that of a stopped validator does.
+    pub(crate) fn is_bad_gateway(&self) -> bool {
+        let expected = crate::message::build_proxy_error(502);
+        matches!(self, Self::Api { response, .. } if *response == expected)
+    }
+
     /// Whether a validator answered with an error that it would repeat.
     pub(crate) fn is_definitive(&self) -> bool {
         self.code().is_some_and(|code| !code.is_retryable())

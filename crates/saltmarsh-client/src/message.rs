@@ -122,12 +122,9 @@ impl Response {
             return Ok(self);
         }
         // A proxy in front of the validator answers in its own format.
-        let response = self.parse_json().unwrap_or_else(|_| {
-            ErrorResponse::new(
-                ErrorCode::Unrecognized,
-                format!("HTTP status {}", self.status),
-            )
-        });
+        let response = self
+            .parse_json()
+            .unwrap_or_else(|_| build_proxy_error(self.status));
         Err(ClientError::Api {
             validator: self.validator,
             response,
@@ -150,4 +147,9 @@ impl Response {
             reason: reason.to_string(),
         }
     }
+}
+
+/// Returns the error for a response with `status` whose body is not in the API's format.
+pub(crate) fn build_proxy_error(status: u16) -> ErrorResponse {
+    ErrorResponse::new(ErrorCode::Unrecognized, format!("HTTP status {status}"))
 }

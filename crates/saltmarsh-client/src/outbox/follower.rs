@@ -404,11 +404,11 @@ impl Follower {
                     let first_height = skip_pruned_blocks(feed).await?;
                     pruned_height = Some(first_height.previous().min(end_height));
                     if start_height.next() < self.get_log_start() {
-                        self.confirm_pruning(start_height).await?;
                         let gap_end = first_height
                             .min(self.get_log_start())
                             .previous()
                             .min(end_height);
+                        self.confirm_pruning(start_height, gap_end).await?;
                         self.record_gap(start_height, gap_end).await?;
                         scanned_height = scanned_height.and(Some(gap_end));
                         continue;

@@ -217,6 +217,15 @@ impl History {
         }
     }
 
+    /// Writes verified `payments` to the record, and leaves its position unchanged.
+    pub fn store_payments(&self, payments: &[PaymentReceipt]) -> Result<(), OutboxError> {
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
+        writer.add_payments(payments, |_, metadata| metadata.add_anchors(&anchors))
+    }
+
     /// Notes that every payment above `start_height` and up to `end_height` has been added.
     pub fn complete_range(&self, start_height: Height, end_height: Height) {
         let mut view = self.view.lock();

@@ -142,9 +142,10 @@ impl Origin {
         rejections: &[PaymentReceipt],
         clock: &BlockClock,
     ) -> Result<Option<PaymentReceipt>, OutboxError> {
-        // Release 0.3.0 tagged no batch, so any rejection can be that of its row.
-        if self.time.unix_ms == 0 {
-            return Ok(rejections.first().copied());
+        // Release 0.3.0 tagged no batch, and stored no time, so any rejection can be that of its row.
+        if let Some(found) = rejections.first().filter(|_| self.time.unix_ms == 0) {
+            let key = found.receipt.batch_key;
+            return Err(OutboxError::UnorderedRejection { key });
         }
         let now = LocalTime::now();
         let age_ms = self.time.compute_age_ms(&now);
@@ -296,6 +297,21 @@ mod tests {
             is_repeated: true,
         };
         origin.find_later_rejection(&[rejection], &clock)
+    }
+
+    #[test]
+    fn a_row_without_a_time_gets_no_rejection_as_its_result() {
+        let rejection = judge_rejection(500, 0).unwrap().unwrap();
+        let clock = BlockClock {
+            lead_ms: 0,
+            is_constant: false,
+            parameters: Parameters::default(),
+        };
+        let key = rejection.receipt.batch_key;
+        assert_eq!(
+            Origin::default().find_later_rejection(&[rejection], &clock),
+            Err(OutboxError::UnorderedRejection { key })
+        );
     }
 
     #[test]

@@ -661,7 +661,14 @@ pub async fn pay_during_alias_wait_at_constant_block_time() -> PaymentResult {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_alias_does_not_refuse_a_resumed_payment_whose_batch_is_pending() {
-    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    let mut network = Network::generate(1, |spec| {
+        spec.protocol_version = ProtocolVersion::V2;
+        // A batch without a guard expires with its period, so that must outlast the test.
+        let now_ms = generate_batch_id().timestamp_ms();
+        let skew_ms = spec.parameters.max_clock_skew_ms;
+        let is_period_early = |ttl_ms: &u64| now_ms % (ttl_ms + skew_ms + 1) < 60_000;
+        spec.parameters.batch_ttl_ms = (600_000..).find(is_period_early).unwrap();
+    });
     network.start_validators();
     let result = resume_payment_with_alias(&network, true).await;
     assert!(result.unwrap().receipt.outcome.is_settled());

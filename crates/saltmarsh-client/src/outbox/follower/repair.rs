@@ -113,7 +113,7 @@ impl Follower {
             match client.list_history_starts().await {
                 Ok(starts) => return starts.iter().any(|&(start, _)| start <= height),
                 Err(error) if error.is_definitive() => return false,
-                Err(error) => is_running |= error.code().is_some(),
+                Err(error) => is_running |= error.code().is_some() && !error.is_bad_gateway(),
             }
             if failed_at.get_or_insert_with(Instant::now).elapsed() > STATUS_RETRY_TIMEOUT {
                 return is_running;
@@ -173,13 +173,46 @@ impl Follower {
         outage_error.map_or(Ok(()), Err)
     }
 
+    /// Adds the payments that `holders` have above `height` and up to `end_height`. Each is proven, but
+    /// others can be omitted, so the range stays incomplete.
+    async fn read_holders(
+        &self,
+        holders: &[ValidatorId],
+        height: Height,
+        end_height: Height,
+    ) -> Result<(), OutboxError> {
+        for &validator in holders {
+            let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
+            while feed.cursor().height <= end_height {
+                let cursor = feed.cursor();
+                let mut payments = match feed.next_page(false).await {
+                    Ok(_) if feed.cursor() == cursor => break,
+                    Ok(entries) => self.list_own_payments(&entries),
+                    Err(cause) => match build_outage_error(validator, cause) {
+                        Some(error) => return Err(error),
+                        None => break,
+                    },
+                };
+                payments.retain(|payment| payment.height() <= end_height);
+                self.access_history(move |history, _| history.store_payments(&payments))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if enough validators for a merged page claim the block above `height`, and do not refuse it.
-    /// No count covers that block, so fewer could not show that it has no further payment.
-    pub(super) async fn confirm_pruning(&self, height: Height) -> Result<(), OutboxError> {
+    /// No count covers that block, so fewer could not show that it has no further payment. Otherwise
+    /// it adds the payments up to `end_height` that those few have.
+    pub(super) async fn confirm_pruning(
+        &self,
+        height: Height,
+        end_height: Height,
+    ) -> Result<(), OutboxError> {
         let required_count = self.client.get_confirmation_count();
         let holders = self.list_holders(height.next()).await;
         if holders.len() < required_count {
-            return Ok(());
+            return self.read_holders(&holders, height, end_height).await;
         }
         let read_page = async |validator| {
             let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
@@ -188,10 +221,10 @@ impl Follower {
                 Err(cause) => build_outage_error(validator, cause).map(Err),
             }
         };
-        let results = join_all(holders.into_iter().map(read_page)).await;
+        let results = join_all(holders.iter().copied().map(read_page)).await;
         let results = Vec::from_iter(results.into_iter().flatten());
         if results.len() < required_count {
-            return Ok(());
+            return self.read_holders(&holders, height, end_height).await;
         }
         let outage_error = results.into_iter().find_map(Result::err);
         Err(outage_error.unwrap_or(OutboxError::IncompleteFeed))

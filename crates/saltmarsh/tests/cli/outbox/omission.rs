@@ -776,6 +776,38 @@ async fn an_accepted_gap_is_closed_after_two_archives_have_returned_without_guar
     assert_gap_is_closed(ProtocolVersion::V2, 2).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_a_payment_without_a_guard_that_only_one_validator_has() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let handle_request = move |index, url, request| async move {
+        match index {
+            0 => forward_request(url, request, false).await,
+            _ => serve_pruned_history(url, request, first_height).await,
+        }
+    };
+    // The second outbox has the payment from the record.
+    for _ in 0..2 {
+        let outbox = open_outbox_with_proxies(&network, handle_request).await;
+        assert!(pay_numbers(&outbox, 0..1).await[0].is_repeated);
+        assert!(outbox.get_gap_end().await.unwrap() > Height(0));
+    }
+    assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_proxy_of_a_stopped_validator_claims_no_blocks() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let handle_request = move |index, url, request| async move {
+        match index {
+            0 => Ok(Response::builder().status(502).body("Bad Gateway".into())?),
+            _ => serve_pruned_history(url, request, first_height).await,
+        }
+    };
+    let outbox = open_outbox_with_proxies(&network, handle_request).await;
+    pay_numbers(&outbox, 1..2).await;
+    assert_paid_once(&network, 2).await;
+}
+
 /// The proxy holds the first page of one outbox's pinned scan while another advances the shared position.
 #[tokio::test(flavor = "multi_thread")]
 async fn outboxes_that_share_a_record_take_no_archive_outage_for_pruned_history() {
