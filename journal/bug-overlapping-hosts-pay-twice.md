@@ -48,8 +48,7 @@ One that fails both deterministic requests by chance, but not the one between th
 **Open.** Hosts still generate different references if the files differ, or if a token refuses deterministic signatures. So they do for an undated file if a record lacks pruned payments: that host cannot tell the file from the next month's
 equal payroll, which would repeat the references of a pruned one. Expected to fail: `pays_a_row_without_a_reference_once_that_two_hosts_send_at_once_in_different_files`,
 `pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_send_at_once`.
-A new host also pays a copy whose first payments the running validators have pruned, even if one that is down retains them, as an independent test of the clients, by a model, found.
-Waiting for every validator would stop such files during each outage; no fix was tried. Expected to fail: `refuses_an_undated_copy_on_a_new_host_while_its_first_payment_appears_pruned`.
+A new host also pays a copy whose first payments [all its endpoints have pruned](bug-outage-hides-copy.md). Expected to fail: `refuses_an_undated_copy_on_a_new_host_while_its_first_payment_appears_pruned`.
 For tokens, two unit tests with a mock show the differing digests, but make no payment: `token_and_key_file_derive_the_same_digest`, `tokens_that_refuse_deterministic_signatures_derive_the_same_digest`.
 
 **Tests.** `pays_one_of_two_copies_without_references_that_two_hosts_send_at_once`, `generates_new_references_for_a_copy_of_a_rejected_file_on_any_host`,

@@ -52,7 +52,7 @@ pub async fn check_file(
     input_path: &Path,
     file: &PaymentFile,
     participant: &Participant,
-    mut options: OutboxOptions,
+    options: OutboxOptions,
 ) -> Result<usize> {
     let (path, mut contents) = (get_journal_path(input_path), None);
     if has_contents(&path)? {
@@ -63,8 +63,16 @@ pub async fn check_file(
     let is_resumed = contents
         .as_ref()
         .is_some_and(|contents| contents.matches_file(file));
-    options.accept_pruned_history |= contents.is_none() && file.count_references() == 0;
-    let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
+    let has_journal = contents.is_some();
+    let mut rows = Rows::open_file(
+        arguments,
+        input_path,
+        file,
+        participant,
+        options,
+        has_journal,
+    )
+    .await?;
     rows.find_payments(None, None).await?;
     let sent_count = rows.count_sent_rows();
     if !is_resumed {

@@ -30,6 +30,7 @@ mod old_batches;
 mod old_results;
 mod old_transfers;
 mod other_exports;
+mod pruned_history;
 mod results;
 mod retry_sources;
 mod row;

@@ -44,12 +44,19 @@ impl<'a> Run<'a> {
         input_path: &'a Path,
         file: &'a PaymentFile,
         participant: &'a Participant,
-        mut options: OutboxOptions,
+        options: OutboxOptions,
     ) -> Result<Self> {
         let mut journal = lock_journal(arguments, input_path, file, participant)?;
-        // No pruned block has a reference that is yet to be generated.
-        options.accept_pruned_history |= journal.is_none() && file.count_references() == 0;
-        let mut rows = Rows::open(arguments, input_path, file, participant, options).await?;
+        let has_journal = journal.is_some();
+        let mut rows = Rows::open_file(
+            arguments,
+            input_path,
+            file,
+            participant,
+            options,
+            has_journal,
+        )
+        .await?;
         let contents = journal.as_ref().map(Journal::contents);
         let export = contents.map_or(Ok(None), |contents| rows.find_export(contents))?;
         if let Some(journal) = &mut journal {

@@ -439,7 +439,40 @@ async fn pays_one_of_two_undated_copies_that_two_hosts_with_incomplete_records_s
     assert_ne!(exit_codes, [0, 0], "the row was paid twice");
 }
 
-/// A new file without references accepts pruned history, even if a validator that is down retains it.
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_new_file_until_every_endpoint_has_answered_for_its_pruned_history() {
+    let (network, row) = (Network::start(4), "0,700,1,,Invoice 17,");
+    pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let first_height = Height(report["height"].as_u64().unwrap());
+    for (name, is_down, has_archive) in [
+        ("outage", true, false),
+        ("archive", false, true),
+        ("pruned", false, false),
+    ] {
+        let config = start_proxies(&network, move |index, url, request| async move {
+            anyhow::ensure!(index > 0 || !is_down);
+            match index == 0 && has_archive {
+                true => forward_request(url, request, false).await,
+                false => serve_pruned_history(url, request, first_height).await,
+            }
+        });
+        fs::write(network.get_path(&format!("{name}.toml")), config.await).unwrap();
+    }
+    let pay_file = |host_name: &str, number: u32, config_name: &str| {
+        let arguments = format!("{host_name}-files/{number}.csv --config {config_name}.toml");
+        let row = format!("0,700,{number},,Invoice 17,");
+        pay_on_host(&network, host_name, &arguments, &row)
+    };
+    pay_file("b", 1, "outage").assert_result(1, "may retain them");
+    pay_file("b", 1, "archive").assert_result(1, "may be paid already");
+    // An outage refuses nothing once the gap is known to be permanent.
+    pay_file("c", 2, "pruned").assert_result(0, "");
+    pay_file("c", 4, "outage").assert_result(0, "");
+    assert_paid_amount(&network, 7);
+}
+
+/// A new file without references accepts history that all endpoints have pruned.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the copy was paid")]
 async fn refuses_an_undated_copy_on_a_new_host_while_its_first_payment_appears_pruned() {
