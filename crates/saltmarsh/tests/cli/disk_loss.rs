@@ -485,3 +485,25 @@ fn backups_of_a_running_validator_pass_the_audit_and_restore_it() {
     let height = network.settle_transfer();
     assert_eq!(network.count_transfers(0, height), count + 1);
 }
+
+#[test]
+fn restart_uses_the_view_of_above_view() {
+    const EARLIER_VIEW: u64 = 1 << 50;
+    let mut network = Network::start(1);
+    network.settle_transfer();
+    network.cluster.stop_all();
+    let sign_arguments = network.plan_restart(&[0]);
+    let option = format!("--above-view {EARLIER_VIEW}");
+    let output = network.run_validator_command(0, &format!("recover plan 0.report {option}"));
+    let view: u64 = parse_field(&output, "Restart view").parse().unwrap();
+    assert!(view > EARLIER_VIEW, "{view}");
+    network
+        .run_validator_command(0, &format!("{sign_arguments} {option}"))
+        .assert_result(1, "but --block is");
+    let digest = parse_field(&output, "Restart block");
+    network.restart_network(
+        &[0],
+        &format!("recover sign 0.report --block {digest} {option}"),
+    );
+    network.assert_transfer_count(1);
+}
