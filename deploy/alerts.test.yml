@@ -80,6 +80,9 @@ tests:
       - { series: saltmarsh_archive_lost_blocks, values: 1024+0x8 0+0x31 1024+0x40 }
     promql_expr_test:
       - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
         eval_time: 9m
         exp_samples: []
       - expr: *firing

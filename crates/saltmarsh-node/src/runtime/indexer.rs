@@ -160,9 +160,86 @@ pub(super) fn sleep_unless_stopping(node: &NodeState, duration: Duration) -> boo
 
 #[cfg(test)]
 mod tests {
-    use saltmarsh_types::Height;
+    use std::sync::atomic::Ordering;
+
+    use saltmarsh_api::{BINARY_CONTENT_TYPE, paths};
+    use saltmarsh_devnet::{NetworkSpec, generate_network};
+    use saltmarsh_types::testing::{build_batch_id, build_transfer};
+    use saltmarsh_types::{Batch, BatchContent, BatchKey, Height, ParticipantId};
 
     use super::*;
+    use crate::{NodeConfig, read_clocks, start_node};
+
+    #[tokio::test]
+    async fn build_of_the_account_index_starts_only_if_its_files_fit() {
+        const MIN_FREE_BYTES: u64 = 1000;
+        let directory = tempfile::tempdir().unwrap();
+        let mut spec = NetworkSpec::new(directory.path(), 1);
+        spec.parameters.block_interval_ms = 1;
+        spec.parameters.term_duration_ms = 10;
+        spec.node_config.storage.min_free_bytes = MIN_FREE_BYTES;
+        let network = generate_network(&spec).unwrap();
+        let config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
+        let mut running_node = start_node(config).unwrap();
+        let node = running_node.state.clone();
+        let url = format!(
+            "http://{}{}",
+            node.config.api.listen_address,
+            paths::BATCHES
+        );
+        let token = std::fs::read_to_string(network.layout.get_operator_token_file()).unwrap();
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let client = client.timeout(Duration::from_secs(60)).build().unwrap();
+
+        // Submit transfers until a complete window has one.
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let (window, build_bytes) = loop {
+            assert!(Instant::now() < deadline, "no window has a transfer");
+            let height = node.services.ledger.get_state().height();
+            let key = BatchKey {
+                id: build_batch_id(read_clocks().unix_ms, height.0),
+                participant: ParticipantId(0),
+            };
+            let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
+            let network_id = network.genesis.network_id();
+            let batch = Batch::sign(network_id, key, &content, &network.participant_keys[0]);
+            let request = client
+                .post(&url)
+                .header("content-type", BINARY_CONTENT_TYPE);
+            let body = batch.unwrap().encoding().clone();
+            request.bearer_auth(&token).body(body).send().await.unwrap();
+            let block_count = IndexWindow::BLOCK_COUNT;
+            if let Some(earlier_height) = height.0.checked_sub(block_count) {
+                let window = IndexWindow::from_height(Height(earlier_height));
+                if let Some(size_bytes @ 1..) =
+                    node.history.estimate_index_build_bytes(window).unwrap()
+                {
+                    break (window, size_bytes);
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+
+        // Without the validator's threads, nothing else measures the free space or builds a file.
+        node.request_stop(Ok(()));
+        running_node.join_threads().unwrap();
+        node.is_stopping.store(false, Ordering::Release);
+        let index_directory = node.config.data_directory.join("account-index");
+        for entry in index_directory.read_dir().into_iter().flatten() {
+            std::fs::remove_file(entry.unwrap().path()).unwrap();
+        }
+        for (available_bytes, expected) in [(build_bytes - 1, false), (build_bytes, true)] {
+            let free_bytes = MIN_FREE_BYTES + available_bytes;
+            node.free_bytes.store(free_bytes, Ordering::Relaxed);
+            update_account_index(&node).unwrap();
+            let is_built = !node
+                .history
+                .list_unindexed_windows()
+                .unwrap()
+                .contains(&window);
+            assert_eq!(is_built, expected, "free_bytes = {free_bytes}");
+        }
+    }
 
     #[test]
     fn pass_is_due_in_a_new_window_or_after_the_repetition_interval() {

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,6 +26,17 @@ int fdatasync(int descriptor) {
         usleep(60000);
     }
     return syscall(SYS_fdatasync, descriptor);
+}
+
+// The result for a range with an unreadable sector. The subdirectory shows that a call has failed.
+ssize_t copy_file_range(int source, off_t *source_offset, int destination, off_t *destination_offset,
+                        size_t length, unsigned flags) {
+    if (source >= 0 && access(FAULT_DIRECTORY "/failed-copy", F_OK) == 0) {
+        mkdir(FAULT_DIRECTORY "/failed-copy/called", 0700);
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_copy_file_range, source, source_offset, destination, destination_offset, length, flags);
 }
 
 // The result for an unprivileged process if tcp_allowed_congestion_control lacks the algorithm.

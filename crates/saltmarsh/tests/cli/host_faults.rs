@@ -1,4 +1,4 @@
-//! A suspend, a slow disk and a forbidden TCP algorithm, as `host_faults.c` emulates them.
+//! A suspend, a slow or damaged disk and a forbidden TCP algorithm, as `host_faults.c` emulates them.
 
 use std::fs;
 use std::process::Command;
@@ -114,6 +114,32 @@ fn governance_refuses_a_view_timeout_below_the_measured_latency() {
             "governance submit proposal.json approval-0.json approval-1.json approval-2.json",
         )
         .assert_result(1, "view_timeout_ms 100 is below the median");
+}
+
+#[test]
+fn backup_copies_by_sector_after_a_read_error() {
+    let mut network = start_network(0);
+    network.settle_transfer();
+    network.cluster.stop_all();
+    fs::create_dir(network.get_path("failed-copy")).unwrap();
+    let output = Command::new(network.get_path("node.sh"))
+        .args("validator --config validators/0/node.toml backup copy".split(' '))
+        .current_dir(network.directory.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(network.get_path("failed-copy/called").exists());
+    let read_stored_height = || {
+        let output = network.run_validator_command(0, "recover report");
+        let mut lines = output.stdout.lines();
+        lines
+            .find(|line| line.starts_with("Stored height"))
+            .unwrap()
+            .to_owned()
+    };
+    let expected = read_stored_height();
+    network.restore_backup(0, "copy");
+    assert_eq!(read_stored_height(), expected);
 }
 
 #[test]

@@ -245,3 +245,54 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
         Poll::Ready(Ok(()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use saltmarsh_types::ParticipantId;
+    use tokio::io::{AsyncReadExt, repeat};
+    use tokio::task::unconstrained;
+
+    use super::*;
+    use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
+    use crate::api::state::owner::Owner;
+
+    /// Expected failure: the first credit of a connection needs no turn of its owner.
+    #[tokio::test]
+    #[should_panic(expected = "new connections multiply the share of their owner")]
+    async fn new_connections_of_one_owner_share_its_turns() {
+        const CONNECTION_COUNT: usize = 200;
+        /// A request for a proof, without header compression.
+        const REQUEST_BYTES: usize = 128;
+        let table = ConnectionTable::new(ConnectionLimits {
+            max_connections: 4096,
+            max_connections_per_address: 4096,
+            max_request_bytes: 100 << 20,
+        });
+        // No task yields, so all reads are in one round of the runtime.
+        let count_requests = |_| {
+            let connection = table.admit_connection([192, 0, 2, 1].into()).unwrap();
+            let credit = ReadCredit::new();
+            let mut stream = MeteredStream::new(repeat(0), credit.clone());
+            let mut request_count = 0;
+            let mut request = [0; REQUEST_BYTES];
+            while unconstrained(stream.read_exact(&mut request))
+                .now_or_never()
+                .is_some()
+            {
+                credit.charge_request();
+                credit.remove_anonymous_budget();
+                connection.record_authentication(Owner::Participant(ParticipantId(0)));
+                request_count += 1;
+            }
+            request_count
+        };
+        let request_count: usize = (0..CONNECTION_COUNT).map(count_requests).sum();
+        // Each connection needs one request to identify its owner.
+        let max_count = CONNECTION_COUNT + (CREDIT_PER_TURN_BYTES / REQUEST_COST_BYTES) as usize;
+        assert!(
+            request_count <= max_count,
+            "new connections multiply the share of their owner: request_count = {request_count}"
+        );
+    }
+}

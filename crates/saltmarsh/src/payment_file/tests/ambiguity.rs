@@ -302,6 +302,23 @@ fn refuses_a_subtotal_with_skipped_rows_or_of_a_payee_with_a_total_word() {
     assert_eq!(parse_rows(rows).unwrap().transfers.len(), 4);
 }
 
+/// The total is not the sum of all rows of its payee.
+#[test]
+fn refuses_a_subtotal_of_one_of_two_sections_of_a_payee() {
+    for rows in [
+        "0,101,4.00,,\n0,101,5.00,,\n0,101,9.00,Total ACME,\n",
+        "0,101,9.00,Total ACME,\n0,101,4.00,,\n0,101,5.00,,\n",
+        "0,101,4.00,,\n0,101,5.00,,X\n0,101,9.00,Total ACME,\n",
+    ] {
+        let text = format!(
+            "payer,payee,amount_EUR,note,Hold\n0,101,2.00,,\n0,100,1.00,,\n{rows}0,102,50.00,,\n"
+        );
+        let message = parse_with_mapping(text, "columns.Hold = { pay = [''], skip = ['X'] }").err();
+        let message = message.unwrap_or_else(|| panic!("accepted {rows:?}"));
+        assert!(message.contains("a payment or the total"), "{message}");
+    }
+}
+
 #[test]
 fn refuses_a_subtotal_with_an_inner_sum_word_or_in_a_summary() {
     for rows in [
