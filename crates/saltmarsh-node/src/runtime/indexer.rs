@@ -181,7 +181,7 @@ mod tests {
         let network = generate_network(&spec).unwrap();
         let config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
         let mut running_node = start_node(config).unwrap();
-        let node = running_node.state.clone();
+        let node = running_node.get_state();
         let url = format!(
             "http://{}{}",
             node.config.api.listen_address,

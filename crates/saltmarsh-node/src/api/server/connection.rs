@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request, StatusCode, Version};
 use axum::response::IntoResponse;
@@ -171,6 +171,9 @@ impl ConnectionHandler {
             let is_http2 = request.version() == Version::HTTP_2;
             // HTTP/1.1 cannot announce a close between requests, so a later one could be lost.
             let is_last_request = !is_http2 && last_valid_token.lock().is_none();
+            if !is_http2 && !is_last_request {
+                credit.expect_body(request.body().size_hint().lower() as usize);
+            }
             let head_bytes = measure_head(&request);
             let memory_bytes =
                 REQUEST_MEMORY_BYTES + head_bytes + HEADER_MEMORY_BYTES * request.headers().len();
@@ -235,4 +238,87 @@ fn measure_head<B>(request: &Request<B>) -> usize {
         .map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len())
         .sum();
     request.method().as_str().len() + target.len() + "  HTTP/1.1\r\n\r\n".len() + header_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use saltmarsh_devnet::{NetworkSpec, generate_network};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::api::server::credentials::CredentialLoader;
+    use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
+    use crate::{NodeConfig, start_node};
+
+    const BODY_BYTES: usize = 1 << 20;
+
+    #[tokio::test]
+    async fn http1_body_takes_few_rounds_of_the_runtime() {
+        let body = " ".repeat(BODY_BYTES);
+        assert_few_polls(&format!("Content-Length: {BODY_BYTES}\r\n\r\n{body}")).await;
+    }
+
+    /// Expected failure: the sizes of the chunks, and thus their cost, are unknown before a read.
+    #[tokio::test]
+    #[should_panic(expected = "the body takes too many rounds")]
+    async fn chunked_http1_body_takes_few_rounds_of_the_runtime() {
+        let chunk = format!("{BODY_BYTES:x}\r\n{}\r\n", " ".repeat(BODY_BYTES));
+        assert_few_polls(&format!(
+            "Transfer-Encoding: chunked\r\n\r\n{chunk}0\r\n\r\n"
+        ))
+        .await;
+    }
+
+    /// Serves a request that ends with `suffix`: its last header and its body. On a busy runtime, each
+    /// poll of a connection waits for the tasks of all other clients.
+    async fn assert_few_polls(suffix: &str) {
+        let directory = tempfile::tempdir().unwrap();
+        let network = generate_network(&NetworkSpec::new(directory.path(), 1)).unwrap();
+        let mut config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
+        config.api.read_timeout_ms = 60_000;
+        let node = start_node(config).unwrap();
+        let api = Arc::new(ApiState::new(node.get_state()));
+        let acceptor = CredentialLoader::load(api.clone()).unwrap().acceptor;
+        let handler = ConnectionHandler::new(api, acceptor);
+        let table = ConnectionTable::new(ConnectionLimits {
+            max_connections: 16,
+            max_connections_per_address: 16,
+            max_request_bytes: 1 << 20,
+        });
+        let token = std::fs::read_to_string(network.layout.get_operator_token_file()).unwrap();
+        let request = format!(
+            "POST /v1/proofs HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Type: text/plain\r\n\
+             Connection: close\r\n{suffix}"
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let response = tokio::spawn(async move {
+            client.write_all(request.as_bytes()).await.unwrap();
+            let mut response = String::new();
+            client.read_to_string(&mut response).await.unwrap();
+            response
+        });
+
+        let (stream, address) = listener.accept().await.unwrap();
+        let connection = table.admit_connection(address.ip()).unwrap();
+        let mut session = pin!(handler.serve_connection(stream, &connection));
+        let mut poll_count = 0;
+        let result = poll_fn(|context| {
+            poll_count += 1;
+            session.as_mut().poll(context)
+        });
+        result.await.unwrap();
+        // The route checks the content type after it has read the whole body.
+        let response = response.await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 415"), "{response}");
+        assert!(
+            poll_count < BODY_BYTES / 1024,
+            "the body takes too many rounds: poll_count = {poll_count}"
+        );
+    }
 }

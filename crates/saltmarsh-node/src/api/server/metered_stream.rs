@@ -41,6 +41,8 @@ struct Balance {
     anonymous_bytes: Option<isize>,
     /// Set from an anonymous read until the library has charged the requests in it.
     has_undispatched_input: bool,
+    /// The announced bytes of an HTTP/1.1 request body, minus those read since its head.
+    body_bytes: usize,
     is_write_blocked: bool,
     /// Since the latest turn.
     written_bytes: usize,
@@ -103,6 +105,12 @@ impl ReadCredit {
         balance.anonymous_bytes = None;
         balance.has_undispatched_input = false;
         balance.wake_reader();
+    }
+
+    /// Lets the next `body_bytes` be read in pieces as large as the credit. Parsing them costs nothing,
+    /// but the library passes on only one piece of an HTTP/1.1 body per round of the runtime.
+    pub fn expect_body(&self, body_bytes: usize) {
+        self.balance.lock().body_bytes = body_bytes;
     }
 
     /// Returns when half of the anonymous budget remains, which serves the requests in flight
@@ -171,7 +179,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
     ) -> Poll<io::Result<()>> {
         let (now, burst_started_at) = (Instant::now(), self.burst_started_at.take());
         let mut balance = self.credit.balance.lock();
-        if burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION) {
+        // The time between the pieces of a body is that of other tasks.
+        let is_timed = balance.body_bytes == 0;
+        if is_timed && burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION) {
             balance.credit_bytes = balance.credit_bytes.min(0);
             self.credit.turn_request.notify_one();
         }
@@ -179,15 +189,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             balance.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
+        let body_bytes = balance.body_bytes.min(balance.credit_bytes.unsigned_abs());
         drop(balance);
-        let max_bytes = buffer.remaining().min(MAX_READ_BYTES);
+        let max_bytes = buffer.remaining().min(body_bytes.max(MAX_READ_BYTES));
         let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
         let byte_count = prefix.filled().len();
         buffer.advance(byte_count);
-        self.burst_started_at = burst_started_at.or(Some(now));
+        self.burst_started_at = burst_started_at.or(Some(now)).filter(|_| is_timed);
         self.credit.update_balance(|balance| {
             balance.charge_bytes(byte_count as isize, byte_count as isize);
+            balance.body_bytes = balance.body_bytes.saturating_sub(byte_count);
             balance.has_undispatched_input = balance.anonymous_bytes.is_some();
         });
         Poll::Ready(Ok(()))
@@ -256,6 +268,25 @@ mod tests {
     use super::*;
     use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
     use crate::api::state::owner::Owner;
+
+    #[tokio::test]
+    async fn body_gets_its_whole_credit_but_no_more_while_other_tasks_run() {
+        let credit = ReadCredit::new();
+        let mut stream = MeteredStream::new(repeat(0), credit.clone());
+        let mut read_piece = || {
+            std::thread::sleep(2 * MAX_TURN_DURATION);
+            let result = stream.read(&mut [0; 10 << 10]).now_or_never();
+            result.map(Result::unwrap)
+        };
+        assert_eq!(read_piece(), Some(MAX_READ_BYTES));
+        credit.remove_anonymous_budget();
+        credit.expect_body(1 << 20);
+        let sizes = [(); 3].map(|()| read_piece());
+        assert_eq!(
+            sizes,
+            [Some(10 << 10), Some((6 << 10) - MAX_READ_BYTES), None]
+        );
+    }
 
     /// Expected failure: the first credit of a connection needs no turn of its owner.
     #[tokio::test]
