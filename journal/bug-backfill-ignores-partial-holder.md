@@ -15,6 +15,6 @@ by at most one window. It starts over after the last gap, or a disconnection.
 **Not fixed.** A holder that lacks the headers between its blocks and the requester's next header cannot build a history path, so only that holder serves them. It keeps its last finalization when it installs
 a snapshot, which proves them to clients. `holder_with_a_gap_in_its_headers_supplies_the_blocks_below_that_gap` is expected to fail.
 
-**Failed attempt.** The holder's finalization served as the anchor, unless the terms suggested a restart with data loss. That [spread a reversed chain](bug-backfill-spreads-reversed-chain.md), and was reverted.
+**Failed attempt.** The holder's finalization served as the anchor, unless the terms suggested a restart with data loss. The requester also stored it, since no later certificate proves those blocks. That [spread a reversed chain](bug-backfill-spreads-reversed-chain.md), and was reverted.
 
 **Tests.** `returning_holder_supplies_the_later_part_of_an_abandoned_gap` and `headers_that_peers_refuse_without_a_next_height_do_not_block_later_blocks`.

@@ -9,4 +9,4 @@ even after the validator had repaired those blocks.
 
 **Fix.** The backup removes each snapshot that it cannot read back. It copies an unreadable page as damaged contents, which its verification then replaces or reports as a gap.
 
-**Tests.** `backup_omits_a_snapshot_that_was_deleted_during_its_copy`, `copy_has_every_readable_page`.
+**Tests.** `backup_omits_a_snapshot_that_was_deleted_during_its_copy`, `copy_has_every_readable_page`, `backup_copies_by_sector_after_a_read_error`.

@@ -35,4 +35,12 @@ where the kernel dropped its SYN. Clients that share an address with a flood sha
 `connection_flood_does_not_delay_another_client_of_the_same_address` and `tasks_of_one_connection_run_before_the_next_one_is_received` are expected to fail.
 
 **Open.** The HTTP/2 floods above delay other clients' new connections. Even with the undone change, one of 15 kinds of flood delayed a client at another address: batch proofs on many HTTP/2 connections with a window of 0. Its requests took up to 4.3 s, and one timed out
-after 5 s. That is one run on a loaded machine. The cause is not traced, and no test shows it.
+after 5 s. That is one run on a loaded machine.
+
+The proofs are not the cause: unread `GET /v1/supply` requests delayed that client as much, and 20 connections with 300 unread proofs each delayed no request beyond 0.2 s.
+Each new connection has a credit of 16 KiB that needs no turn of its owner, so a participant that keeps connecting gets that many turns per round.
+`new_connections_of_one_owner_share_its_turns` is expected to fail.
+
+**Not kept.** A trial ended that credit at the first valid token, which passes that test. In two runs each, the slowest health check of a client at another address fell from up to 2 s to 0.04 s. Its slowest
+payment took 0.1 s beside the flood of `/v1/supply`, but still 3 s beside that of proofs, which is not traced. By analysis, a participant that connects for each payment would then get one payment per round,
+about 10 per second on a saturated API. That is the regression of the undone change above.

@@ -46,6 +46,25 @@ Three changes proved as strict. The memory test with shorter terms fails if a re
 Simulations keep protocol version 3, because the version determines their leaders. With version 4, 375 of 377 tests of consensus, the engine and the simulator passed
 (not run: seeds, scenarios, disturbances and the SDK's). The setup of the other two assumes a certain leader or a nonempty block.
 
+**The status page's repetition stays.** Until a killed process has closed its sockets, its peers cannot distinguish it from a slow one, and `proposal_timeout` is the correct cause. The form of release 0.3.0
+asserted the other cause in that case too. The test cannot shorten an exit, and a longer timeout would ease every kill instead of only the slow ones. Threads of low priority were suspected of delaying
+the exit, but eight kills beside six busy loops on one core took only 5 to 15 ms. `peers_and_the_killed_leader_itself_report_its_failed_term` still requires that one kill has the right cause.
+
+## Tests that had not been seen failing
+
+A model disabled or altered one rule at a time: 37 changes to the count, metric and alert of lost blocks, the index build's estimate and its checks of free space, a hung archive directory, unreadable sectors,
+`--above-view` and the parser of payment files. Each test that was written for those rules, including all 19 that the parser had gained since release 0.3.0, failed with at least one change, except one that two rules satisfy, which failed without both. Five changes needed a new check:
+
+| Change | Now fails |
+|---|---|
+| An index build starts although its files do not fit. | `build_of_the_account_index_starts_only_if_its_files_fit` |
+| A backup does not copy by sector after a read error. | `backup_copies_by_sector_after_a_read_error` |
+| The command line ignores `--above-view`. | `restart_uses_the_view_of_above_view` |
+| Skipped rows do not count for the subtotal of adjacent rows. | `refuses_a_subtotal_of_one_of_two_sections_of_a_payee` |
+| `SaltmarshArchiveDamaged` fires at once. | `deploy/alerts.test.yml` |
+
+No test covers a hang while the archive's directory is inspected or created; a named pipe blocks only a read.
+
 ## Attempts that failed
 
 **The overload on narrow links.** Every validator sends a new leader its backlog at once, which delays the votes on that leader's link, and it then misses the expected

@@ -56,4 +56,4 @@ Expected to fail: `a_rejection_whose_leader_and_signer_were_both_behind_does_not
 An independent test of the clients, by a model, resumed a funded payment from a queue of release 0.3.0, and got a rejection from before its call. Such a row has no time, so it now ends with `UnorderedRejection`,
 also if the rejection was its own. It is not sent in either case. Test: `a_row_without_a_time_gets_no_rejection_as_its_result`.
 
-**Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`.
+**Tests.** `crates/saltmarsh/tests/cli/outbox/rejections.rs`, and `a_batch_id_that_is_ahead_of_its_block_does_not_let_a_rejection_precede_the_call`.

@@ -13,4 +13,5 @@
 **Cost.** A retry of two periods' equal undated rows needs `--allow-duplicate`. If the source's journal is unknown, a retry is compared on its own.
 
 **Tests.** `retries_a_recurring_row_and_pays_it_in_the_next_export`, `does_not_settle_the_next_payroll_by_a_retry_of_the_previous_one`,
-`refuses_a_retry_with_equal_rows_of_two_results` and `refuses_a_retry_with_only_the_reference_of_its_results_on_another_host`.
+`refuses_a_retry_with_equal_rows_of_two_results`, `refuses_a_retry_with_only_the_reference_of_its_results_on_another_host`,
+`refuses_a_retry_of_a_paid_row_with_a_high_index_on_another_host` and `refuses_a_large_retry_with_equal_rows_of_two_results_on_another_host`.
