@@ -36,6 +36,7 @@ mod reads;
 mod reference;
 mod retry;
 mod search;
+mod signer_runner;
 mod state;
 mod statement;
 mod submit;

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use saltmarsh_api::files::{ClientFile, FileError};
@@ -14,6 +13,7 @@ use saltmarsh_types::{
 };
 
 use crate::keys::{Passphrase, Signer, load_signer, read_passphrase_file, sign_and_verify};
+use crate::signer_runner::SignerRunner;
 use crate::{Client, ConfigError, SubmitError};
 
 /// A quarter of a block: the signature is 3% of the batch, and it fits beside other batches.
@@ -22,8 +22,6 @@ const TRANSFERS_PER_BATCH: usize = 1000;
 const MAX_BATCHES_IN_FLIGHT: usize = 16;
 /// How often an operation is signed again after another one took the next unused number.
 const MAX_NUMBERING_RETRIES: usize = 16;
-/// A later signature would be of an expired batch, under the default `batch_ttl_ms`.
-const SIGNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The final result of one transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -62,6 +60,7 @@ pub struct Participant {
     client: Client,
     id: ParticipantId,
     signer: Arc<dyn Signer>,
+    runner: Arc<SignerRunner>,
 }
 
 impl Participant {
@@ -70,6 +69,7 @@ impl Participant {
             client,
             id,
             signer: Arc::new(signer),
+            runner: Arc::default(),
         }
     }
 
@@ -101,7 +101,12 @@ impl Participant {
             None => get_passphrase(location),
         })?;
         let id = file.participant.unwrap_or(ParticipantId::AUTHORITY);
-        Ok(Self { client, id, signer })
+        Ok(Self {
+            client,
+            id,
+            signer,
+            runner: Arc::default(),
+        })
     }
 
     pub fn client(&self) -> &Client {
@@ -126,7 +131,7 @@ impl Participant {
             let result = signer.compute_keyed_digest(&input);
             result.map_err(|error| SubmitError::Signer(error.to_string()))
         };
-        run_signer(compute_digest).await
+        self.runner.run_signer(compute_digest).await
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch
@@ -151,7 +156,9 @@ impl Participant {
         content: BatchContent,
     ) -> Result<Batch, SubmitError> {
         let participant = self.clone();
-        run_signer(move || participant.sign_batch(id, &content)).await
+        self.runner
+            .run_signer(move || participant.sign_batch(id, &content))
+            .await
     }
 
     /// Signs 1 to 4,000 `transfers`, which execute in order.
@@ -280,7 +287,9 @@ impl Participant {
         let (signer, public_key) = (new_key.clone(), new_key.public_key().clone());
         let message =
             build_possession_message(self.client.genesis().network_id(), self.id, &public_key);
-        let signature = run_signer(move || sign_and_verify(&signer, &message)).await?;
+        let signature = SignerRunner::default()
+            .run_signer(move || sign_and_verify(&signer, &message))
+            .await?;
         self.send_operation(Operation::RotateParticipantKey {
             participant: self.id,
             public_key,
@@ -405,17 +414,4 @@ impl Participant {
             .await?;
         Ok((batch.key(), self.client.submit_batch(&batch).await?))
     }
-}
-
-/// Runs `sign` on its own thread, because an external signer blocks.
-async fn run_signer<T: Send + 'static>(
-    sign: impl FnOnce() -> Result<T, SubmitError> + Send + 'static,
-) -> Result<T, SubmitError> {
-    let reason = match tokio::time::timeout(SIGNER_TIMEOUT, tokio::task::spawn_blocking(sign)).await
-    {
-        Ok(Ok(result)) => return result,
-        Ok(Err(error)) => error.to_string(),
-        Err(_) => format!("no signature within the timeout of {SIGNER_TIMEOUT:?}"),
-    };
-    Err(SubmitError::Signer(reason))
 }
