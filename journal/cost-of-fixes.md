@@ -33,4 +33,19 @@ twelve runs, so the times are too high, and serve only for the comparison.
 | `outage`: acknowledgement p99 | 3,683, 2,589, 2,881 | 5,990, 4,114, 2,834 |
 | `outage`: the 50 have rejoined | 9,483, 8,888, 8,220 | 12,999, 12,793, 12,686 |
 
-Validators that return from an outage take 3.5 to 4.5 s longer to rejoin. The cause is not traced.
+In these runs, validators that returned from an outage took 3.5 to 4.5 s longer to rejoin. The cause is not traced. A later comparison
+shows a smaller difference, with overlapping ranges. The emulator was overloaded in `outage`, and every history check passed.
+
+| Figure, ms | 22edde8 | 7230a2a |
+|---|---|---|
+| `reference`, 30 s: acknowledgement p50 | 511, 576, 486 | 531, 520, 524 |
+| `reference`, 30 s: p99 | 757, 834, 734 | 786, 800, 780 |
+| `outage`: p99 | 6,122, 3,439, 2,363 | 1,605, 2,806, 2,807 |
+| `outage`: the 50 have rejoined | 11,253, 10,988, 8,653 | 11,099, 11,250, 11,786 |
+| `byzantine`: p99 | 931, 1,839, 885 | 939, 954, 921 |
+| `byzantine`: longest gap | 1,096, 2,406, 1,244 | 623, 462, 505 |
+| `next_leaders`: p99 | 811, 744, 818 | 751, 1,808, 931 |
+| `next_leaders`: longest gap | 858, 838, 837 | 890, 2,026, 776 |
+
+Each commit had one run with three failed terms, and those two runs have the high figures. No honest leader's term failed in `byzantine`
+or `next_leaders`. Together, these two workloads used 4,217 to 4,345 s of CPU time, against 4,059 to 4,264 s for the release.
