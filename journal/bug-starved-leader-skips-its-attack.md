@@ -13,3 +13,4 @@ and its message now shows the failed terms. `wan_survives_a_pulsed_flood` failed
 **No separate defect of the product is known.** The simulator ran that network and load without a fault. No term failed with 0.5% of a core per validator, or, in three seeds, with all threads up to 600 ms late.
 With only the leader's threads that late, its term ended twice for `proposal_timeout` and once for `censorship`, which is the intended response to a slow leader.
 `cpu_contention_with_invalid_messages_replaces_no_honest_leader` shows something else: it has faulty validators, and no vote for `censorship`.
+CI runs the `wan_` tests after all its other jobs have ended.
