@@ -102,10 +102,10 @@ fn assert_signs_after_outages(outage_count: usize) {
         }
     };
     let get_blocked_count = || signer.blocked_count.load(Ordering::SeqCst);
-    let assert_free_thread = || {
+    let assert_few_calls = || {
         assert!(
-            get_blocked_count() < thread_count,
-            "the signer blocks every thread"
+            get_blocked_count() < outage_count * thread_count,
+            "the retries block too many threads"
         );
     };
     runtime.block_on(async {
@@ -114,11 +114,11 @@ fn assert_signs_after_outages(outage_count: usize) {
             let mut min_count = get_blocked_count() + batch_count;
             let tasks = Vec::from_iter((0..batch_count).map(|_| tokio::spawn(sign_batch())));
             for round in 1..=3 {
-                wait_until(|| get_blocked_count() >= min_count.min(thread_count)).await;
+                wait_until(|| get_blocked_count() >= min_count).await;
                 // Blocking tasks start in order, so this one follows all calls of the round.
                 let lookup = tokio::task::spawn_blocking(|| ());
                 wait_until(|| {
-                    assert_free_thread();
+                    assert_few_calls();
                     lookup.is_finished()
                 })
                 .await;
@@ -127,7 +127,7 @@ fn assert_signs_after_outages(outage_count: usize) {
                 tokio::time::advance(Duration::from_secs(61)).await;
             }
             wait_until(|| {
-                assert_free_thread();
+                assert_few_calls();
                 tasks.iter().all(|task| task.is_finished())
             })
             .await;
@@ -144,7 +144,42 @@ fn signs_after_an_outage_whose_calls_stay_blocked() {
 }
 
 #[test]
-#[should_panic(expected = "the signer blocks every thread")]
 fn signs_after_two_outages_whose_calls_stay_blocked() {
     assert_signs_after_outages(2);
+}
+
+#[tokio::test(start_paused = true)]
+#[expect(clippy::await_holding_lock, reason = "the lock blocks the signer")]
+async fn signs_concurrently_after_the_timeout_of_a_call_that_a_later_one_has_overtaken() {
+    let signer = Arc::new(RemoteSigner {
+        key: SecretKey::generate(Scheme::ml_dsa44()),
+        is_down: AtomicBool::new(false),
+        blocked_count: AtomicUsize::new(0),
+        gate: RwLock::new(()),
+    });
+    let _gate = signer.gate.write().unwrap();
+    let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+    let client = Client::new(genesis, ClientOptions::default()).unwrap();
+    let participant = Participant::new(client, ParticipantId(0), signer.clone());
+    let sign_batch = |is_down| {
+        signer.is_down.store(is_down, Ordering::SeqCst);
+        let participant = participant.clone();
+        let content = BatchContent::Transfers(vec![build_transfer(0, 1, 1)]);
+        tokio::spawn(async move {
+            participant
+                .sign_in_background(generate_batch_id(), content)
+                .await
+        })
+    };
+    for blocked_count in 1..=2 {
+        let blocked_task = sign_batch(true);
+        wait_until(|| signer.blocked_count.load(Ordering::SeqCst) == blocked_count).await;
+        sign_batch(false).await.unwrap().unwrap();
+        assert!(
+            !blocked_task.is_finished(),
+            "a call waited for a blocked one"
+        );
+        tokio::time::advance(Duration::from_secs(61)).await;
+        blocked_task.await.unwrap().unwrap_err();
+    }
 }
