@@ -32,6 +32,17 @@ That test found two more. Without guards, a gap was recorded without a read of t
 before the gap is recorded, and a holder's outage is `HistoryUnavailable` there too. Test: `finds_a_payment_without_a_guard_that_only_one_validator_has`. And a proxy's 502 counted as the answer of a running validator, which
 blocked a new host. Other errors of a proxy still do, because they can hide a running holder. Test: `the_proxy_of_a_stopped_validator_claims_no_blocks`.
 
+A liar and failed status requests of all other endpoints also caused a gap, as that test suspected. A gap now needs the answers of f + 1 validators. Test: `the_status_of_a_single_validator_causes_no_gap`.
+An independent review, by a model, found that a liar's empty page reopened an accepted gap, which was then recorded up to the current height, so stored payments ended with `HistoryPruned`.
+Since protocol version 3, only a proven payment reopens it. Test: `an_empty_page_of_one_validator_does_not_extend_an_accepted_gap`.
+
+**Open.** That review found three more. No fix was built.
+
+- Before protocol version 3, a reference with the option is paid twice after the only holder has returned. Reading it at each start would scan its archive for every command, and the record does not store whom it has read.
+  Expected to fail: `finds_a_payment_without_a_guard_after_the_only_archive_has_returned`.
+- There, a faulty holder can also serve its blocks slowly. A time limit would exclude a slow honest archive. Expected to fail: `one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards`.
+- A host with an accepted gap and only f + 1 endpoints cannot start paying while one is paused. That one can be the holder, so this refusal is kept.
+
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 
 **Costs.** If a record does lack pruned payments, a faulty validator that claims them stops that host until its endpoint is omitted; the error names it. It could already [slow that search](bug-few-validators-hang-client.md) at will.

@@ -11,3 +11,7 @@
 **Test.** `refuses_a_new_file_until_every_endpoint_has_answered_for_its_pruned_history`.
 
 **Cost.** After each new gap, one silent endpoint refuses such files until it answers, is omitted, or the user passes `--accept-pruned-history`. Files with references need that option in this state anyway.
+
+**A returned validator was not read** if it had pruned older blocks, or was the only holder of blocks before protocol version 3, as two independent reviews, by models, found. The copy was paid after the error's advice was followed.
+The file now reads the gap from the f + 1 longest histories before it records the gap as answered, which costs that many scans once per gap.
+Test: `refuses_a_copy_whose_payments_a_returned_validator_retains_after_pruning_older_ones`.

@@ -10,7 +10,8 @@ a restart cannot cover old payments with a new block. If the chain lacks one, th
 Discarding the whole record would have stopped every payer on a pruned network. A client that has itself verified a reversed block fails with `ChainReplaced`.
 
 A record of release 0.3.0 is compared by the heights and timestamps of its payments. In protocol versions 1 and 2, that cannot reveal a reversal before the upgrade that
-contained none of them, so such a record must be deleted.
+contained none of them, so the retained blocks above its last payment are read again. A rewind was rejected, because it leaves a gap in a complete record of a pruning network.
+By analysis, a record that release 0.3.0 has continued with a payment after such a reversal must still be deleted. Test: `finds_a_payment_below_the_reversed_position_of_a_record_without_anchors`.
 
 An answer from the record now needs a validator, and the archive if that has the header. Two tests required answers without a validator, which is this bug; they now
 use a proxy that refuses feeds and batches. A process downloads one proof at its start and one every 5 to 10 s. With all changes to the outbox, at 10,000 payments/s in the dev profile and at a load average of 45,
@@ -41,3 +42,6 @@ Every block of a record without anchors is now compared, except those below a pr
 Comparing only after a wrong count would miss chains with equal counts, and a settled result is returned before any count is read. **Cost:** the first use of such a record takes one proof per 256 blocks with payments, or per 8 windows
 of the archive, which must be available; an interrupted comparison starts again. This was not measured on a large record.
 Test: `removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record_without_anchors`.
+
+That comparison stopped a complete record for good once the archive was lost, as an independent review, by a model, found. With `accept_pruned_history`, unavailable headers now count as lost ones, after one read timeout.
+Test: `pays_from_a_record_without_anchors_whose_first_header_is_unavailable`.

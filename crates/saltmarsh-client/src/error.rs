@@ -113,6 +113,16 @@ impl ClientError {
         }
     }
 
+    /// Whether a validator answered `history_unavailable`, possibly as the last error before a timeout.
+    pub(crate) fn is_history_unavailable(&self) -> bool {
+        match self {
+            Self::Timeout { last_error, .. } => last_error
+                .as_deref()
+                .is_some_and(Self::is_history_unavailable),
+            _ => self.code() == Some(ErrorCode::HistoryUnavailable),
+        }
+    }
+
     /// Whether a proxy answered 502, as that of a stopped validator does.
     pub(crate) fn is_bad_gateway(&self) -> bool {
         let expected = crate::message::build_proxy_error(502);

@@ -112,15 +112,18 @@ impl Client {
                 tokio::time::timeout(client.shared.options.read_timeout, search).await
             });
         }
+        let mut outage_error = None;
         while let Some(result) = searches.next().await {
-            // Any other result leaves the caller with `history_pruned`.
-            if let Ok(Ok(found)) = result
-                && found.has_settled_entry()
-            {
-                return Ok(Some(found));
+            match result {
+                Ok(Ok(found)) if found.has_settled_entry() => return Ok(Some(found)),
+                Ok(Err(error)) if error.is_history_unavailable() => {
+                    outage_error = Some(error);
+                }
+                // Any other result leaves the caller with `history_pruned`.
+                _ => {}
             }
         }
-        Ok(None)
+        outage_error.map_or(Ok(None), Err)
     }
 
     /// A validator that hid a settled transfer could cause a second payment.

@@ -75,3 +75,14 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         _ => 1,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_outbox_leaves_the_outcome_unknown() {
+        let error = anyhow::Error::from(OutboxError::Closed).context("cannot pay");
+        assert_eq!(report_error(&error), ExitCode::from(UNRESOLVED));
+    }
+}

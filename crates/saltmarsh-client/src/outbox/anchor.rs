@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use saltmarsh_api::{ClaimRequest, ErrorCode, NetworkResponse, ReadQuery, paths};
-use saltmarsh_types::{Digest, Height, VerifiedFinalization, impl_struct_codec};
+use saltmarsh_types::{Digest, Header, Height, VerifiedFinalization, impl_struct_codec};
 use tokio::time::Instant;
 
 use super::PaymentReceipt;
@@ -23,9 +23,10 @@ const MAX_WINDOWS_PER_PROOF: usize = 8;
 /// The pause before validators that are below an anchor are asked again.
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A final block, with which a cache can tell whether it is of the validators' current chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Anchor {
-    pub height: Height,
+pub struct Anchor {
+    pub(super) height: Height,
     timestamp_ms: u64,
     /// `None` for a block that is known only from a receipt.
     digest: Option<Digest>,
@@ -57,8 +58,33 @@ impl From<&PaymentReceipt> for Anchor {
     }
 }
 
+impl From<&Header> for Anchor {
+    fn from(header: &Header) -> Self {
+        Self {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            digest: Some(header.compute_digest()),
+        }
+    }
+}
+
 impl Anchor {
-    pub fn has_digest(&self) -> bool {
+    /// Returns the latest block that `client` has verified.
+    pub fn from_client(client: &Client) -> Option<Self> {
+        let latest = client.shared.finality.get_latest_finalization();
+        latest.as_deref().map(Self::from)
+    }
+
+    /// Returns whether the validators prove that their chain has this block.
+    pub async fn is_on_chain(self, client: &Client) -> Result<bool, ClientError> {
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(client, vec![self]).await {
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(false),
+            result => result.map(|()| comparison.reversed.is_empty()),
+        }
+    }
+
+    pub(super) fn has_digest(&self) -> bool {
         self.digest.is_some()
     }
 }

@@ -37,6 +37,7 @@ use saltmarsh_types::{BatchId, Height, Reference};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
+pub use anchor::Anchor;
 pub use database::{STATE_DIRECTORY_VARIABLE, find_state_directory};
 use follower::{Follower, SyncTarget};
 use history::History;
@@ -340,6 +341,12 @@ impl Outbox {
     pub async fn get_gap_end(&self) -> Result<Height, OutboxError> {
         let follower = &self.0.sender.follower;
         Ok(follower.find_payments(Vec::new()).await?.gap_end)
+    }
+
+    /// Adds the payments that the validators retain in a gap of the record. A validator that was down
+    /// when the gap was recorded can have some of its blocks.
+    pub async fn search_gap(&self) -> Result<(), OutboxError> {
+        self.0.sender.follower.search_gap().await
     }
 
     /// Passes the ID of each later batch to `record_batch`, on a blocking thread, and sends the batch

@@ -28,9 +28,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.all {
         return print_all_validators(&client, arguments.output).await;
     }
-    let status = client.get_status().await?;
-    let client = client.pin_validator(status.validator);
-    let participation = client.get_participation().await?;
+    let first_status = client.get_status().await?;
+    let (status, participation) = match add_participation(&client, first_status).await {
+        Err(error) if arguments.connection.validator.is_none() => {
+            read_any_validator(&client).await.ok_or(error)?
+        }
+        result => result?,
+    };
     let mut report = json!(status);
     report["validators"] = json!(participation.validators);
     report["failed_terms"] = json!(participation.failed_terms);
@@ -94,6 +98,25 @@ fn print_leadership(participation: &ParticipationResponse) -> Result<()> {
         print_field("failed term", format!("{time}: {}", failed.description))?;
     }
     Ok(())
+}
+
+async fn add_participation(
+    client: &Client,
+    status: StatusResponse,
+) -> Result<(StatusResponse, ParticipationResponse)> {
+    let client = client.pin_validator(status.validator);
+    Ok((status, client.get_participation().await?))
+}
+
+/// Returns the reports of the first validator that supplies both.
+async fn read_any_validator(client: &Client) -> Option<(StatusResponse, ParticipationResponse)> {
+    let read_validator = async |validator| {
+        let status = client.pin_validator(validator).get_status().await?;
+        add_participation(client, status).await
+    };
+    let validators = client.list_validators().into_iter();
+    let reads = validators.map(|validator| Box::pin(read_validator(validator)));
+    Some(futures_util::future::select_ok(reads).await.ok()?.0)
 }
 
 fn format_readiness(status: &StatusResponse) -> String {

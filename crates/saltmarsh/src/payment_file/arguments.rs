@@ -69,9 +69,10 @@ pub struct FileArguments {
 
 impl FileArguments {
     pub(super) fn draft_mapping(&self, path: &Path, participant: &Participant) -> Result<Draft> {
-        let mapping = self.build_mapping()?;
+        let (mapping, contents) = (self.build_mapping()?, read_file(path, MAX_INPUT_BYTES)?);
+        let mapping = adapt_mapping(mapping, &contents, participant);
         let format = build_amount_format(participant, &mapping);
-        Draft::new(&read_file(path, MAX_INPUT_BYTES)?, &mapping, format)
+        Draft::new(&contents, &mapping, format)
     }
 
     /// Returns the mapping, extended with the options that describe the file.
@@ -113,6 +114,7 @@ impl FileArguments {
         let mapping = self.build_mapping()?;
         let modification_time = read_modification_time(path)?;
         let contents = read_file(path, MAX_INPUT_BYTES)?;
+        let mapping = adapt_mapping(mapping, &contents, participant);
         ensure!(
             self.check || path.is_file(),
             "the input must be a regular file, because its journal is stored beside it"
@@ -219,6 +221,11 @@ fn merge_setting<T: PartialEq>(
         key.replace('_', "-")
     );
     Ok(mapped.or(option))
+}
+
+fn adapt_mapping(mapping: Mapping, contents: &[u8], participant: &Participant) -> Mapping {
+    let format = build_amount_format(participant, &mapping);
+    mapping.adapt_to_retry(contents, format).unwrap_or(mapping)
 }
 
 fn build_amount_format<'a>(participant: &'a Participant, mapping: &Mapping) -> AmountFormat<'a> {

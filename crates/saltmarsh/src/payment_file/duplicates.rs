@@ -509,18 +509,20 @@ impl<'a> Comparison<'a> {
     }
 
     fn is_latest_retry(&self, index: usize, row: &ManifestRow<'_>) -> bool {
-        let time = self.unpaid.get_execution_time(index);
         self.rejections.is_resumption
-            || (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns, time)
+            || (self.stored).is_latest_retry(self.unpaid, self.earlier, row, &self.columns, index)
     }
 
     /// Whether `row` or the row with `index` is a retry, and the other is of its period.
     fn is_in_retry_period(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let (unpaid, time) = (self.unpaid, self.unpaid.get_execution_time(index));
-        let has_reference = unpaid.file.transfers[index].reference.is_some();
+        let have_references = unpaid.file.transfers[index].reference.is_some()
+            && !self.earlier.entry.instruction.is_generated(row.reference);
         is_same_period(time, self.find_stored_time(row).0)
             && (unpaid.sources.contains_key(&index)
-                || self.stored.has_rejection(row.transfer, time, has_reference)
+                || self
+                    .stored
+                    .has_rejection(row.transfer, time, have_references)
                 || self.is_latest_retry(index, row))
     }
 
@@ -529,9 +531,12 @@ impl<'a> Comparison<'a> {
     fn is_relisted(&self, index: usize, row: &ManifestRow<'_>) -> bool {
         let (unpaid, stored_time) = (self.unpaid, self.find_stored_time(row).0);
         let time = unpaid.get_execution_time(index);
+        // The later payment is not compared in a renamed column, so it can be of another invoice.
         let is_superseded = || {
+            let (columns, times) = (&self.columns, [stored_time, time]);
             !self.rejections.is_resumption
-                && (self.stored).has_later_payment(unpaid, self.earlier, row, &self.columns)
+                && (self.stored).has_later_payment(unpaid, self.earlier, row, columns, times)
+                && (self.list_equal_numbers(row)).all(|column| columns[column].is_some())
         };
         let is_pair = match time.is_after(stored_time) {
             true => self.is_latest_retry(index, row) && !is_superseded(),
@@ -653,10 +658,16 @@ impl<'a> Comparison<'a> {
 
     /// Whether an unpaid row with the content of `row` shares a value with a digit with it.
     fn has_equal_number(&self, row: &ManifestRow<'_>) -> bool {
-        self.list_comparable_values(row).any(|(column, value)| {
+        self.list_equal_numbers(row).next().is_some()
+    }
+
+    /// Returns the detail column of each such value.
+    fn list_equal_numbers(&self, row: &ManifestRow<'_>) -> impl Iterator<Item = usize> {
+        let values = self.list_comparable_values(row).filter(|&(column, value)| {
             value.contains(|character: char| character.is_ascii_digit())
                 && self.unpaid.has_value(&row.transfer, column, value)
-        })
+        });
+        values.map(|(column, _)| column)
     }
 
     /// Extends [`Self::list_shared_values`] by each column that can be a renamed one of `row`.

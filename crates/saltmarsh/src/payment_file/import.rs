@@ -8,15 +8,15 @@
 //! A symbolic link beside the record names each imported directory, from which every run imports
 //! what is missing, such as a batch that had no result.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use saltmarsh_api::files::sync_parent_directory;
 use saltmarsh_client::outbox::{Outbox, Payment, PaymentReceipt};
 use saltmarsh_client::{Participant, TransferReceipt, parse_reference};
-use saltmarsh_types::{Reference, Transfer};
+use saltmarsh_types::{BatchId, Reference, Transfer};
 
 use super::file::PaymentFile;
 use super::history::{History, find_state_path};
@@ -88,27 +88,74 @@ pub async fn check_imported_aliases(
     }
 }
 
-/// Fails if the chain no longer has the last result in `batches`. The outbox discards an imported
-/// receipt whose block was reversed.
-pub async fn check_executions(outbox: &Outbox, batches: &OldBatches) -> Result<()> {
-    let rows = batches.list_sent_rows();
-    let receipts = rows.filter_map(|row| Some((row.get_receipt()?, *row.get_transfer())));
-    let Some((receipt, transfer)) = receipts.max_by_key(|(receipt, _)| receipt.cursor) else {
-        return Ok(());
-    };
-    let batch_id = receipt.batch_key.id;
-    let key = derive_key(&format!("executed {batch_id}"));
-    if has_key(outbox, key).await? {
-        return Ok(());
+/// Fails if the chain no longer has a result in `batches`, which can be those of two chains. The outbox
+/// discards an imported receipt whose block was reversed.
+pub async fn check_executions(
+    outbox: &Outbox,
+    file: &PaymentFile,
+    batches: &OldBatches,
+) -> Result<()> {
+    let mut receipts = BTreeMap::new();
+    for row in batches.list_sent_rows() {
+        let receipt = row
+            .get_receipt()
+            .map(|receipt| (receipt, row.get_transfer().to_owned()));
+        receipts.extend(receipt.map(|receipt| (row.batch.key().id, receipt)));
     }
-    outbox
-        .import_payments(vec![build_receipt(&transfer, key, receipt)])
-        .await?;
-    ensure!(
-        has_key(outbox, key).await?,
-        "a restart of the network has reversed batch {batch_id}, which the journal lists as final. Compare the rows with `saltmarsh statement`, and pay only the unpaid ones from another file, with --allow-duplicate"
-    );
+    let mut receipts = Vec::from_iter(receipts.into_iter().map(|(id, (receipt, transfer))| {
+        build_receipt(&transfer, derive_key(&format!("executed {id}")), receipt)
+    }));
+    retain_unknown_receipts(outbox, &mut receipts).await?;
+    if !receipts.is_empty() {
+        outbox.import_payments(receipts.clone()).await?;
+        retain_unknown_receipts(outbox, &mut receipts).await?;
+    }
+    let reversed_id = match receipts.first() {
+        Some(paid) => Some(paid.receipt.batch_key.id),
+        None => find_reversed_first_payment(outbox, file, batches).await?,
+    };
+    match reversed_id {
+        Some(batch_id) => bail!(
+            "a restart of the network has reversed batch {batch_id}, which the journal lists as final. Compare the rows with `saltmarsh statement`, and pay only the unpaid ones from another file, with --allow-duplicate"
+        ),
+        None => Ok(()),
+    }
+}
+
+async fn retain_unknown_receipts(
+    outbox: &Outbox,
+    receipts: &mut Vec<PaymentReceipt>,
+) -> Result<()> {
+    if !receipts.is_empty() {
+        let keys = Vec::from_iter(receipts.iter().map(|paid| paid.payment.reference));
+        let mut results = outbox.find_payments(&keys).await?.into_iter();
+        receipts.retain(|_| results.next().flatten().is_none());
+    }
     Ok(())
+}
+
+/// Returns a batch of another file that paid a row of `file` first, if the chain lacks its reference.
+async fn find_reversed_first_payment(
+    outbox: &Outbox,
+    file: &PaymentFile,
+    batches: &OldBatches,
+) -> Result<Option<BatchId>> {
+    let rows = batches.list_states().filter_map(|(index, state)| {
+        let receipt = state.get_receipt().filter(|receipt| receipt.is_repeated)?;
+        let position = (receipt.batch_id, receipt.height);
+        Some((file.transfers.get(index)?.reference?, position))
+    });
+    let (references, positions): (Vec<_>, Vec<_>) = rows.unzip();
+    if references.is_empty() {
+        return Ok(None);
+    }
+    let results = outbox.find_payments(&references).await?;
+    let gap_end = outbox.get_gap_end().await?;
+    let mut rows = positions.into_iter().zip(results);
+    Ok(rows.find_map(|((batch_id, height), found)| {
+        let is_settled = found.is_some_and(|paid| paid.receipt.outcome.is_settled());
+        (!is_settled && height > gap_end).then_some(batch_id)
+    }))
 }
 
 fn build_receipt(transfer: &Transfer, key: Reference, receipt: TransferReceipt) -> PaymentReceipt {

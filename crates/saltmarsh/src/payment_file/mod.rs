@@ -32,6 +32,7 @@ mod old_transfers;
 mod other_exports;
 mod pruned_history;
 mod results;
+mod retry_mapping;
 mod retry_sources;
 mod row;
 mod run;

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::files::replace_private_file;
 use saltmarsh_api::{Cursor, ErrorCode};
-use saltmarsh_client::outbox::{Outbox, Payment};
+use saltmarsh_client::outbox::{Anchor, Outbox, Payment};
 use saltmarsh_client::{Client, ClientError, Feed, FeedOptions, Participant};
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
@@ -44,6 +44,8 @@ pub struct OldTransfers {
     path: PathBuf,
     /// The last block that was read.
     height: Height,
+    /// That block or a later one of its chain.
+    anchor: Option<Anchor>,
     /// No transfer that all validators have pruned is later. It is 0 if none is pruned, or if the
     /// user has ruled those out.
     gap_end_ms: u64,
@@ -61,6 +63,7 @@ impl OldTransfers {
             reader.read()?,
             reader.read_list("transfer count", reader.remaining())?,
         );
+        self.anchor = reader.read()?;
         Ok(())
     }
 
@@ -68,6 +71,7 @@ impl OldTransfers {
         let mut contents = self.height.to_bytes();
         self.gap_end_ms.encode(&mut contents);
         write_list(&mut contents, &self.transfers);
+        self.anchor.encode(&mut contents);
         let checksum = crc32fast::hash(&contents).to_bytes();
         Ok(replace_private_file(
             &self.path,
@@ -111,7 +115,16 @@ impl OldTransfers {
             transitions.find(|item| item.next_validators.protocol_version() >= ProtocolVersion::V3);
         let end_height =
             upgrade.map_or(client.min_height(), |item| item.finalization.header.height);
-        if cache.height >= end_height {
+        let upgrade_anchor = upgrade.map(|item| Anchor::from(&item.finalization.header));
+        let is_on_chain = match cache.anchor {
+            Some(anchor) => cache.anchor == upgrade_anchor || anchor.is_on_chain(client).await?,
+            None => false,
+        };
+        if !is_on_chain {
+            (cache.height, cache.gap_end_ms) = (Height(0), 0);
+        }
+        let is_current = upgrade.is_none() || cache.anchor == upgrade_anchor;
+        if cache.height >= end_height && is_current {
             return Ok(cache);
         }
         let heights = cache.height.next()..=end_height;
@@ -120,8 +133,13 @@ impl OldTransfers {
             cache.gap_end_ms =
                 upgrade.map_or(u64::MAX, |item| item.finalization.header.timestamp_ms);
         }
+        // Pruned transfers can be below the reversed blocks, so only a complete scan replaces them.
+        if !is_on_chain && is_complete {
+            cache.transfers.clear();
+        }
         cache.transfers.extend(entries.into_values());
         cache.height = end_height;
+        cache.anchor = upgrade_anchor.or_else(|| Anchor::from_client(client));
         cache.write_file().map(|()| cache)
     }
 }

@@ -9,14 +9,22 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_api::files::replace_private_file;
-use saltmarsh_client::outbox::OutboxOptions;
+use saltmarsh_client::outbox::{Anchor, OutboxOptions};
 use saltmarsh_client::{Client, Participant};
-use saltmarsh_types::{Encode, Height};
+use saltmarsh_types::{Decode, Encode, Height, impl_struct_codec};
 
 use super::arguments::FileArguments;
 use super::file::PaymentFile;
 use super::history::find_state_path;
 use super::lookup::Rows;
+
+/// The last gap for which all endpoints have answered.
+struct AnsweredGap {
+    end: Height,
+    anchor: Anchor,
+}
+
+impl_struct_codec!(AnsweredGap { end, anchor });
 
 impl<'a> Rows<'a> {
     /// Like [`Self::open`], but a file without a journal and references accepts a gap in the record.
@@ -32,21 +40,32 @@ impl<'a> Rows<'a> {
             !options.accept_pruned_history && !has_journal && file.count_references() == 0;
         options.accept_pruned_history |= is_implicit;
         let open_rows = || Self::open(arguments, input_path, file, participant, options.clone());
-        let rows = open_rows().await?;
+        let mut rows = open_rows().await?;
         if !is_implicit || arguments.allow_duplicate {
             return Ok(rows);
         }
-        // It has the end of the last gap for which all endpoints have answered.
-        let path = find_state_path(participant, "gap")?;
-        let gap_end = rows.find_gap_end().await?;
-        if gap_end == Height(0) || std::fs::read(&path).ok() == Some(gap_end.to_bytes()) {
+        let (client, mut end) = (participant.client(), rows.find_gap_end().await?);
+        if end == Height(0) {
             return Ok(rows);
         }
-        rows.close().await;
-        check_endpoints(participant.client()).await?;
-        // A validator can have returned only now, and a new outbox searches the gap again.
-        let rows = open_rows().await?;
-        replace_private_file(&path, &rows.find_gap_end().await?.to_bytes())?;
+        let path = find_state_path(participant, "gap")?;
+        let stored = std::fs::read(&path).ok();
+        let is_answered = match stored.and_then(|bytes| AnsweredGap::from_bytes(bytes).ok()) {
+            Some(gap) => gap.end == end && gap.anchor.is_on_chain(client).await == Ok(true),
+            None => false,
+        };
+        if !is_answered {
+            rows.close().await;
+            check_endpoints(client).await?;
+            // A validator can have returned only now, and a new outbox searches the gap again.
+            rows = open_rows().await?;
+            end = rows.find_gap_end().await?;
+            rows.outbox.search_gap().await?;
+        }
+        // A recent anchor needs no archive for its proof.
+        if let Some(anchor) = Anchor::from_client(client) {
+            replace_private_file(&path, &AnsweredGap { end, anchor }.to_bytes())?;
+        }
         Ok(rows)
     }
 

@@ -88,7 +88,7 @@ impl<'a> Run<'a> {
         if own_id.is_none() {
             rows.load_old_transfers().await?;
         }
-        check_executions(&rows.outbox, &old_batches).await?;
+        check_executions(&rows.outbox, file, &old_batches).await?;
         let gap_end = rows.outbox.get_gap_end().await?;
 
         let _directory_lock = instruction

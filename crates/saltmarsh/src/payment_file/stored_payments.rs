@@ -36,8 +36,8 @@ pub struct StoredPayments {
     retried_contents: HashSet<Transfer>,
     /// For those contents.
     attempts: HashMap<RowKey, Attempts>,
-    /// By [`build_shared_key`], for those contents: the start height of the last file that may have paid it.
-    last_start_heights: HashMap<RowKey, Option<Height>>,
+    /// By [`build_shared_key`], for those contents: the date of each row that may be paid, and the start height of its file.
+    paid_dates: HashMap<RowKey, HashSet<(TimeRange, Option<Height>)>>,
     /// The contents of all rejected rows, and not only of those that recur.
     all_rejected_contents: HashSet<Transfer>,
     /// The instructions that have only `all_rejected_contents`, as a retry does.
@@ -110,7 +110,7 @@ impl StoredPayments {
 
     fn add_attempts(&mut self, unpaid: &UnpaidRows<'_>, earlier: &EarlierFile) {
         let columns = unpaid.file.match_columns(earlier.get_detail_names());
-        let mut is_retry = true;
+        let (id, mut is_retry) = (earlier.entry.instruction.first_reference, true);
         let _ = earlier.visit_rows(|row| {
             is_retry &= self.all_rejected_contents.contains(&row.transfer);
             if !self.retried_contents.contains(&row.transfer) {
@@ -124,46 +124,50 @@ impl StoredPayments {
                 let has_source = unpaid.find_source(earlier, row).is_some();
                 (attempts.payments).insert((earlier.get_start_height(), has_source));
                 let key = build_shared_key(unpaid, row, &columns);
-                let height = self.last_start_heights.entry(key).or_default();
-                *height = earlier.get_start_height().max(*height);
+                let dates = self.paid_dates.entry(key).or_default();
+                dates.insert((row.execution_time, earlier.get_start_height()));
             }
         });
-        let id = earlier.entry.instruction.first_reference;
         self.retry_ids.extend(is_retry.then_some(id));
     }
 
-    /// Whether a row with `content` and the date `time` repeats a rejected one, and one of the two has
-    /// no reference. Otherwise the chain recognizes it.
-    pub fn has_rejection(&self, content: Transfer, time: TimeRange, has_reference: bool) -> bool {
+    /// Whether a row with `content` and the date `time` repeats a rejected one. If both compared rows
+    /// `have_references`, the chain recognizes a rejected row with a reference, so it does not count.
+    pub fn has_rejection(&self, content: Transfer, time: TimeRange, have_references: bool) -> bool {
         let rejection = self.rejected_rows.get(&(content, time));
-        rejection.is_some_and(|&is_generated| is_generated || !has_reference)
+        rejection.is_some_and(|&is_generated| is_generated || !have_references)
     }
 
-    /// Whether a file after `earlier` has paid a row that has the same values in common with the
-    /// unpaid rows as `row` has.
+    /// Whether a file after `earlier` has paid a row with a date after
+    /// `stored_time` and up to `time`, which has the same values in common with the unpaid rows as `row` has.
     pub fn has_later_payment(
         &self,
         unpaid: &UnpaidRows<'_>,
         earlier: &EarlierFile,
         row: &ManifestRow<'_>,
         columns: &[Option<usize>],
+        [stored_time, time]: [TimeRange; 2],
     ) -> bool {
-        let key = build_shared_key(unpaid, row, columns);
-        (self.last_start_heights.get(&key))
-            .is_some_and(|&height| height > earlier.get_start_height())
+        let dates = self.paid_dates.get(&build_shared_key(unpaid, row, columns));
+        dates.into_iter().flatten().any(|&(date, height)| {
+            height > earlier.get_start_height()
+                && date.is_after(stored_time)
+                && !date.is_after(time)
+        })
     }
 
     /// Whether `row` of `earlier` repeats a rejected one, from its results or its input, and no later
     /// file has paid an equal row. `columns` match those of the unpaid rows with those of `earlier`.
-    /// A retry with a new date counts only if `time` is of the period of the rejected row.
+    /// A retry with a new date counts only if the unpaid row with `index` is of the period of the rejected row.
     pub fn is_latest_retry(
         &self,
         unpaid: &UnpaidRows<'_>,
         earlier: &EarlierFile,
         row: &ManifestRow<'_>,
         columns: &[Option<usize>],
-        time: TimeRange,
+        index: usize,
     ) -> bool {
+        let time = unpaid.get_execution_time(index);
         let is_retried = self.retried_contents.contains(&row.transfer);
         let key = is_retried.then(|| build_key(unpaid, row, columns));
         let Some(attempts) = key.and_then(|key| self.attempts.get(&key)) else {
@@ -171,6 +175,7 @@ impl StoredPayments {
         };
         let (instruction, start_height) = (earlier.entry.instruction, earlier.get_start_height());
         let has_reference = !instruction.is_generated(row.reference);
+        let have_references = has_reference && unpaid.file.transfers[index].reference.is_some();
         let is_first_after_rejection = || {
             let previous = attempts.payments.range(..(start_height, false)).next_back();
             let previous_height = previous.and_then(|payment| payment.0);
@@ -181,7 +186,7 @@ impl StoredPayments {
             })
         };
         (attempts.payments.last()).is_none_or(|&(height, _)| height <= start_height)
-            && (self.has_rejection(row.transfer, row.execution_time, has_reference)
+            && (self.has_rejection(row.transfer, row.execution_time, have_references)
                 || unpaid.find_source(earlier, row).is_some()
                 || (!has_reference
                     && self.retry_ids.contains(&instruction.first_reference)

@@ -472,6 +472,45 @@ async fn refuses_a_new_file_until_every_endpoint_has_answered_for_its_pruned_his
     assert_paid_amount(&network, 7);
 }
 
+/// Writes `outage.toml`, in which validator 0 is down, and `returned.toml`, in which it retains the
+/// blocks from `own_height`. The others retain those from `first_height`.
+async fn write_retention_configs(network: &Network, own_height: Height, first_height: Height) {
+    for (name, is_down) in [("outage", true), ("returned", false)] {
+        let config = start_proxies(network, move |index, url, request| async move {
+            anyhow::ensure!(index > 0 || !is_down);
+            let height = if index == 0 { own_height } else { first_height };
+            serve_pruned_history(url, request, height).await
+        });
+        fs::write(network.get_path(&format!("{name}.toml")), config.await).unwrap();
+    }
+}
+
+fn finalize_block(network: &Network) -> Height {
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    Height(report["height"].as_u64().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_copy_whose_payments_a_returned_validator_retains_after_pruning_older_ones() {
+    use saltmarsh_types::ProtocolVersion;
+    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
+        let mut network = Network::generate(4, |spec| spec.protocol_version = version);
+        network.start_validators();
+        pay_rows(&network, "a/old.csv", "1,701,5,,Invoice 16,").assert_result(0, "");
+        let (own_height, row) = (finalize_block(&network), "0,700,1,,Invoice 17,");
+        pay_rows(&network, "a/payments.csv", row).assert_result(0, "");
+        write_retention_configs(&network, own_height, finalize_block(&network)).await;
+        for (name, expected_text) in [
+            ("outage", "may retain them"),
+            ("returned", "may be paid already"),
+        ] {
+            let arguments = format!("b-files/copy.csv --config {name}.toml");
+            pay_on_host(&network, "b", &arguments, row).assert_result(1, expected_text);
+        }
+        assert_paid_amount(&network, 1);
+    }
+}
+
 /// A new file without references accepts history that all endpoints have pruned.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the copy was paid")]

@@ -1,5 +1,8 @@
 //! `saltmarsh find`.
 
+use crate::outbox::omission::{
+    build_outage_response, forward_request, parse_query_height, serve_pruned_history, start_proxies,
+};
 use crate::support::{Network, wait_until};
 
 const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
@@ -71,4 +74,23 @@ fn never_reports_a_pruned_transfer_as_absent() {
     pay_reference(&network, OTHER_UETR, 2, 0);
     let report = network.get_json(&format!("find {OTHER_UETR}"));
     assert_eq!(report["entries"][0]["amount"], "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_an_outage_of_the_only_archive() {
+    let network = Network::start(4);
+    pay_reference(&network, UETR, 1, 0);
+    let report = network.get_json("transfer --from 0 --to 0 --amount 0");
+    let first_height = saltmarsh_types::Height(report["height"].as_u64().unwrap());
+    let config = start_proxies(&network, move |index, url, request| async move {
+        match parse_query_height(&request, "cursor=") {
+            _ if index > 0 => serve_pruned_history(url, request, first_height).await,
+            Some(height) if height < first_height => build_outage_response(),
+            _ => forward_request(url, request, false).await,
+        }
+    });
+    std::fs::write(network.get_path("outage.toml"), config.await).unwrap();
+    network
+        .run_command(&format!("find {UETR} --config outage.toml"))
+        .assert_result(1, "history_unavailable");
 }

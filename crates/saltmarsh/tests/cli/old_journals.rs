@@ -15,10 +15,11 @@ use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Batch, Encode, Height, ProtocolVersion, Transfer};
 use serde_json::json;
 
+use crate::earlier_files::write_lines;
 use crate::file_sequences::{MONTH, set_modification_time};
 use crate::outbox::omission::{forward_request, serve_pruned_history, start_proxies, start_proxy};
 use crate::outbox::reversals::{
-    DATA_DIRECTORY, add_blocks, copy_directory, start_with_constant_block_time,
+    DATA_DIRECTORY, add_blocks, copy_directory, start_with_constant_block_time, wait_for_height,
 };
 use crate::payment_files::assert_paid_amount;
 use crate::sdk::load_participant;
@@ -473,6 +474,88 @@ async fn reports_no_row_as_settled_after_its_block_is_reversed() {
     fs::remove_file(network.get_path("new.results.csv")).unwrap();
     network.get_json(commands[1]);
     assert_paid_amount(&network, 4);
+}
+
+/// Release 0.2.0 continues its journal on the new chain.
+#[tokio::test]
+async fn reports_no_row_as_settled_whose_reversed_batch_precedes_one_of_the_current_chain() {
+    let mut network = Network::start(1);
+    let transfers = [build_transfer(0, 700, 1); 1001];
+    let execute_rows = async |network: &Network, batch_index: usize| {
+        let participant = load_participant(network, 0);
+        let rows = transfers.chunks(1000).nth(batch_index).unwrap();
+        let batch = participant.sign_transfers(generate_batch_id(), rows);
+        let batch = batch.unwrap();
+        let execution = participant.client().submit_batch(&batch).await.unwrap();
+        let record = json!({ "final": { "batch_index": batch_index, "batch_id": batch.key().id, "execution": execution } });
+        let signed = format_signed_record(&batch).replace(
+            "\"batch_index\":0",
+            &format!("\"batch_index\":{batch_index}"),
+        );
+        (format!("{signed}{record}\n"), execution.height)
+    };
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let (reversed_records, height) = execute_rows(&network, 0).await;
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, height);
+    let records = reversed_records + &execute_rows(&network, 1).await.0;
+    let rows = "|0,700,0.01".repeat(transfers.len());
+    write_lines(
+        &network,
+        "old/payments.csv",
+        &format!("payer,payee,amount{rows}"),
+    );
+    let journal = encode_journal(&load_participant(&network, 0), &transfers, &records);
+    fs::write(network.get_path("old/payments.csv.journal"), journal).unwrap();
+    network.run_command(COMMAND).assert_result(1, "reversed");
+    assert_paid_amount(&network, 1);
+}
+
+#[tokio::test]
+async fn reports_no_row_as_already_paid_whose_first_payment_was_reversed() {
+    let mut network = Network::start(1);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    let first = network.get_json("transfer --from 0 --to 700 --amount 1 --reference A");
+    let transfers = [0, 1].map(|index| Transfer {
+        reference: Some(saltmarsh_client::parse_reference(["A", "B"][index])),
+        ..build_transfer(index as u32, 700, index as u64 + 1)
+    });
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let participant = load_participant(&network, 0);
+    let batch = participant.sign_transfers(generate_batch_id(), &transfers[1..]);
+    let batch = batch.unwrap();
+    execute_batch(&network, &batch).await;
+    let payment = (&first["batch_id"], 0, &first["height"], 1);
+    let record = json!({ "repeated": { "rows": [(0, payment)] } });
+    let records = format!("{record}\n{}", format_signed_record(&batch));
+    let rows = format_file("EndToEndId", &[(0, "A"), (1, "B")]);
+    write_lines(&network, "old/payments.csv", rows.trim());
+    let journal = encode_journal(&participant, &transfers, &records);
+    fs::write(network.get_path("old/payments.csv.journal"), journal).unwrap();
+    network.run_command(COMMAND).assert_result(1, "reversed");
+    network.get_json("transfer --from 0 --to 700 --amount 1 --reference A");
+    network.get_json(COMMAND);
+    assert_paid_amount(&network, 3);
+}
+
+#[tokio::test]
+async fn compares_a_reference_with_the_old_transfers_of_the_current_chain() {
+    let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
+    network.start_validators();
+    let pay_amount = |network: &Network, amount: u64, option: &str| {
+        network.run_command(&format!(
+            "transfer --from 0 --to 700 --amount {amount} {option}"
+        ))
+    };
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    pay_amount(&network, 1, "").assert_result(0, "");
+    add_blocks(&network, 20).await;
+    pay_amount(&network, 1, "--reference A").assert_result(1, "without a reference");
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    pay_amount(&network, 2, "").assert_result(0, "");
+    pay_amount(&network, 2, "--reference B").assert_result(1, "without a reference");
+    pay_amount(&network, 1, "--reference A").assert_result(0, "");
+    assert_paid_amount(&network, 3);
 }
 
 /// Starts a network on which an old run has ignored the references `A` and `B`.

@@ -238,3 +238,84 @@ fn names_date_order_if_it_makes_the_next_week_new() {
     write_lines(&network, "erp.toml", &mapping);
     pay_week(2, "02/12/2020").assert_result(0, "");
 }
+
+#[test]
+fn refuses_an_export_of_a_retried_invoice_after_another_payment_of_its_amount() {
+    // Another invoice with a renamed column in the export, and the arrears of an earlier month.
+    for (other_details, column_name) in [
+        ("2020-03-02,Invoice 27,1 day", "memo"),
+        ("2020-01-01,Invoice 17,60 days", "note"),
+    ] {
+        let network = Network::start(1);
+        let pay_export = |number: u32, details: &str, column_name: &str| {
+            let header = DESCRIPTION_HEADER.replace("note", column_name);
+            let lines = format!("{header}|0,700,100001,{details}|1,701,{number},,,");
+            pay_lines(&network, &format!("{number}.csv"), &lines)
+        };
+        pay_export(1, "2020-03-01,Invoice 17,0 days", "note").assert_result(3, "");
+        fund_payer(&network);
+        retry_rows(&network, "1", "retry.csv").assert_result(0, "");
+        pay_export(2, other_details, "note").assert_result(0, "");
+        pay_export(3, "2020-03-03,Invoice 17,2 days", column_name)
+            .assert_result(1, "1 rows may be paid");
+    }
+}
+
+/// An invoice that both its retry and an export have paid, and that is listed again, leaves the same files.
+#[test]
+#[should_panic(expected = "the third week is refused")]
+fn pays_the_week_after_a_retry_that_followed_the_second_week() {
+    let network = Network::start(1);
+    pay_wages(&network, 1, "Plant 2", "").assert_result(3, "");
+    fund_payer(&network);
+    pay_wages(&network, 2, "Plant 2", "").assert_result(0, "");
+    retry_rows(&network, "1/wages", "1/retry.csv").assert_result(1, "may be paid");
+    network.get_json("transfer --file 1/retry.csv --allow-duplicate");
+    let output = pay_wages(&network, 3, "Plant 2", "");
+    assert_eq!(output.exit_code, 0, "the third week is refused");
+}
+
+#[test]
+fn pays_an_invoice_once_whose_retry_has_its_reference_and_whose_export_has_none() {
+    for is_retry_first in [true, false] {
+        let network = Network::start(1);
+        let rows = "0,700,100001,INV-17,Invoice 17,2020-01-04|1,701,1,INV-16,,";
+        pay_rows(&network, "monday.csv", rows).assert_result(3, "");
+        fund_payer(&network);
+        let rows = "0,700,100001,,Invoice 17,2020-01-05|1,702,1,,,|1,702,2,,,";
+        let pay_export = || pay_rows(&network, "tuesday.csv", rows);
+        let pay_retry = || retry_rows(&network, "monday", "retry.csv");
+        let [first, second] = match is_retry_first {
+            true => [pay_retry(), pay_export()],
+            false => [pay_export(), pay_retry()],
+        };
+        first.assert_result(0, "");
+        second.assert_result(1, "1 rows may be paid");
+    }
+}
+
+#[test]
+fn retries_a_rejected_row_once_with_the_mapping_of_its_export() {
+    for setting in ["", "references_per_payee = true"] {
+        let network = Network::start(1);
+        let mapping = format!(
+            "encoding = 'windows-1252'|amount_unit = 'major'|{setting}|[columns]|Debit = 'payer'|\
+             Credit = 'payee'|Gross = 'amount'|Unit = 'currency'|ID = 'reference'|\
+             Due = 'execution_date'|Approval = {{ pay = ['yes'] }}|[titles]|'Sum *' = 'total'"
+        );
+        write_lines(&network, "erp.toml", &mapping);
+        let lines = "Debit,Credit,Gross,Unit,ID,Due,Approval|0,700,1000.01,EUR,P-1,2020-01-04,yes|\
+                     1,701,0.01,EUR,P-2,2020-01-04,yes|Sum 1000.02";
+        pay_lines(&network, "export.csv --mapping erp.toml", lines).assert_result(3, "");
+        fund_payer(&network);
+        retry_rows(&network, "export", "retry.csv").assert_result(1, "a mapping must state");
+        let retry = std::fs::read_to_string(network.get_path("retry.csv")).unwrap();
+        write_lines(&network, "withheld.csv", &retry.replace(",yes", ",no"));
+        network
+            .run_command("transfer --file withheld.csv --mapping erp.toml")
+            .assert_result(1, "Approval \"no\"");
+        network.get_json("transfer --file retry.csv --mapping erp.toml");
+        network.get_json("transfer --file export.csv --mapping erp.toml");
+        assert_paid_amount(&network, 100_001);
+    }
+}

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use saltmarsh_api::ErrorCode;
 use saltmarsh_types::{Guard, Height, ValidatorId};
 use tokio::time::{Instant, sleep};
 
@@ -45,7 +46,7 @@ impl Follower {
             return Ok(());
         }
         let mut outage_error = None;
-        for validator in self.list_holders(pruned_height).await {
+        for validator in self.list_holders(pruned_height).await? {
             match self
                 .rescan_feed(pruned_height, FeedSource::Pinned(validator))
                 .await
@@ -105,32 +106,44 @@ impl Follower {
     }
 
     /// Returns whether `validator` claims a block up to `height`, or is running but cannot state its
-    /// retention. Each request has the whole read timeout.
-    async fn may_hold_block(&self, validator: ValidatorId, height: Height) -> bool {
+    /// retention. Fails if it is down. Each request has the whole read timeout.
+    async fn may_hold_block(
+        &self,
+        validator: ValidatorId,
+        height: Height,
+    ) -> Result<bool, OutboxError> {
         let client = self.client.pin_validator(validator);
         let (mut failed_at, mut is_running) = (None, false);
         loop {
-            match client.list_history_starts().await {
-                Ok(starts) => return starts.iter().any(|&(start, _)| start <= height),
-                Err(error) if error.is_definitive() => return false,
-                Err(error) => is_running |= error.code().is_some() && !error.is_bad_gateway(),
-            }
+            let cause = match client.list_history_starts().await {
+                Ok(starts) => return Ok(starts.iter().any(|&(start, _)| start <= height)),
+                Err(error) if error.is_definitive() => return Ok(false),
+                Err(error) => error,
+            };
+            is_running |= cause.code().is_some() && !cause.is_bad_gateway();
             if failed_at.get_or_insert_with(Instant::now).elapsed() > STATUS_RETRY_TIMEOUT {
-                return is_running;
+                let error = OutboxError::HistoryUnavailable { validator, cause };
+                return is_running.then_some(true).ok_or(error);
             }
             sleep(STATUS_RETRY_DELAY).await;
         }
     }
 
-    /// Returns the validators that may have a block up to `height`.
-    async fn list_holders(&self, height: Height) -> Vec<ValidatorId> {
-        let read_start = async |validator| {
-            let is_holder = self.may_hold_block(validator, height).await;
-            is_holder.then_some(validator)
-        };
+    /// Returns the validators that may have a block up to `height`. Fails if so many are down that all
+    /// others can be faulty.
+    async fn list_holders(&self, height: Height) -> Result<Vec<ValidatorId>, OutboxError> {
         let validators = self.client.list_confirming_validators();
-        let holders = join_all(validators.into_iter().map(read_start)).await;
-        holders.into_iter().flatten().collect()
+        let results = validators.iter().map(|&id| self.may_hold_block(id, height));
+        let results = join_all(results).await;
+        if results.iter().flatten().count() < self.client.get_confirmation_count()
+            && let Some(error) = results.iter().find_map(|result| result.as_ref().err())
+        {
+            return Err(error.clone());
+        }
+        let results = validators.into_iter().zip(results);
+        Ok(Vec::from_iter(results.filter_map(|(validator, result)| {
+            result.ok()?.then_some(validator)
+        })))
     }
 
     /// Returns to `gap_start` if a validator that was down when the gap was recorded has its blocks.
@@ -143,9 +156,8 @@ impl Follower {
         let mut holders = self.client.list_history_starts().await?;
         holders.retain(|&(start, _)| start <= gap_start.height.next());
         // No count covers the blocks below the log, so fewer validators cannot complete them.
-        if gap_start.height.next() < self.get_log_start()
-            && holders.len() < self.client.get_confirmation_count()
-        {
+        let is_below_log = gap_start.height.next() < self.get_log_start();
+        if is_below_log && holders.len() < self.client.get_confirmation_count() {
             return Ok(());
         }
         let mut outage_error = None;
@@ -155,10 +167,16 @@ impl Follower {
                 let cursor = feed.cursor();
                 match feed.next_page(false).await {
                     Ok(entries) => {
-                        if feed.cursor().height > gap_end
-                            || self.has_unknown_payment(&entries).await?
+                        // A gap in the log lacks a payment, so pages without one cannot close it.
+                        let is_complete = feed.cursor().height > gap_end;
+                        let count = entries.partition_point(|entry| entry.cursor.height <= gap_end);
+                        if (is_complete && is_below_log)
+                            || self.has_unknown_payment(&entries[..count]).await?
                         {
                             return self.rewind_to_gap(gap_start).await;
+                        }
+                        if is_complete {
+                            break;
                         }
                     }
                     Err(cause) => {
@@ -171,6 +189,65 @@ impl Follower {
             }
         }
         outage_error.map_or(Ok(()), Err)
+    }
+
+    /// Reads the gap from the `confirmation_count` longest histories, of which one is an honest validator's.
+    pub async fn search_gap(&self) -> Result<(), OutboxError> {
+        let lookup = self.find_payments(Vec::new()).await?;
+        let Some(gap_start) = lookup.gap_start else {
+            return Ok(());
+        };
+        let clients = self.client.list_confirming_validators().into_iter();
+        let clients = Vec::from_iter(clients.map(|id| (id, self.client.pin_validator(id))));
+        let results = join_all(
+            clients
+                .iter()
+                .map(|(_, client)| client.list_history_starts()),
+        );
+        let mut starts = Vec::new();
+        for (result, &(validator, _)) in results.await.into_iter().zip(&clients) {
+            match result.map_err(|cause| build_outage_error(validator, cause)) {
+                Ok(start) => starts.extend(start),
+                Err(error) => error.map_or(Ok(()), Err)?,
+            }
+        }
+        starts.sort();
+        starts.truncate(self.client.get_confirmation_count());
+        for (start, validator) in starts {
+            let height = gap_start.height.max(start.previous());
+            self.read_holders(&[validator], height, lookup.gap_end)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the payments above `height` and up to `end_height`. The record has passed these blocks, so
+    /// pruned ones cause no gap.
+    pub(super) async fn read_retained_blocks(
+        &self,
+        height: Height,
+        end_height: Height,
+    ) -> Result<(), OutboxError> {
+        let mut feed = self.open_feed(height, FeedSource::Merged);
+        while feed.cursor().height <= end_height {
+            let mut payments = match feed.next_page(false).await {
+                Ok(entries) => self.list_own_payments(&entries),
+                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                    match feed.skip_pruned_blocks().await? {
+                        true => continue,
+                        false => break,
+                    }
+                }
+                Err(error) if self.accepts_pruned_history && error.is_history_unavailable() => {
+                    break;
+                }
+                Err(error) => return Err(error.into()),
+            };
+            payments.retain(|payment| payment.height() <= end_height);
+            self.access_history(move |history, _| history.store_payments(&payments))
+                .await?;
+        }
+        Ok(())
     }
 
     /// Adds the payments that `holders` have above `height` and up to `end_height`. Each is proven, but
@@ -188,6 +265,13 @@ impl Follower {
                 let mut payments = match feed.next_page(false).await {
                     Ok(_) if feed.cursor() == cursor => break,
                     Ok(entries) => self.list_own_payments(&entries),
+                    // It has pruned more blocks since its status.
+                    Err(cause)
+                        if cause.code() == Some(ErrorCode::HistoryPruned)
+                            && feed.skip_pruned_blocks().await == Ok(true) =>
+                    {
+                        continue;
+                    }
                     Err(cause) => match build_outage_error(validator, cause) {
                         Some(error) => return Err(error),
                         None => break,
@@ -210,7 +294,7 @@ impl Follower {
         end_height: Height,
     ) -> Result<(), OutboxError> {
         let required_count = self.client.get_confirmation_count();
-        let holders = self.list_holders(height.next()).await;
+        let holders = self.list_holders(height.next()).await?;
         if holders.len() < required_count {
             return self.read_holders(&holders, height, end_height).await;
         }

@@ -12,7 +12,7 @@ use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_late
 use crate::outbox::history::Lookup;
 use crate::outbox::record::Rollback;
 use crate::outbox::{OutboxError, PaymentReceipt};
-use crate::{ClientError, FeedOptions};
+use crate::{ClientError, FeedOptions, SubmitError};
 
 /// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
 /// of a network is that fast.
@@ -81,7 +81,7 @@ impl Follower {
             return Err(OutboxError::ChainReplaced { height });
         }
         if !lookup.metadata.is_anchored || !comparison.reversed.is_empty() {
-            let removal = self.remove_reversed_blocks(lookup.metadata.is_anchored);
+            let removal = self.remove_reversed_blocks(lookup);
             return removal.await.map(|()| false);
         }
         let mut known = self.history.anchors.lock();
@@ -200,11 +200,7 @@ impl Follower {
 
     /// Returns whether the validators prove that their chain has `anchor`.
     pub async fn has_block(&self, anchor: Anchor) -> Result<bool, OutboxError> {
-        let mut comparison = Comparison::default();
-        match comparison.add_anchors(&self.client, vec![anchor]).await {
-            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => Ok(false),
-            result => Ok(result.map(|()| comparison.reversed.is_empty())?),
-        }
+        Ok(anchor.is_on_chain(&self.client).await?)
     }
 
     /// Fails unless the chain has every block in the history, or the record is then corrected.
@@ -215,7 +211,8 @@ impl Follower {
 
     /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
     /// Unless `is_anchored`, the blocks can be of two chains, so none covers the lower ones but a tip.
-    async fn remove_reversed_blocks(&self, is_anchored: bool) -> Result<(), OutboxError> {
+    async fn remove_reversed_blocks(&self, lookup: &Lookup) -> Result<(), OutboxError> {
+        let is_anchored = lookup.metadata.is_anchored;
         let (tips, blocks) = self
             .access_history(|history, log_start| history.list_blocks(log_start))
             .await?;
@@ -236,7 +233,21 @@ impl Follower {
             let chunk = unchecked.split_off(unchecked.len().saturating_sub(chunk_size));
             chunk_size = MAX_ANCHORS_PER_PROOF.min(2 * chunk_size);
             checked.extend(chunk.iter().map(|anchor| anchor.height));
-            self.compare_anchors(&mut comparison, chunk).await?;
+            let last_anchor = chunk[chunk.len() - 1];
+            match self.compare_anchors(&mut comparison, chunk).await {
+                // A lost archive is unavailable for good. Each result then needs a proof of its own block.
+                Err(OutboxError::Submit(SubmitError::NotSent(cause)))
+                    if !is_anchored
+                        && self.accepts_pruned_history
+                        && cause.is_history_unavailable() =>
+                {
+                    self.compare_anchors(&mut comparison, vec![last_anchor])
+                        .await?;
+                    let mut known = self.history.anchors.lock();
+                    known.unproven_height = known.unproven_height.max(last_anchor.height);
+                }
+                result => result?,
+            }
             let Some(lowest) = comparison.reversed.first() else {
                 break;
             };
@@ -244,7 +255,16 @@ impl Follower {
         }
         if comparison.reversed.is_empty() {
             // Without anchors, the position can be above the end of a shorter chain.
-            common_height = Some(read_latest_height(&self.client, false).await?);
+            let latest_height = read_latest_height(&self.client, false).await?;
+            common_height = Some(latest_height);
+            // It can also be that of reversed blocks without payments, which only a count would reveal.
+            if !is_anchored && lookup.guard.height < self.get_log_start() {
+                let height = comparison
+                    .matched_height
+                    .max(checked.pop_last().unwrap_or_default());
+                self.read_retained_blocks(height, lookup.guard.height.min(latest_height))
+                    .await?;
+            }
         }
         self.history.anchors.lock().tips.extend(comparison.tips);
         let rollback = Rollback {

@@ -366,6 +366,33 @@ pub async fn start_proxies<F: Future<Output = ProxyResult> + Send + 'static>(
     config
 }
 
+/// Only validator 0 answers the first status request. It then refuses to report its participation.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_validator_cannot_fail_the_status_command() {
+    let network = Network::start(4);
+    let (has_refused, _) = tokio::sync::watch::channel(false);
+    let config = start_proxies(&network, move |index, url, request: Request<Incoming>| {
+        let has_refused = has_refused.clone();
+        async move {
+            match (index, request.uri().path()) {
+                (0, saltmarsh_api::paths::PARTICIPATION) => {
+                    has_refused.send_replace(true);
+                    return build_pruned_response();
+                }
+                (1.., "/v1/status") => drop(has_refused.subscribe().wait_for(|&flag| flag).await),
+                _ => {}
+            }
+            forward_request(url, request, false).await
+        }
+    });
+    fs::write(network.get_path("proxy.toml"), config.await).unwrap();
+    let report = network.get_json("status --config proxy.toml");
+    assert_ne!(report["validator"], 0);
+    network
+        .run_command("status --config proxy.toml --validator 0")
+        .assert_result(1, "validator 0 answered");
+}
+
 /// Answers a request for the feed with an empty page of one block.
 async fn serve_minimal_page(validator_url: String, request: Request<Incoming>) -> ProxyResult {
     let parse_height = |name| parse_query_height(&request, name);
@@ -687,7 +714,7 @@ async fn concurrent_outboxes_take_no_archive_outage_for_pruned_history() {
     assert_archive_outage_is_no_gap(ProtocolVersion::V3, 1, 8).await;
 }
 
-fn build_outage_response() -> ProxyResult {
+pub fn build_outage_response() -> ProxyResult {
     let body = json!({ "code": "history_unavailable", "message": "outage" });
     let response = Response::builder().status(503);
     Ok(response.body(body.to_string().into())?)
@@ -774,6 +801,78 @@ async fn an_accepted_gap_is_closed_after_the_only_archive_has_returned() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_accepted_gap_is_closed_after_two_archives_have_returned_without_guards() {
     assert_gap_is_closed(ProtocolVersion::V2, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_page_of_one_validator_does_not_extend_an_accepted_gap() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let mut gap_ends = Vec::new();
+    for liar_count in [0, 1] {
+        let handle_request = move |index, url, request| async move {
+            let is_feed = parse_query_height(&request, "cursor=").is_some();
+            match index < liar_count {
+                true => forward_request(url, request, is_feed).await,
+                false => serve_pruned_history(url, request, first_height).await,
+            }
+        };
+        let outbox = open_outbox_with_proxies(&network, handle_request).await;
+        let number = 1 + liar_count as u32;
+        pay_numbers(&outbox, number..number + 1).await;
+        gap_ends.push(outbox.get_gap_end().await.unwrap());
+        outbox.close().await.unwrap();
+    }
+    assert!(gap_ends[0] > Height(0));
+    assert_eq!(gap_ends[0], gap_ends[1]);
+}
+
+/// An honest archive can be as slow, and no count shows whether it has payments.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "each pruned block took a page")]
+async fn one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let page_count = Arc::new(AtomicU64::new(0));
+    let proxy_count = page_count.clone();
+    let handle_request = move |index, url, request| {
+        let is_page = parse_query_height(&request, "cursor=").is_some();
+        proxy_count.fetch_add((index == 0 && is_page).into(), Ordering::SeqCst);
+        async move {
+            match index {
+                0 => serve_minimal_page(url, request).await,
+                _ => serve_pruned_history(url, request, first_height).await,
+            }
+        }
+    };
+    pay_numbers(
+        &open_outbox_with_proxies(&network, handle_request).await,
+        1..2,
+    )
+    .await;
+    assert!(
+        page_count.load(Ordering::SeqCst) < first_height.previous().0,
+        "each pruned block took a page"
+    );
+}
+
+/// The record does not store which validators it has read in a gap.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reference was paid twice")]
+async fn finds_a_payment_without_a_guard_after_the_only_archive_has_returned() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    for (holder_count, number) in [(0, 1), (1, 0)] {
+        let handle_request = move |index, url, request| async move {
+            match index < holder_count {
+                true => forward_request(url, request, false).await,
+                false => serve_pruned_history(url, request, first_height).await,
+            }
+        };
+        let outbox = open_outbox_with_proxies(&network, handle_request).await;
+        let paid = pay_numbers(&outbox, number..number + 1).await[0];
+        outbox.close().await.unwrap();
+        assert!(
+            number > 0 || paid.is_repeated,
+            "the reference was paid twice"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -865,6 +964,32 @@ async fn one_failed_status_request_does_not_hide_an_archive() {
             match cursor_height.is_some_and(|height| height < first_height) {
                 true => build_outage_response(),
                 false => forward_request(url, request, false).await,
+            }
+        }
+    };
+    assert_history_is_unavailable(&open_outbox_with_proxies(&network, handle_request).await).await;
+}
+
+/// Validator 0 falsely claims pruning, and the archive of validator 1 is down. After each page of the
+/// retained blocks, only validator 0 answers status requests.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_of_a_single_validator_causes_no_gap() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let should_fail = Arc::new(AtomicBool::new(false));
+    let handle_request = move |index, url, request: Request<Incoming>| {
+        let should_fail = should_fail.clone();
+        async move {
+            if let Some(height) = parse_query_height(&request, "cursor=") {
+                should_fail.store(height >= first_height, Ordering::SeqCst);
+                if index == 1 && height < first_height {
+                    return build_outage_response();
+                }
+            }
+            let is_status = request.uri().path() == "/v1/status";
+            anyhow::ensure!(!(index > 0 && is_status && should_fail.load(Ordering::SeqCst)));
+            match index {
+                1 => forward_request(url, request, false).await,
+                _ => serve_pruned_history(url, request, first_height).await,
             }
         }
     };

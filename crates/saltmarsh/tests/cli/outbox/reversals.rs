@@ -208,15 +208,7 @@ async fn removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record
         outbox.import_payments(receipts).await.unwrap();
         outbox.close().await.unwrap();
         drop(outbox);
-        for path in list_files(&network.get_path(STATE_DIRECTORY)) {
-            if path.ends_with("participant-0.imported") {
-                fs::remove_dir_all(path).unwrap();
-            } else if path.ends_with("participant-0.record.sqlite") {
-                let connection = rusqlite::Connection::open(path).unwrap();
-                let row_count = connection.execute("DELETE FROM root WHERE id = 1", []);
-                assert_eq!(row_count, Ok(1));
-            }
-        }
+        remove_anchors(&network);
         assert_already_paid(&network, &[true, false, true, false]);
         assert_paid_once(&network, 4).await;
     }
@@ -287,4 +279,72 @@ fn pays_no_row_of_a_file_before_its_date_while_block_time_is_ahead() {
         let output = crate::earlier_files::pay_rows(&network, "payments.csv", &row);
         output.assert_result(expected_code, expected_text);
     }
+}
+
+/// Leaves the record as release 0.3.0 writes it.
+fn remove_anchors(network: &Network) {
+    for path in list_files(&network.get_path(STATE_DIRECTORY)) {
+        if path.ends_with("participant-0.imported") {
+            fs::remove_dir_all(path).unwrap();
+        } else if path.ends_with("participant-0.record.sqlite") {
+            let connection = rusqlite::Connection::open(path).unwrap();
+            let row_count = connection.execute("DELETE FROM root WHERE id = 1", []);
+            assert_eq!(row_count, Ok(1));
+        }
+    }
+}
+
+#[tokio::test]
+async fn finds_a_payment_below_the_reversed_position_of_a_record_without_anchors() {
+    let mut network = start_network(1, ProtocolVersion::V2);
+    assert_already_paid(&network, &[false]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, 30).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(&network);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    pay_numbers(&open_outbox(&network, "other").await, 1..2).await;
+    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..3).await;
+    assert!(receipts[1].is_repeated);
+    assert_paid_once(&network, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pays_from_a_record_without_anchors_whose_first_header_is_unavailable() {
+    use http_body_util::{BodyExt, Full};
+    use saltmarsh_api::{BundleRequest, ClaimRequest};
+
+    use super::omission::{build_outage_response, forward_request, start_proxies};
+
+    let network = start_network(1, ProtocolVersion::V3);
+    let lost_height = network.get_json(&format_transfer(0))["height"].as_u64();
+    add_blocks(&network, 2).await;
+    assert_already_paid(&network, &[true, false]);
+    remove_anchors(&network);
+    let config = start_proxies(&network, move |_, url, request| async move {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let is_lost = |claim: &ClaimRequest| matches!(claim, ClaimRequest::Block { height } if Some(height.0) <= lost_height);
+        if serde_json::from_slice(&body)
+            .is_ok_and(|BundleRequest { claims }| claims.iter().any(is_lost))
+        {
+            return build_outage_response();
+        }
+        forward_request(
+            url,
+            hyper::Request::from_parts(head, Full::new(body)),
+            false,
+        )
+        .await
+    });
+    fs::write(network.get_path("lost.toml"), config.await).unwrap();
+    for (number, is_paid) in [(2, false), (1, true)] {
+        let options = "--config lost.toml --accept-pruned-history";
+        let report = network.get_json(&format!("{} {options}", format_transfer(number)));
+        assert_eq!(report["already_paid"], is_paid);
+    }
+    assert_paid_once(&network, 3).await;
 }
