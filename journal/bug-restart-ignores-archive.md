@@ -6,8 +6,8 @@
 
 **Cause.** The plan used only the reports.
 
-**Fix.** `plan` and `sign` find the highest archived certificate whose view is above the last kept block, and print the heights and the time that are lost at least. `sign` then requires `--accept-data-loss`, or
-`--above-view`, which names a chain that the operators know to be reversed. Operators can have different archives, so the restart block does not depend on them.
+**Fix.** `plan` and `sign` find the highest archived certificate whose view is above the last kept block, and print the heights and the time that are lost at least. `sign` then requires `--accept-data-loss`.
+Operators can have [different archives](bug-archive-warning-splits-signers.md), so the restart block does not depend on them.
 
 **Not done.** The restart does not import those blocks. No attempt was made: that needs a new path that executes and stores blocks on a stopped validator.
 

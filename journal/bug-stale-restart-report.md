@@ -20,8 +20,9 @@ report and the loss.
 
 **Wrong clocks.** An independent test of the core, by a model, found two faults of this rule. A report from the future became current while operators signed, which changed the digest, so that no quorum
 could sign either block. With `--accept-data-loss`, `sign` now also accepts the plan that trusts no report's time; it keeps the same blocks in a higher view
-(`agreed_restart_block_can_be_signed_after_a_future_report_becomes_current`). And a loss time from a clock that was ahead outdated every later report. A `recover` step now replaces one that is in
-its future (`loss_time_of_a_clock_that_was_ahead_does_not_outdate_new_reports`). Intact reports from before that step must be written again, since no earlier bound of the loss is known.
+(`agreed_restart_block_can_be_signed_after_a_future_report_becomes_current`). And a loss time from a clock that was ahead outdated every later report. That one is open
+(`loss_time_of_a_clock_that_was_ahead_does_not_outdate_new_reports` is an expected failure): `plan` warns of a loss until that validator starts with a correct clock
+(`start_replaces_the_loss_time_of_a_clock_that_was_ahead`). An attempt to fix it was [undone](bug-recover-overwrites-loss-time.md).
 
 **Test.** `report_of_an_abandoned_restart_does_not_count_as_intact`. The helper `replace_disk` of those tests omitted the start of
 step 1, and now opens the new directory once in its place.

@@ -243,12 +243,29 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
 
     // This WAL appears to be intact, so only the archive shows the loss.
     network.restore_backup(0, "disk-snapshot");
-    let (sign_arguments, output) = run_plan(&network);
+    // An operator without the archive gets a digest, which one with the archive must not confirm.
+    let unmounted = archive.with_extension("unmounted");
+    fs::rename(&archive, &unmounted).unwrap();
+    let sign_arguments = network.plan_restart(&[0]);
+    fs::rename(&unmounted, &archive).unwrap();
+    let output = network.run_validator_command(0, "recover plan 0.report");
     assert!(!output.stdout.contains("every final block is kept"));
-    output.assert_result(0, "--above-view");
+    assert!(!output.stdout.contains("Restart block"));
+    output.assert_result(1, "--above-view");
+    let (_, advice) = output.stderr.split_once("--above-view ").unwrap();
+    let option = format!("--above-view {}", advice.split_once(',').unwrap().0);
+    let output = network.run_validator_command(0, &format!("recover plan 0.report {option}"));
+    let digest = parse_field(&output, "Restart block");
+    let higher_view_arguments = format!("recover sign 0.report --block {digest} {option}");
+    for arguments in [&sign_arguments, &higher_view_arguments] {
+        let output = network.run_validator_command(0, arguments);
+        output.assert_result(1, "the archive has a final block");
+        output.assert_result(1, "add only --accept-data-loss");
+        assert!(!output.stdout.contains("--above-view"));
+    }
     network
-        .run_validator_command(0, &sign_arguments)
-        .assert_result(1, "the archive has a final block");
+        .run_validator_command(0, &format!("{sign_arguments} --accept-data-loss"))
+        .assert_result(0, &option);
 
     network.restore_backup(0, "old");
     let (sign_arguments, output) = run_plan(&network);
@@ -258,7 +275,6 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
     let restart_height = parse_field(&output, "Restart height");
     output.assert_result(0, &format!("heights {restart_height} to {height}"));
 
-    let unmounted = archive.with_extension("unmounted");
     fs::rename(&archive, &unmounted).unwrap();
     let (_, output) = run_plan(&network);
     assert!(parse_field(&output, "Archive").starts_with("unreadable"));

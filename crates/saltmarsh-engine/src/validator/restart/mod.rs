@@ -59,8 +59,8 @@ impl Validator {
         Ok(self.wal.write_loss_time(loss_time_ms)?)
     }
 
-    /// Returns the time by which the WAL had been lost, and records `now` if no start has, or if the
-    /// clock of that start was ahead.
+    /// Returns the time by which the WAL had been lost, and records `now` if no start has.
+    /// A stored time in the future is kept, because the clock of `now` may be the wrong one.
     fn find_loss_time(&self, now: Now) -> Result<Option<u64>, RestartError> {
         // Records of a later epoch are not reported, so the report must not count as complete.
         let mut records = self.unreplayed_records.iter();
@@ -69,11 +69,7 @@ impl Validator {
         if !self.wal.is_lost() && !has_later_epoch {
             return Ok(None);
         }
-        let max_ms = now.unix_ms + self.validators.parameters().max_clock_skew_ms;
-        let stored_ms = self
-            .wal
-            .read_loss_time()?
-            .filter(|&time_ms| time_ms <= max_ms);
+        let stored_ms = self.wal.read_loss_time()?;
         if stored_ms.is_none() {
             self.wal.write_loss_time(Some(now.unix_ms))?;
         }

@@ -4,7 +4,7 @@ mod archive;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_engine::restart::{ReportStatus, RestartPlan, SignedReport, StoppedValidator};
 use saltmarsh_node::{NodeConfig, open_stopped_validator};
 use saltmarsh_types::{Digest, Encode, Header, SignedVote, View};
@@ -46,7 +46,7 @@ pub enum Step {
         /// The digest that `plan` printed for every operator
         #[arg(long, value_name = "DIGEST")]
         block: Digest,
-        /// Sign although too few WALs are intact. Acknowledged transfers may be reversed
+        /// Sign although too few WALs are intact, or the archive has later blocks. Acknowledged transfers may be reversed
         #[arg(long)]
         accept_data_loss: bool,
         #[arg(long, default_value = ".", value_name = "DIR")]
@@ -86,7 +86,19 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             print_field("Blocks in the WAL", signed.report.blocks.len())?;
             write_output(output_directory, "report", &signed.to_bytes())
         }
-        Step::Plan(reports) => show_plan(&mut validator, config, &reports).map(drop),
+        Step::Plan(reports) => {
+            let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
+            // Operators whose archives lack that block must not get this one's agreement.
+            if let Some(view) = find_required_view(&plan, archived_header.as_deref(), &reports) {
+                bail!(
+                    "no digest is printed, because the restart view is too low for the archived blocks. \
+                     Tell the other operators not to sign. To restart all the same, everyone adds \
+                     --above-view {view}, or the highest view that any operator is given, to `plan` and `sign`. \
+                     If anyone has signed already, sign the same digest with --accept-data-loss and the same other options"
+                );
+            }
+            print_digests(&plan)
+        }
         Step::Sign {
             reports,
             block,
@@ -94,6 +106,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             output_directory,
         } => {
             let (mut plan, archived_header) = show_plan(&mut validator, config, &reports)?;
+            print_digests(&plan)?;
             let digest = plan.compute_digest();
             // Others may have signed while a report was still dated in the future.
             if digest != block && accept_data_loss {
@@ -113,15 +126,23 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                 plan.compute_digest() == block,
                 "the reports give the restart block {digest}, but --block is {block}"
             );
-            // `--above-view` names an earlier restart, whose reversed chain can still be archived.
-            if let Some(header) = archived_header {
+            if let Some(header) = &archived_header {
                 ensure!(
-                    accept_data_loss || reports.above_view.is_some(),
-                    "the archive has a final block at height {} that this restart reverses; restore a newer disk or backup, or pass --accept-data-loss",
+                    accept_data_loss,
+                    "the archive has a final block at height {} that this restart does not keep. \
+                     If nobody has signed, everyone can return to `plan`, or to a newer disk or backup. \
+                     Otherwise add only --accept-data-loss, which keeps the digest of --block",
                     header.height
                 );
             }
+            let required_view = find_required_view(&plan, archived_header.as_deref(), &reports);
             let vote = validator.sign_plan(plan, accept_data_loss)?;
+            if let Some(view) = required_view {
+                print_line!(
+                    "WARNING: the restart view is too low for the archived blocks. After `recover finish`, and before \
+                     any validator starts, everyone repeats the restart from `recover report` with --above-view {view}."
+                )?;
+            }
             write_output(output_directory, "vote", &vote.to_bytes())
         }
         Step::Finish { vote_files } => {
@@ -156,8 +177,8 @@ fn read_reports(arguments: &ReportArguments) -> Result<Vec<SignedReport>> {
         .collect()
 }
 
-/// Builds the plan from the reports in `arguments`, and prints it. Returns it with the highest
-/// certified block in the archive that it reverses.
+/// Builds the plan from the reports in `arguments`, and prints all but its digests. Returns it with
+/// the highest certified block in the archive that it reverses.
 fn show_plan(
     validator: &mut StoppedValidator,
     config: &NodeConfig,
@@ -205,17 +226,13 @@ fn show_plan(
         "Last timestamp",
         format_timestamp(plan.header().timestamp_ms),
     )?;
-    if plan.compute_digest() != plan.vote().digest {
-        print_field("End of the epoch", plan.vote().digest)?;
-    }
-    print_field("Restart block", plan.compute_digest())?;
     let mut archived_header = None;
     if let Some(archive) = &config.archive {
         let status = read_archive_status(archive, validator.validators(), &plan)
             .unwrap_or_else(ArchiveStatus::Unreadable);
         print_field("Archive", &status)?;
         if let ArchiveStatus::LaterBlock(header) = status {
-            print_archive_warning(&plan, &header, arguments)?;
+            print_archive_warning(&plan, &header)?;
             archived_header = Some(header);
         }
     }
@@ -240,12 +257,27 @@ fn show_plan(
     Ok((plan, archived_header))
 }
 
-/// Describes the loss that the archived, certified `header` proves.
-fn print_archive_warning(
+fn print_digests(plan: &RestartPlan) -> Result<()> {
+    if plan.compute_digest() != plan.vote().digest {
+        print_field("End of the epoch", plan.vote().digest)?;
+    }
+    print_field("Restart block", plan.compute_digest())
+}
+
+/// Returns the value of `--above-view` that `plan` needs to pass the chain of `archived_header`.
+fn find_required_view(
     plan: &RestartPlan,
-    header: &Header,
+    archived_header: Option<&Header>,
     arguments: &ReportArguments,
-) -> Result<()> {
+) -> Option<View> {
+    let view = archived_header?.view;
+    // A plan that appears to be complete skips too few terms to pass a reversed chain.
+    let skips_too_few_terms = plan.check_completeness().is_ok() && arguments.above_view.is_none();
+    (plan.vote().view <= view || skips_too_few_terms).then_some(view)
+}
+
+/// Describes the loss that the archived, certified `header` proves.
+fn print_archive_warning(plan: &RestartPlan, header: &Header) -> Result<()> {
     let restart = plan.header();
     // The last block of an epoch is kept, and is itself the restart block.
     let first_height = match restart.view == plan.vote().view {
@@ -265,15 +297,5 @@ fn print_archive_warning(
          A newer disk or backup would keep them. Otherwise copy the archive before signing, to reconcile them, and \
          follow \"After --accept-data-loss\" in docs/operations.md.",
         format_timestamp(header.timestamp_ms)
-    )?;
-    // A plan that appears to be complete skips too few terms to pass a reversed chain.
-    if plan.vote().view <= header.view
-        || (plan.check_completeness().is_ok() && arguments.above_view.is_none())
-    {
-        print_line!(
-            "To restart all the same, everyone adds --above-view {} to `plan` and `sign`.",
-            header.view
-        )?;
-    }
-    Ok(())
+    )
 }
