@@ -36,12 +36,17 @@ A liar and failed status requests of all other endpoints also caused a gap, as t
 An independent review, by a model, found that a liar's empty page reopened an accepted gap, which was then recorded up to the current height, so stored payments ended with `HistoryPruned`.
 Since protocol version 3, only a proven payment reopens it. Test: `an_empty_page_of_one_validator_does_not_extend_an_accepted_gap`.
 
-**Open.** That review found three more. No fix was built.
+That review found two more double payments before protocol version 3. With the option, the only holder was not read after its return. An outbox now reads such a gap from each validator that answers at its start.
+The record stores each completed scan, which is repeated only if the gap grows or the validator claims more of it. Tests: `finds_a_payment_without_a_guard_after_the_only_archive_has_returned`,
+`needs_the_only_archive_of_a_gap_without_guards_until_it_has_been_read`. And an archive that lacked one later block was not read, because a status has only the start of the last range of blocks.
+Every running validator is now read before the gap is recorded. Test: `finds_a_payment_without_a_guard_in_an_archive_that_lacks_a_later_block`.
+**Cost:** the next start scans the holders once more, and until its scan is complete, one validator can delay or fail the start of a host with such a gap. By analysis, a range between two missing blocks of one archive is still not read.
 
-- Before protocol version 3, a reference with the option is paid twice after the only holder has returned. Reading it at each start would scan its archive for every command, and the record does not store whom it has read.
-  Expected to fail: `finds_a_payment_without_a_guard_after_the_only_archive_has_returned`.
-- There, a faulty holder can also serve its blocks slowly. A time limit would exclude a slow honest archive. Expected to fail: `one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards`.
+**Open.** That review found two more. No fix was built.
+
+- Before protocol version 3, a faulty holder can serve its blocks slowly. A time limit would exclude a slow honest archive. Expected to fail: `one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards`.
 - A host with an accepted gap and only f + 1 endpoints cannot start paying while one is paused. That one can be the holder, so this refusal is kept.
+  Expected to fail: `pays_with_an_accepted_gap_while_one_of_two_endpoints_is_down`.
 
 **Rejected option.** Letting `history_unavailable` outrank `history_pruned` in every read would let one faulty validator stop each scan of pruned blocks, also if the record lacks nothing.
 

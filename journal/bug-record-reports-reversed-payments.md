@@ -45,3 +45,7 @@ Test: `removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record_w
 
 That comparison stopped a complete record for good once the archive was lost, as an independent review, by a model, found. With `accept_pruned_history`, unavailable headers now count as lost ones, after one read timeout.
 Test: `pays_from_a_record_without_anchors_whose_first_header_is_unavailable`.
+
+**Open.** Under protocol version 2, release 0.3.0 can add a payment to a record of which only the position was reversed. Other hosts' payments below that one are then missing, and are paid again. A model found this by analysis.
+Nothing in the record reveals the reversal, so the only fix is to read the whole feed again at the first use of every such record. That was not built: this scan saves no progress, so a command's timeout could stop an intact record for good.
+Expected to fail: `finds_a_payment_below_the_last_one_of_a_record_without_anchors_after_a_reversal`.

@@ -16,7 +16,7 @@ use saltmarsh_types::{Guard, Height, Reference};
 
 use super::anchor::{Anchor, KnownAnchors};
 use super::imports::ImportDirectory;
-use super::record::{Metadata, Progress, Record, Rollback, Snapshot};
+use super::record::{GapScan, Metadata, Progress, Record, Rollback, Snapshot};
 use super::{OutboxError, PaymentReceipt};
 use crate::reference::find_former_reference;
 
@@ -34,6 +34,8 @@ pub(super) struct Lookup {
     pub gap_start: Option<Guard>,
     /// See [`Progress::gap_end`].
     pub gap_end: Height,
+    /// See [`Snapshot::salt`].
+    pub salt: [u8; 32],
 }
 
 /// Its methods block. `log_start` is the first height with protocol version 3, or the maximum.
@@ -166,6 +168,7 @@ impl History {
             confirmed_height: progress.confirmed.height,
             gap_start: progress.gap_start,
             gap_end: progress.gap_end,
+            salt: snapshot.salt,
         })
     }
 
@@ -224,6 +227,19 @@ impl History {
         }
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
         writer.add_payments(payments, |_, metadata| metadata.add_anchors(&anchors))
+    }
+
+    /// Does nothing if the record was created again after the scan began, and so has another `salt`.
+    pub fn store_gap_scan(&self, scan: GapScan, salt: [u8; 32]) -> Result<(), OutboxError> {
+        let mut writer = self.writer.lock();
+        if writer.find_payments(&[])?.salt != salt {
+            return Ok(());
+        }
+        writer.add_payments(&[], |_, metadata| {
+            let scans = &mut metadata.gap_scans;
+            scans.retain(|other| other.validator != scan.validator);
+            scans.insert(scan);
+        })
     }
 
     /// Notes that every payment above `start_height` and up to `end_height` has been added.

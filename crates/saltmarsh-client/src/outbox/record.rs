@@ -23,7 +23,7 @@ use super::database::{Database, DatabaseError};
 use super::index::{Entry, FINGERPRINT_BITS, FilterCache, Index};
 use super::{OutboxError, PaymentReceipt};
 use crate::TransferReceipt;
-pub(super) use metadata::Metadata;
+pub(super) use metadata::{GapScan, Metadata};
 pub(super) use rollback::{PAYMENTS_PER_CHUNK, Rollback};
 
 /// A power loss may undo the last transactions, which the chain then supplies again.

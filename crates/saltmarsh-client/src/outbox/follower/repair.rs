@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{FeedSource, Follower};
 use crate::outbox::OutboxError;
-use crate::outbox::record::Progress;
+use crate::outbox::record::{GapScan, Progress};
 use crate::{ClientError, SubmitError};
 
 /// A validator counts as down if its status requests fail for this long after the first failure.
@@ -25,6 +25,11 @@ fn build_outage_error(validator: ValidatorId, cause: ClientError) -> Option<Outb
     let is_permanent =
         cause.is_definitive() || matches!(cause, ClientError::InvalidResponse { .. });
     (!is_permanent).then_some(OutboxError::HistoryUnavailable { validator, cause })
+}
+
+fn list_holders(claims: &[(ValidatorId, bool)]) -> Vec<ValidatorId> {
+    let holders = claims.iter().filter(|&&(_, may_hold)| may_hold);
+    holders.map(|&(validator, _)| validator).collect()
 }
 
 impl Follower {
@@ -46,7 +51,7 @@ impl Follower {
             return Ok(());
         }
         let mut outage_error = None;
-        for validator in self.list_holders(pruned_height).await? {
+        for validator in list_holders(&self.list_claims(pruned_height).await?) {
             match self
                 .rescan_feed(pruned_height, FeedSource::Pinned(validator))
                 .await
@@ -129,9 +134,9 @@ impl Follower {
         }
     }
 
-    /// Returns the validators that may have a block up to `height`. Fails if so many are down that all
-    /// others can be faulty.
-    async fn list_holders(&self, height: Height) -> Result<Vec<ValidatorId>, OutboxError> {
+    /// Returns the running validators, and whether each may have a block up to `height`. Fails if so
+    /// many are down that all others can be faulty.
+    async fn list_claims(&self, height: Height) -> Result<Vec<(ValidatorId, bool)>, OutboxError> {
         let validators = self.client.list_confirming_validators();
         let results = validators.iter().map(|&id| self.may_hold_block(id, height));
         let results = join_all(results).await;
@@ -142,23 +147,24 @@ impl Follower {
         }
         let results = validators.into_iter().zip(results);
         Ok(Vec::from_iter(results.filter_map(|(validator, result)| {
-            result.ok()?.then_some(validator)
+            Some((validator, result.ok()?))
         })))
     }
 
     /// Returns to `gap_start` if a validator that was down when the gap was recorded has its blocks.
-    /// Only those that claim the whole gap are read, so a permanent gap costs no scan.
+    /// A permanent gap costs at most one scan of each validator.
     pub(super) async fn reopen_accepted_gap(
         &self,
         gap_start: Guard,
         gap_end: Height,
     ) -> Result<(), OutboxError> {
-        let mut holders = self.client.list_history_starts().await?;
+        let starts = self.client.list_history_starts().await?;
+        let mut holders = starts.clone();
         holders.retain(|&(start, _)| start <= gap_start.height.next());
         // No count covers the blocks below the log, so fewer validators cannot complete them.
         let is_below_log = gap_start.height.next() < self.get_log_start();
         if is_below_log && holders.len() < self.client.get_confirmation_count() {
-            return Ok(());
+            return self.read_new_holders(starts).await;
         }
         let mut outage_error = None;
         for (_, validator) in holders {
@@ -215,8 +221,7 @@ impl Follower {
         starts.truncate(self.client.get_confirmation_count());
         for (start, validator) in starts {
             let height = gap_start.height.max(start.previous());
-            self.read_holders(&[validator], height, lookup.gap_end)
-                .await?;
+            self.read_holder(validator, height, lookup.gap_end).await?;
         }
         Ok(())
     }
@@ -250,35 +255,62 @@ impl Follower {
         Ok(())
     }
 
-    /// Adds the payments that `holders` have above `height` and up to `end_height`. Each is proven, but
-    /// others can be omitted, so the range stays incomplete.
-    async fn read_holders(
+    /// Adds the payments that `validator` has above `height` and up to `end_height`, and returns whether
+    /// its feed reached the end. Each is proven, but others can be omitted, so the range stays incomplete.
+    async fn read_holder(
         &self,
-        holders: &[ValidatorId],
+        validator: ValidatorId,
         height: Height,
         end_height: Height,
+    ) -> Result<bool, OutboxError> {
+        let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
+        while feed.cursor().height <= end_height {
+            let cursor = feed.cursor();
+            let mut payments = match feed.next_page(false).await {
+                Ok(_) if feed.cursor() == cursor => return Ok(false),
+                Ok(entries) => self.list_own_payments(&entries),
+                Err(cause)
+                    if cause.code() == Some(ErrorCode::HistoryPruned)
+                        && feed.skip_pruned_blocks().await == Ok(true) =>
+                {
+                    continue;
+                }
+                Err(cause) => return build_outage_error(validator, cause).map_or(Ok(false), Err),
+            };
+            payments.retain(|payment| payment.height() <= end_height);
+            self.access_history(move |history, _| history.store_payments(&payments))
+                .await?;
+        }
+        Ok(true)
+    }
+
+    /// Reads the gap from each validator in `starts`, unless the record has done so while that
+    /// validator claimed as much of it.
+    async fn read_new_holders(
+        &self,
+        starts: Vec<(Height, ValidatorId)>,
     ) -> Result<(), OutboxError> {
-        for &validator in holders {
-            let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
-            while feed.cursor().height <= end_height {
-                let cursor = feed.cursor();
-                let mut payments = match feed.next_page(false).await {
-                    Ok(_) if feed.cursor() == cursor => break,
-                    Ok(entries) => self.list_own_payments(&entries),
-                    // It has pruned more blocks since its status.
-                    Err(cause)
-                        if cause.code() == Some(ErrorCode::HistoryPruned)
-                            && feed.skip_pruned_blocks().await == Ok(true) =>
-                    {
-                        continue;
-                    }
-                    Err(cause) => match build_outage_error(validator, cause) {
-                        Some(error) => return Err(error),
-                        None => break,
-                    },
+        let lookup = self.find_payments(Vec::new()).await?;
+        let (Some(gap_start), gap_end, salt) = (lookup.gap_start, lookup.gap_end, lookup.salt)
+        else {
+            return Ok(());
+        };
+        for (first_height, validator) in starts {
+            let is_scanned = lookup.metadata.gap_scans.iter().any(|scan| {
+                (scan.validator, scan.gap_end) == (validator, gap_end)
+                    && scan.first_height <= first_height
+            });
+            if !is_scanned
+                && self
+                    .read_holder(validator, gap_start.height, gap_end)
+                    .await?
+            {
+                let scan = GapScan {
+                    validator,
+                    first_height,
+                    gap_end,
                 };
-                payments.retain(|payment| payment.height() <= end_height);
-                self.access_history(move |history, _| history.store_payments(&payments))
+                self.access_history(move |history, _| history.store_gap_scan(scan, salt))
                     .await?;
             }
         }
@@ -287,16 +319,24 @@ impl Follower {
 
     /// Fails if enough validators for a merged page claim the block above `height`, and do not refuse it.
     /// No count covers that block, so fewer could not show that it has no further payment. Otherwise
-    /// it adds the payments up to `end_height` that those few have.
+    /// it adds the payments up to `end_height` that the running validators have.
     pub(super) async fn confirm_pruning(
         &self,
         height: Height,
         end_height: Height,
     ) -> Result<(), OutboxError> {
         let required_count = self.client.get_confirmation_count();
-        let holders = self.list_holders(height.next()).await?;
+        let claims = self.list_claims(height.next()).await?;
+        let holders = list_holders(&claims);
+        // A status has only the start of the last range of blocks, and an archive can have earlier ones.
+        let read_all_validators = || async {
+            for &(validator, _) in &claims {
+                self.read_holder(validator, height, end_height).await?;
+            }
+            Ok(())
+        };
         if holders.len() < required_count {
-            return self.read_holders(&holders, height, end_height).await;
+            return read_all_validators().await;
         }
         let read_page = async |validator| {
             let mut feed = self.open_feed(height, FeedSource::Pinned(validator));
@@ -308,7 +348,7 @@ impl Follower {
         let results = join_all(holders.iter().copied().map(read_page)).await;
         let results = Vec::from_iter(results.into_iter().flatten());
         if results.len() < required_count {
-            return self.read_holders(&holders, height, end_height).await;
+            return read_all_validators().await;
         }
         let outage_error = results.into_iter().find_map(Result::err);
         Err(outage_error.unwrap_or(OutboxError::IncompleteFeed))

@@ -3,9 +3,26 @@
 use std::collections::BTreeSet;
 
 use saltmarsh_types::codec::write_list;
-use saltmarsh_types::{Decode, DecodeError, Encode, Height, Reader};
+use saltmarsh_types::{
+    Decode, DecodeError, Encode, Height, Reader, ValidatorId, impl_struct_codec,
+};
 
 use crate::outbox::anchor::{Anchor, KnownAnchors};
+
+/// A completed read of a gap from one validator.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::outbox) struct GapScan {
+    pub validator: ValidatorId,
+    /// The validator's `first_available_height` before the read.
+    pub first_height: Height,
+    pub gap_end: Height,
+}
+
+impl_struct_codec!(GapScan {
+    validator,
+    first_height,
+    gap_end
+});
 
 #[derive(Default)]
 pub(in crate::outbox) struct Metadata {
@@ -21,6 +38,8 @@ pub(in crate::outbox) struct Metadata {
     pub import_ids: BTreeSet<u64>,
     /// See [`KnownAnchors::unproven_height`].
     pub unproven_height: Height,
+    /// The last one of each validator.
+    pub gap_scans: BTreeSet<GapScan>,
 }
 
 impl Metadata {
@@ -53,6 +72,7 @@ impl Encode for Metadata {
         write_set(output, &self.ancestors);
         write_set(output, &self.import_ids);
         self.unproven_height.encode(output);
+        write_set(output, &self.gap_scans);
     }
 }
 
@@ -65,6 +85,7 @@ impl Decode for Metadata {
             ancestors: read_set(reader)?,
             import_ids: read_set(reader)?,
             unproven_height: reader.read()?,
+            gap_scans: read_set(reader)?,
         })
     }
 }

@@ -81,6 +81,7 @@ impl Record {
                 }
                 let metadata = &mut root.metadata;
                 metadata.is_anchored = true;
+                metadata.gap_scans.clear();
                 metadata.tips = &metadata.tips - &rollback.tips;
                 metadata.ancestors = &metadata.ancestors - &rollback.reversed;
                 metadata.add_anchors(known);

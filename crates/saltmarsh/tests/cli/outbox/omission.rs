@@ -853,9 +853,7 @@ async fn one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards() {
     );
 }
 
-/// The record does not store which validators it has read in a gap.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reference was paid twice")]
 async fn finds_a_payment_without_a_guard_after_the_only_archive_has_returned() {
     let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
     for (holder_count, number) in [(0, 1), (1, 0)] {
@@ -871,6 +869,77 @@ async fn finds_a_payment_without_a_guard_after_the_only_archive_has_returned() {
         assert!(
             number > 0 || paid.is_repeated,
             "the reference was paid twice"
+        );
+    }
+}
+
+/// Validator 0 states the start of its last range of blocks, and also serves an earlier range.
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_a_payment_without_a_guard_in_an_archive_that_lacks_a_later_block() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let handle_request = move |index, url, request| async move {
+        match index == 0 && parse_query_height(&request, "cursor=").is_some() {
+            true => forward_request(url, request, false).await,
+            false => serve_pruned_history(url, request, first_height).await,
+        }
+    };
+    let outbox = open_outbox_with_proxies(&network, handle_request).await;
+    assert!(pay_numbers(&outbox, 0..1).await[0].is_repeated);
+    assert_paid_once(&network, 1).await;
+}
+
+/// The archive of validator 0 returns after the gap is recorded, fails, is read, and fails again.
+#[tokio::test(flavor = "multi_thread")]
+async fn needs_the_only_archive_of_a_gap_without_guards_until_it_has_been_read() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let open_outbox = |holder_count, is_archive_down| {
+        open_outbox_with_proxies(&network, move |index, url, request| async move {
+            let cursor_height = parse_query_height(&request, "cursor=");
+            if index >= holder_count {
+                return serve_pruned_history(url, request, first_height).await;
+            }
+            if is_archive_down && cursor_height.is_some_and(|height| height < first_height) {
+                return build_outage_response();
+            }
+            forward_request(url, request, false).await
+        })
+    };
+    let outbox = open_outbox(0, false).await;
+    pay_numbers(&outbox, 1..2).await;
+    outbox.close().await.unwrap();
+    let outbox = open_outbox(1, true).await;
+    assert_history_is_unavailable(&outbox).await;
+    outbox.close().await.unwrap();
+    for (is_archive_down, payment_count) in [(false, 3), (true, 4)] {
+        let outbox = open_outbox(1, is_archive_down).await;
+        assert!(pay_numbers(&outbox, 0..payment_count).await[0].is_repeated);
+        outbox.close().await.unwrap();
+    }
+    assert_paid_once(&network, 4).await;
+}
+
+/// The one that answers can be faulty, and the other can have the payments of the gap.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the record with a gap cannot pay")]
+async fn pays_with_an_accepted_gap_while_one_of_two_endpoints_is_down() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V3).await;
+    let handle_request = move |_, url, request| serve_pruned_history(url, request, first_height);
+    let outbox = open_outbox_with_proxies(&network, handle_request).await;
+    pay_numbers(&outbox, 1..2).await;
+    outbox.close().await.unwrap();
+    let fail_request = |_, _| async { anyhow::bail!("validator 0 is down") };
+    for (directory, number, name) in [("first", 2, "without"), ("second", 3, "with")] {
+        let options = OutboxOptions {
+            accept_pruned_history: true,
+            is_durable: false,
+            ..build_options(network.get_path(directory))
+        };
+        let participant = connect_through_handler(&network, 2, fail_request).await;
+        let outbox = Outbox::open(participant, options).await.unwrap();
+        let result = outbox.send_payment(build_payment(number)).await;
+        assert!(
+            result.is_ok(),
+            "the record {name} a gap cannot pay: {result:?}"
         );
     }
 }

@@ -312,6 +312,31 @@ async fn finds_a_payment_below_the_reversed_position_of_a_record_without_anchors
     assert_paid_once(&network, 3).await;
 }
 
+/// Every payment of the record is on the current chain, so nothing reveals the reversal.
+#[tokio::test]
+#[should_panic(expected = "the reference was paid twice")]
+async fn finds_a_payment_below_the_last_one_of_a_record_without_anchors_after_a_reversal() {
+    let mut network = start_network(1, ProtocolVersion::V2);
+    assert_already_paid(&network, &[false]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, 30).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let other_outbox = open_outbox(&network, "other").await;
+    pay_numbers(&other_outbox, 1..2).await;
+    let receipts = pay_numbers(&other_outbox, 2..3).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.import_payments(receipts).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(&network);
+    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..3).await;
+    assert!(receipts[1].is_repeated, "the reference was paid twice");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn pays_from_a_record_without_anchors_whose_first_header_is_unavailable() {
     use http_body_util::{BodyExt, Full};
