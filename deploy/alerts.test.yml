@@ -89,3 +89,29 @@ tests:
         eval_time: 16m
         exp_samples:
           - { labels: '{alertname="SaltmarshArchiveDamaged"}', value: 1 }
+
+  # One request to the archive fails. Later, all reads fail, as with a key that lacks GetObject.
+  - interval: 15s
+    input_series:
+      - { series: saltmarsh_archive_failures, values: 0+0x4 1+0x155 2+10x160 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 39m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 75m
+        exp_samples:
+          - { labels: '{alertname="SaltmarshArchiveRequestsFail"}', value: 1 }
+
+  # Backfill regains 80 of 81 epoch files within 20 minutes.
+  - interval: 15s
+    input_series:
+      - { series: saltmarsh_sync_missing_epoch_files, values: 81-1x80 1+0x160 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - { labels: '{alertname="SaltmarshEpochFilesMissing"}', value: 1 }

@@ -9,7 +9,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "The validator does not answer scrapes."
+          summary: "The validator does not answer scrapes. If /health/ready answers, it names the cause, such as an invalid tokens file."
 
       - alert: SaltmarshFinalityStalled
         expr: changes(saltmarsh_finalized_height[1m]) == 0
@@ -136,6 +136,14 @@ groups:
         annotations:
           summary: "{{ $value }} blocks are not archived, so they cannot be pruned."
 
+      - alert: SaltmarshArchiveRequestsFail
+        expr: increase(saltmarsh_archive_failures[3m]) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Requests to the archive keep failing, which can stop pruning. The log has the cause."
+
       - alert: SaltmarshArchiveDamaged
         expr: saltmarsh_archive_lost_blocks > 0
         for: 5m
@@ -151,6 +159,14 @@ groups:
           severity: warning
         annotations:
           summary: "Backfill of {{ $value }} missing or damaged blocks makes no progress."
+
+      - alert: SaltmarshEpochFilesMissing
+        expr: saltmarsh_sync_missing_epoch_files > 0 and delta(saltmarsh_sync_missing_epoch_files[15m]) >= 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Backfill of {{ $value }} missing or damaged validator sets and epoch finalizations makes no progress."
 
       - alert: SaltmarshConflictingVotes
         expr: delta(saltmarsh_evidence_items[1h]) > 0

@@ -10,4 +10,4 @@
 
 **Cost.** In such a window, a permanently unreadable object must be deleted by the operator before a validator without its catalog can archive it.
 
-**Test.** `failed_read_does_not_replace_an_object_of_a_reversed_chain_without_a_copy`.
+**Test.** `failed_read_does_not_replace_an_object_of_a_reversed_chain_without_a_copy`; for the cost, `permanently_unreadable_object_after_a_restart_delays_only_its_window_until_it_is_deleted`.

@@ -55,6 +55,8 @@ pub struct BackupSummary {
     /// The older backups within this one, relative to it. Each has a pruned block that the archive
     /// did not supply, and that only the archived headers can link to the chain, or is damaged.
     pub retained_paths: Vec<PathBuf>,
+    /// Whether files of the previous backup disappeared during the run, and this one has a gap.
+    pub may_lack_previous_blocks: bool,
 }
 
 /// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
@@ -94,6 +96,9 @@ pub fn back_up_history(
         data_directory,
         directory: &partial_directory,
         previous_directory,
+        previous_paths: previous_directory.map_or(Ok(Vec::new()), |directory| {
+            list_files_recursively(directory).add_context("list", directory)
+        })?,
         size: BackupSize::default(),
     };
     let summary = writer
@@ -111,6 +116,8 @@ struct BackupWriter<'a> {
     data_directory: &'a Path,
     directory: &'a Path,
     previous_directory: Option<&'a Path>,
+    /// The files that `previous_directory` had at the start.
+    previous_paths: Vec<PathBuf>,
     size: BackupSize,
 }
 
@@ -216,20 +223,23 @@ impl BackupWriter<'_> {
         }
     }
 
-    /// Keeps the older backup in `source` as `name`, unless `retained_paths` has that name.
+    /// Keeps the older backup in `source` as `name`, with a suffix if `retained_paths` has that name.
     fn retain_backup(
         &mut self,
         source: &Path,
         name: &OsStr,
         retained_paths: &mut Vec<PathBuf>,
     ) -> Result<()> {
-        let path = Path::new(RETAINED_DIRECTORY).join(name);
-        if !retained_paths.contains(&path) {
-            link_backup(source, &self.directory.join(&path), &mut self.size)
-                .add_context("retain", source)?;
-            sync_path(&self.directory.join(RETAINED_DIRECTORY))?;
-            retained_paths.push(path);
+        let base_path = Path::new(RETAINED_DIRECTORY).join(name);
+        let (mut path, mut index) = (base_path.clone(), 0);
+        while retained_paths.contains(&path) {
+            index += 1;
+            path = base_path.with_added_extension(index.to_string());
         }
+        link_backup(source, &self.directory.join(&path), &mut self.size)
+            .add_context("retain", source)?;
+        sync_path(&self.directory.join(RETAINED_DIRECTORY))?;
+        retained_paths.push(path);
         Ok(())
     }
 
@@ -276,7 +286,9 @@ impl BackupWriter<'_> {
         for directory in self.list_retained_directories()? {
             match open_source(&directory) {
                 _ if directory.is_file() => {}
-                Ok(older) if !older.is_tip_lowered() => intact_backups.push((older, directory)),
+                Ok(older) if has_original_tip(&older, &directory) => {
+                    intact_backups.push((older, directory))
+                }
                 _ => damaged_directories.push(directory),
             }
         }
@@ -287,7 +299,7 @@ impl BackupWriter<'_> {
         store.confirm_history(&older_stores, archive)?;
         let mut retained_paths = Vec::new();
         for (older, directory) in older_backups {
-            if store.has_unconfirmed_block(older) {
+            if store.has_unconfirmed_block(older) || !has_original_tip(older, directory) {
                 let name = older.get_tip().height.to_string();
                 self.retain_backup(directory, name.as_ref(), &mut retained_paths)?;
             }
@@ -312,12 +324,15 @@ impl BackupWriter<'_> {
             OPERATION,
             "reads failed with I/O errors, so this backup would lack blocks of the previous one; keep that backup, and repeat this one. If the errors are permanent, pass a copy of its readable sectors as --previous"
         );
+        let is_complete =
+            heights == [Height(0)..=tip_height] && store.list_missing_ranges().is_empty();
         let summary = BackupSummary {
             size: self.size,
             tip_timestamp_ms: store.get_tip().timestamp_ms,
             local_heights: store.list_stored_ranges(false),
-            is_complete: heights == [Height(0)..=tip_height]
-                && store.list_missing_ranges().is_empty(),
+            is_complete,
+            may_lack_previous_blocks: !is_complete
+                && !self.previous_paths.iter().all(|path| path.exists()),
             heights,
             retained_paths,
         };
@@ -339,6 +354,29 @@ impl BackupWriter<'_> {
         }
         Ok(summary)
     }
+}
+
+/// Whether the commit files of the backup in `directory` still show which blocks it has.
+fn has_original_tip(backup: &BlockStore, directory: &Path) -> bool {
+    !backup.is_tip_lowered()
+        && COMMIT_PATHS
+            .iter()
+            .any(|path| directory.join(path).exists())
+}
+
+/// Omits subdirectories that this user cannot read, such as `lost+found`, and symbolic links.
+fn list_files_recursively(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let file_type = entry.file_type()?;
+        if file_type.is_dir() {
+            paths.extend(list_files_recursively(&entry.path()).unwrap_or_default());
+        } else if file_type.is_file() {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
 }
 
 /// Whether `store` has every block after the genesis, or after an intact one of `snapshots`.

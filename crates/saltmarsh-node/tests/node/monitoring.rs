@@ -217,3 +217,39 @@ async fn recent_blocks_mark_those_that_a_restarted_validator_missed() {
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the scrape is refused")]
+async fn scrape_reports_an_invalid_tokens_file() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let endpoint = build_operator(&cluster);
+    std::fs::remove_file(cluster.network.layout.get_access_tokens_file()).unwrap();
+    endpoint
+        .wait_for_readiness(Readiness::InvalidAccessTokens)
+        .await;
+    let response = endpoint.build_get(paths::METRICS, &[]).send().await;
+    let status = response.unwrap().status();
+    assert!(status.is_success(), "the scrape is refused: {status}");
+    assert_eq!(get_metric(&endpoint, "api_credentials_invalid").await, 1.0);
+}
+
+#[tokio::test]
+async fn metrics_count_a_missing_epoch_file() {
+    let mut cluster = TestCluster::start(1, configure_frequent_checkpoints).await;
+    for _ in 0..2 {
+        crate::epochs::rotate_keys(&cluster, 0).await;
+    }
+    let endpoint = cluster.get_endpoint(0);
+    endpoint.wait_for_metric("saltmarsh_epoch 2").await;
+    assert_eq!(get_metric(&endpoint, "sync_missing_epoch_files").await, 0.0);
+    cluster.stop_validator(0);
+    let directory = cluster.network.layout.get_data_directory(0);
+    std::fs::remove_file(directory.join("finalizations/0000000000.epoch")).unwrap();
+    cluster.start_validator(0);
+    wait_until("a read has found the file missing", async || {
+        let request = endpoint.build_get(paths::TRANSITION, &[&0]);
+        drop(request.send().await.unwrap());
+        get_metric(&endpoint, "sync_missing_epoch_files").await == 1.0
+    })
+    .await;
+}

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
@@ -15,6 +16,9 @@ use super::{File, FileSystem};
 use crate::{Result, StorageError};
 
 const LOCK_FILE_NAME: &str = "lock";
+/// Together, these bound the wait for the shared lock of [`DiskFileSystem::is_locked`].
+const LOCK_RETRY_COUNT: usize = 500;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Alignment of the address, offset and length of a direct write.
 const PAGE_BYTES: usize = 4096;
 /// Smaller writes use the page cache.
@@ -113,7 +117,15 @@ impl DiskFileSystem {
         create_private_directory(&root)?;
         let lock_path = root.join(LOCK_FILE_NAME);
         let lock_file = fs::File::create(&lock_path).add_context("create", &lock_path)?;
-        match lock_file.try_lock() {
+        let mut result = lock_file.try_lock();
+        for _ in 0..LOCK_RETRY_COUNT {
+            if !matches!(result, Err(TryLockError::WouldBlock)) || Self::is_locked(&root)? {
+                break;
+            }
+            std::thread::sleep(LOCK_RETRY_DELAY);
+            result = lock_file.try_lock();
+        }
+        match result {
             Ok(()) => Ok(Self {
                 root,
                 lock_file: Some(lock_file),
@@ -122,6 +134,19 @@ impl DiskFileSystem {
                 path: root.display().to_string(),
             }),
             Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &lock_path),
+        }
+    }
+
+    /// Whether `data_directory` is open for writing. A concurrent [`Self::open`] waits for this check.
+    pub fn is_locked(data_directory: &Path) -> Result<bool> {
+        let path = data_directory.join(LOCK_FILE_NAME);
+        let Some(file) = ignore_not_found(fs::File::open(&path)).add_context("open", &path)? else {
+            return Ok(false);
+        };
+        match file.try_lock_shared() {
+            Ok(()) => file.unlock().map(|()| false).add_context("unlock", &path),
+            Err(TryLockError::WouldBlock) => Ok(true),
+            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
         }
     }
 
@@ -353,6 +378,25 @@ mod tests {
         fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
             Err(io::Error::from_raw_os_error(self.0))
         }
+    }
+
+    #[test]
+    fn lock_check_does_not_fail_a_concurrent_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let is_locked = || DiskFileSystem::is_locked(directory.path()).unwrap();
+        assert!(!is_locked());
+        // The shared lock of a check that is in progress.
+        let file = fs::File::create(directory.path().join(LOCK_FILE_NAME)).unwrap();
+        file.lock_shared().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(10 * LOCK_RETRY_DELAY);
+                file.unlock().unwrap();
+            });
+            let _file_system = DiskFileSystem::open(directory.path()).unwrap();
+            assert!(is_locked());
+        });
+        assert!(!is_locked());
     }
 
     #[test]

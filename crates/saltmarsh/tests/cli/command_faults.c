@@ -14,6 +14,13 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (clock == CLOCK_REALTIME && offset_s) {
         time->tv_sec += atol(offset_s);
     }
+    // The monotonic clock runs MONOTONIC_RATE times as fast.
+    const char *rate = getenv("MONOTONIC_RATE");
+    if (clock == CLOCK_MONOTONIC && rate) {
+        long long time_ns = (long long)time->tv_nsec * atol(rate);
+        time->tv_sec = time->tv_sec * atol(rate) + time_ns / 1000000000;
+        time->tv_nsec = time_ns % 1000000000;
+    }
     return result;
 }
 

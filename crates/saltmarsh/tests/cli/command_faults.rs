@@ -11,6 +11,10 @@ const REPORT_FILES: &str = "0.report 1.report 2.report 3.report";
 impl Network {
     /// Runs a command of validator `index` with the environment variable `fault`.
     fn run_with_fault(&self, index: usize, arguments: &str, fault: (&str, &str)) -> Output {
+        self.run_with_faults(index, arguments, &[fault])
+    }
+
+    fn run_with_faults(&self, index: usize, arguments: &str, faults: &[(&str, &str)]) -> Output {
         let library = self.get_path("command_faults.so");
         if !library.exists() {
             let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/command_faults.c");
@@ -24,7 +28,7 @@ impl Network {
         let mut command = build_command(self.directory.path(), &arguments);
         let output = command
             .env("LD_PRELOAD", library)
-            .envs([fault])
+            .envs(faults.iter().copied())
             .output()
             .unwrap();
         Output {
@@ -106,6 +110,35 @@ fn backup_warns_if_its_last_block_is_old() {
         output.assert_result(0, "Wrote");
         assert_eq!(output.stderr.contains("lacks any later payment"), expected);
     }
+}
+
+#[test]
+fn backup_of_a_running_validator_without_current_blocks_is_kept_but_fails() {
+    let mut network = Network::generate(2, |_| {});
+    let assert_backup_fails = |network: &Network, name: &str, offset_s| {
+        let faults = [("CLOCK_OFFSET_S", offset_s), ("MONOTONIC_RATE", "50")];
+        network
+            .run_with_faults(0, &format!("backup {name}"), &faults)
+            .assert_result(1, "keep the older backups");
+        assert!(network.get_path(name).join("blocks/commit-0").exists());
+    };
+    // Without its peer, validator 0 finalizes nothing.
+    network.cluster.start_validator(0).unwrap();
+    let path = network.get_path("validators/0/data/blocks/commit-1");
+    wait_until(|| path.exists());
+    assert_backup_fails(&network, "empty", "0");
+
+    network.cluster.stop_all();
+    network.start_validators();
+    network.settle_transfer();
+    // Block time is ahead of this clock, so only the next flush shows that the tip is current.
+    network
+        .run_with_fault(0, "backup current", ("CLOCK_OFFSET_S", "-3600"))
+        .assert_result(0, "Wrote");
+    network.cluster.pause_validator(0);
+    assert_backup_fails(&network, "old", "60");
+    assert_backup_fails(&network, "constant", "-3600");
+    network.cluster.resume_validator(0);
 }
 
 #[test]

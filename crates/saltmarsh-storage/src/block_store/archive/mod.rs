@@ -19,7 +19,7 @@ mod snapshot;
 mod window;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,6 +78,10 @@ pub(super) struct ArchiveState {
     unreadable_heights: RangeSet<u64>,
     /// The file and the end offset of each such read of an index, by object name.
     unreadable_index_objects: BTreeMap<String, (IndexFileId, u64)>,
+    /// The objects that the writer has written, and has failed to read since.
+    unverified_objects: BTreeSet<String>,
+    /// The windows after a restart block in which the writer has failed to check a certificate.
+    unchecked_certificate_heights: RangeSet<u64>,
     /// The part of `heights` whose objects the writer has found to be missing or damaged.
     pub lost_heights: RangeSet<u64>,
     /// The heights that a repair has found neither in the store nor in other objects.

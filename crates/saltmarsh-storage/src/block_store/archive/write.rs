@@ -43,6 +43,8 @@ pub struct ArchiveWriter {
     /// Whether the archive had a certificate above the tip. Only a later tip shows whether it is reversed.
     has_later_certificate: bool,
     should_recheck_certificates: bool,
+    /// The windows whose unreadable certificates are yet to be read again.
+    certificate_retry_heights: RangeSet<u64>,
     is_backfill_stalled: bool,
     is_disk_space_low: bool,
 }
@@ -62,6 +64,7 @@ enum Task {
     Inspect(Range<u64>),
     Repair(Range<u64>),
     CompareListing(Range<u64>),
+    WithdrawCertificates(Range<u64>),
 }
 
 impl Task {
@@ -75,6 +78,7 @@ impl Task {
             | Self::Restore(heights)
             | Self::Inspect(heights)
             | Self::Repair(heights)
+            | Self::WithdrawCertificates(heights)
             | Self::CompareListing(heights) => [heights.clone()].into(),
         }
     }
@@ -142,6 +146,7 @@ impl ArchiveWriter {
             unlisted_heights: RangeSet::new(),
             has_later_certificate: false,
             should_recheck_certificates: false,
+            certificate_retry_heights: RangeSet::new(),
             is_backfill_stalled: false,
             is_disk_space_low: false,
         }
@@ -161,6 +166,8 @@ impl ArchiveWriter {
         self.unrecoverable_heights.clear();
         self.inspected_heights.clear();
         self.should_recheck_certificates = self.has_later_certificate;
+        let archive = &self.store.0.state.lock().archive;
+        self.certificate_retry_heights = archive.unchecked_certificate_heights.clone();
     }
 
     /// Does the most urgent work on one window or segment, and returns whether there was any. An
@@ -294,6 +301,7 @@ impl ArchiveWriter {
                 .map(|(&height, _)| Task::Repair(get_window_heights(height))),
             (list_pending(&self.unlisted_heights, &RangeSet::new()).next_back())
                 .map(Task::CompareListing),
+            (list_windows(&self.certificate_retry_heights).next()).map(Task::WithdrawCertificates),
         ];
         if !self.failed_heights.is_empty() {
             // All old objects may be unreadable, as after a change of their storage class.
@@ -404,8 +412,17 @@ impl ArchiveWriter {
                 self.inspected_heights.insert(heights.clone());
             }
             Task::Repair(heights) => {
+                let upload = self.start_upload(identity, heights);
+                let result = upload.and_then(|mut upload| upload.repair_window());
+                // Until a repair completes, the blocks that an outage made unreadable count as lost.
+                let step = self.store.0.state.lock().recheck.step_count + REPAIR_DELAY_STEPS;
+                self.repair_steps.insert(heights.start, step);
+                result?;
                 self.repair_steps.remove(&heights.start);
-                self.start_upload(identity, heights)?.repair_window()?;
+            }
+            Task::WithdrawCertificates(heights) => {
+                self.certificate_retry_heights.remove(heights.clone());
+                (self.start_upload(identity, heights)?).withdraw_reversed_certificates()?;
             }
             Task::CompareListing(heights) => {
                 self.start_upload(identity, heights)?.compare_listing()?;

@@ -427,3 +427,87 @@ fn power_loss_restores_no_history_node_of_a_reversed_chain() {
         }
     }
 }
+
+#[test]
+fn permanently_unreadable_object_after_a_restart_delays_only_its_window_until_it_is_deleted() {
+    const NAME: &str = "000000000000/000000000000-000000001023.blocks";
+    let objects = Fixture::create_pruned().objects;
+    let current = Fixture::open(MemoryFileSystem::new(), objects.clone());
+    append_restart_block(&current.store, 50_000_000);
+    current.run_writer().unwrap();
+    append_empty_blocks(&current.store, 50_000_001, TIP as u64);
+    *objects.unreadable_prefix.lock() = Some(NAME);
+    let mut writer = ArchiveWriter::new(&current.store, objects.clone());
+    let mut run_until_idle =
+        || assert!((0..40).any(|_| matches!(writer.step(Height(TIP as u64)), Ok(false))));
+    run_until_idle();
+    assert_eq!(current.store.get_archive_height(), Height(0));
+    let catalogs = list_files_in(&current.file_system, "archived-blocks/");
+    assert_eq!(catalogs.len(), 2);
+
+    objects.remove_objects(NAME);
+    *objects.unreadable_prefix.lock() = None;
+    run_until_idle();
+    let end_height = Height(SEALED_END as u64);
+    assert_eq!(current.store.get_archive_height(), end_height);
+    current.archive_and_prune().unwrap();
+    assert_eq!(current.store.skip_pruned_headers(Height(1)), end_height);
+}
+
+/// Uploads a new chain while reads of the reversed chain's certificate at height 1500 fail.
+fn upload_during_certificate_outage() -> (Fixture, ArchiveWriter) {
+    let objects = Arc::<TestObjects>::default();
+    let [reversed, current] =
+        [(); 2].map(|()| Fixture::open(MemoryFileSystem::new(), objects.clone()));
+    for height in [100, 1500, 2100] {
+        append_empty_blocks(&reversed.store, height, height);
+    }
+    reversed.run_writer().unwrap();
+    *objects.unreadable_prefix.lock() = Some("000000001024/000000001500-");
+    append_empty_blocks(&current.store, 100, 100);
+    append_restart_block(&current.store, 5000);
+    let mut writer = ArchiveWriter::new(&current.store, objects);
+    while writer.step(Height(0)).unwrap() {}
+    append_empty_blocks(&current.store, 5001, 2200);
+    while writer.step(Height(0)).unwrap() {}
+    assert_eq!(list_second_window_certificates(&current), [Height(1500)]);
+    (current, writer)
+}
+
+fn list_second_window_certificates(fixture: &Fixture) -> Vec<Height> {
+    let window = IndexWindow::from_height(Height(1500));
+    let window = ArchiveWindow::open(fixture.objects.clone(), window).unwrap();
+    window.list_finalization_heights()
+}
+
+#[test]
+fn reversed_certificate_is_withdrawn_after_an_outage_of_reads() {
+    // Either the retry or the pruning of the window is first.
+    for is_pruned in [false, true] {
+        let (current, mut writer) = upload_during_certificate_outage();
+        *current.objects.unreadable_prefix.lock() = None;
+        match is_pruned {
+            true => drop(current.store.prune_payloads(POLICY, Height(2200)).unwrap()),
+            false => writer.retry_skipped_heights(),
+        }
+        while writer.step(Height(2200 * u64::from(is_pruned))).unwrap() {}
+        assert_eq!(current.store.is_header_pruned(Height(1500)), is_pruned);
+        assert_eq!(list_second_window_certificates(&current), []);
+    }
+}
+
+/// An open defect: the record of unchecked certificates is in memory.
+#[test]
+#[should_panic(expected = "the reversed certificate remains")]
+fn reversed_certificate_of_a_window_pruned_during_an_outage_is_withdrawn_after_a_start() {
+    let (current, mut writer) = upload_during_certificate_outage();
+    current.store.prune_payloads(POLICY, Height(2200)).unwrap();
+    while writer.step(Height(2200)).unwrap() {}
+    assert!(current.store.is_header_pruned(Height(1500)));
+    current.store.flush().unwrap();
+    *current.objects.unreadable_prefix.lock() = None;
+    let current = Fixture::open(current.file_system.deep_copy(), current.objects);
+    current.run_writer().unwrap();
+    let heights = list_second_window_certificates(&current);
+    assert!(heights.is_empty(), "the reversed certificate remains");
+}

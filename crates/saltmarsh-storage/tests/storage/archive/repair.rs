@@ -340,3 +340,41 @@ fn partial_range_without_its_blocks_is_a_fault_until_its_metadata_is_deleted() {
     assert!(find_fault().is_none());
     fixture.assert_blocks(1024..2048);
 }
+
+#[test]
+fn lost_block_count_returns_to_zero_after_an_outage_of_reads() {
+    let fixture = Fixture::create_pruned();
+    let mut writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+    let mut run_flush_intervals = || {
+        for _ in 0..20 {
+            fixture.store.recheck_unavailable_data().unwrap();
+            assert!((0..20).any(|_| matches!(writer.step(Height(TIP as u64)), Ok(false))));
+        }
+    };
+    run_flush_intervals();
+    *fixture.objects.unreadable_prefix.lock() = Some("000000000000/");
+    assert!(fixture.open_reader().get_block(Height(1)).is_err());
+    run_flush_intervals();
+    assert_eq!(fixture.store.count_lost_blocks(), 1024);
+    *fixture.objects.unreadable_prefix.lock() = None;
+    run_flush_intervals();
+    assert_eq!(fixture.store.count_lost_blocks(), 0);
+}
+
+#[test]
+fn object_that_cannot_be_read_back_is_not_written_again() {
+    let fixture = Fixture::create(Arc::default());
+    fixture.run_writer().unwrap();
+    *fixture.objects.unreadable_prefix.lock() = Some("0");
+    fixture.prune_payloads().unwrap();
+    let mut writer = ArchiveWriter::new(&fixture.store, fixture.objects.clone());
+    let mut count_writes = || {
+        let results = (0..20).map(|_| writer.step(Height(TIP as u64)));
+        assert!(results.filter(Result::is_err).count() > 0);
+        fixture.objects.write_count.swap(0, Relaxed)
+    };
+    count_writes();
+    assert_eq!(count_writes(), 0);
+    *fixture.objects.unreadable_prefix.lock() = None;
+    assert_eq!(fixture.archive_and_prune().unwrap(), PRUNE_HEIGHT);
+}

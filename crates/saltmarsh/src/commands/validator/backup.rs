@@ -14,6 +14,7 @@ use saltmarsh_storage::{
 };
 use saltmarsh_types::{Epoch, Genesis, Height, Validator};
 
+use super::current_tip::wait_for_current_tip;
 use crate::output::format_timestamp;
 
 /// Three flush intervals.
@@ -27,6 +28,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
         None => None,
     };
     let started_at_ms = read_clocks().unix_ms;
+    let is_behind = !wait_for_current_tip(&config.data_directory, &genesis, started_at_ms)?;
     let summary = back_up_history(
         &genesis,
         &config.data_directory,
@@ -46,9 +48,9 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
         );
     }
     let age_ms = started_at_ms.saturating_sub(summary.tip_timestamp_ms);
-    if age_ms > MAX_FLUSH_DELAY_MS + genesis.parameters().block_interval_ms {
+    if !is_behind && age_ms > MAX_FLUSH_DELAY_MS + genesis.parameters().block_interval_ms {
         print_diagnostic!(
-            "warning: the backup ends at {}, {} s before its start, and lacks any later payment; the validator is stopped or behind, or the network is stalled. Keep the older backups",
+            "warning: the backup ends at {}, {} s before its start, and lacks any later payment; keep the older backups if the validator is stopped",
             format_timestamp(summary.tip_timestamp_ms),
             age_ms / 1000
         );
@@ -72,6 +74,17 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
             "It has copies of {ranges}, and needs the validator's archive for the others."
         )?;
     }
+    ensure!(
+        !summary.may_lack_previous_blocks,
+        "files of --previous disappeared during the backup, so {} may lack its blocks; keep the older backups, and repeat this one",
+        directory.display()
+    );
+    ensure!(
+        !is_behind,
+        "{} is written, but ends at {} and lacks any later payment, because the running validator stores no current block; keep the older backups. Repeat the backup when /health/ready passes and the clock is right, or take it on another validator. To back up this disk as it is, stop the validator first",
+        directory.display(),
+        format_timestamp(summary.tip_timestamp_ms)
+    );
     Ok(())
 }
 

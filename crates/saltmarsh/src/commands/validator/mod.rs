@@ -2,6 +2,7 @@
 //! and only `sign` reads the administration key, so that key can stay on an offline machine.
 
 mod backup;
+mod current_tip;
 pub mod descriptor;
 mod pending_replacement;
 mod recover;

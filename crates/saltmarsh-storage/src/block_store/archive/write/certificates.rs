@@ -5,7 +5,9 @@ use saltmarsh_types::{
 };
 
 use super::upload::{Upload, ignore_archive_error};
-use crate::block_store::archive::identity::{build_later_chain_error, record_restart};
+use crate::block_store::archive::identity::{
+    build_later_chain_error, has_restart_below, record_restart,
+};
 use crate::block_store::archive::window::{
     FINALIZATION_SUFFIX, TOMBSTONE, TRANSITION_SUFFIX, get_directory, get_object_name,
 };
@@ -76,20 +78,24 @@ impl Upload {
     }
 
     /// Replaces the certificates of blocks that a restart with data loss has reversed with
-    /// tombstones, and returns whether there were any.
+    /// tombstones, and returns whether there were any. The writer repeats this for a window with an
+    /// unreadable certificate.
     pub fn withdraw_reversed_certificates(&mut self) -> Result<bool> {
-        let mut certificates = Vec::new();
+        let (mut certificates, mut has_failed_read) = (Vec::new(), false);
         for height in self.window.list_finalization_heights() {
             let lookup = ignore_archive_error(self.window.get_finalization(height))?;
+            has_failed_read |= lookup.is_none();
             let finalization = lookup.and_then(Lookup::into_option);
             certificates.push((height, FINALIZATION_SUFFIX, finalization));
         }
         for height in self.window.list_transition_heights() {
             let lookup = ignore_archive_error(self.window.get_transition(height))?;
+            has_failed_read |= lookup.is_none();
             let transition = lookup.and_then(Lookup::into_option);
             let finalization = transition.map(|transition| transition.finalization);
             certificates.push((height, TRANSITION_SUFFIX, finalization));
         }
+        let is_unchecked = has_failed_read && has_restart_below(&*self.objects, self.heights.end)?;
         let mut has_withdrawn = false;
         for (height, suffix, finalization) in certificates {
             if let Some(finalization) = finalization
@@ -103,7 +109,25 @@ impl Upload {
                 has_withdrawn = true;
             }
         }
+        let heights = &mut self
+            .store
+            .0
+            .state
+            .lock()
+            .archive
+            .unchecked_certificate_heights;
+        match is_unchecked {
+            true => heights.insert(self.heights.clone()),
+            false => heights.remove(self.heights.clone()),
+        }
         Ok(has_withdrawn)
+    }
+
+    pub fn has_unchecked_certificate(&self) -> bool {
+        let archive = &self.store.0.state.lock().archive;
+        archive
+            .unchecked_certificate_heights
+            .overlaps(&self.heights)
     }
 
     /// Whether `finalization` is of a block that cannot be in this chain, and not merely damaged.

@@ -163,6 +163,10 @@ impl Upload {
     /// Prunes the window after reading back its metadata, empty blocks and certificates. Returns
     /// `false` if some of that data is missing or damaged.
     pub fn prune_window(&mut self) -> Result<bool> {
+        // Only local headers show that a certificate is reversed.
+        if self.has_unchecked_certificate() {
+            self.withdraw_reversed_certificates()?;
+        }
         let mut verify_and_prune = || {
             let catalog = self.store.read_catalog(self.heights.start)?;
             let metadata = self.read_metadata(&catalog)?;
@@ -339,7 +343,10 @@ impl Upload {
         contents: Bytes,
         is_valid: impl Fn(Bytes) -> bool,
     ) -> Result<()> {
+        let is_unverified = (self.store.0.state.lock().archive.unverified_objects).contains(name);
         let stored = match self.window.read_object(name) {
+            // Writing the object has not made it readable, so another write would not either.
+            Err(error) if is_unverified => return Err(error),
             Err(StorageError::Archive { reason, .. }) if self.may_have_reversed_objects()? => {
                 let reason = format!(
                     "it may be of a reversed chain, and is not replaced until it can be copied; \
@@ -349,6 +356,7 @@ impl Upload {
             }
             result => ignore_archive_error(result)?.flatten(),
         };
+        (self.store.0.state.lock().archive.unverified_objects).remove(name);
         if stored.clone().is_some_and(&is_valid) {
             return Ok(());
         }
@@ -366,7 +374,13 @@ impl Upload {
             self.objects.write_object(&copy_name, stored)?;
         }
         self.window.write_object(name, contents)?;
-        if self.should_verify && !self.window.read_object(name)?.is_some_and(is_valid) {
+        if !self.should_verify {
+            return Ok(());
+        }
+        let stored = self.window.read_object(name).inspect_err(|_| {
+            (self.store.0.state.lock().archive.unverified_objects).insert(name.to_owned());
+        })?;
+        if !stored.is_some_and(is_valid) {
             return Err(StorageError::archive(
                 name,
                 "it differs from what was written",

@@ -444,3 +444,94 @@ fn backup_omits_a_snapshot_that_was_deleted_during_its_copy() {
     fixture.try_backup("source", false, None).unwrap();
     assert_eq!(open_snapshots("next").list_heights(), [Height(1024)]);
 }
+
+#[test]
+fn backup_does_not_count_a_truncated_object_of_blocks() {
+    let mut fixture = DiskFixture::create();
+    drop([(); 3].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    let edits: [fn(&[u8]) -> Bytes; 2] = [
+        |contents| Bytes::copy_from_slice(&contents[..contents.len() - 1]),
+        |_| Bytes::new(),
+    ];
+    for edit in edits {
+        fixture.objects.edit_objects("000000002047.blocks", edit);
+        let summary = fixture.try_backup("data", true, None).unwrap();
+        assert_eq!(
+            summary.heights,
+            [Height(0)..=Height(1023), Height(2048)..=Height(3072)]
+        );
+        fs::remove_dir_all(fixture.get_path("next")).unwrap();
+    }
+}
+
+#[test]
+fn chained_backup_retains_two_older_backups_with_the_same_tip_height() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(["previous", "older"].map(|name| fixture.back_up(name, None)));
+    fs::write(fixture.get_path("older/marker"), []).unwrap();
+    fs::create_dir(fixture.get_path("previous/retained")).unwrap();
+    let older_path = fixture.get_path("previous/retained/1024");
+    fs::rename(fixture.get_path("older"), older_path).unwrap();
+    drop([(); 2].map(|()| fixture.append_window()));
+    fixture.index_and_prune();
+    *fixture.objects.first_failure.lock() = Some(0);
+    let summary = fixture.try_backup("data", true, Some("previous")).unwrap();
+    assert_eq!(
+        summary.retained_paths,
+        ["retained/1024", "retained/1024.1"].map(Path::new)
+    );
+    assert!(fixture.get_path("next/retained/1024.1/marker").exists());
+}
+
+#[test]
+fn chained_backup_retains_a_previous_one_whose_commit_files_are_lost() {
+    for lost_paths in [
+        &["blocks/commit-0", "blocks/commit-1"][..],
+        &["blocks/commit-0", "blocks/commit-1", "blocks/headers"],
+    ] {
+        let mut fixture = DiskFixture::create();
+        fixture.append_window();
+        drop(["previous", "pruning"].map(|name| fixture.back_up(name, None)));
+        let store = fixture.open_without_archive("pruning");
+        assert!(store.prune_payloads(POLICY, Height(1024)).unwrap() > Height(1));
+        let previous_path = fixture.get_path("previous");
+        fs::remove_dir_all(previous_path.join("finalizations")).unwrap();
+        for path in lost_paths {
+            fs::remove_file(previous_path.join(path)).unwrap();
+        }
+        let segment_path = "segments/0000000000.segment";
+        let expected = fs::read(previous_path.join(segment_path)).unwrap();
+        for previous_name in ["previous", "second"] {
+            let summary = fixture.try_backup("pruning", false, Some(previous_name));
+            assert_eq!(summary.unwrap().retained_paths, [Path::new("retained/0")]);
+            fs::remove_dir_all(fixture.get_path(previous_name)).unwrap();
+            fs::rename(fixture.get_path("next"), fixture.get_path("second")).unwrap();
+            let path = fixture.get_path("second/retained/0").join(segment_path);
+            assert!(fs::read(path).unwrap() == expected);
+        }
+    }
+}
+
+#[test]
+fn backup_reports_a_previous_one_that_is_deleted_while_it_runs() {
+    let mut fixture = DiskFixture::create();
+    fixture.append_window();
+    drop(["previous", "pruning"].map(|name| fixture.back_up(name, None)));
+    let store = fixture.open_without_archive("pruning");
+    assert!(store.prune_payloads(POLICY, Height(1024)).unwrap() > Height(1));
+    // The backup blocks at each pipe, before it opens the previous one.
+    let pipes = ["pruning/blocks/.2", "pruning/blocks/.1"].map(|name| fixture.get_path(name));
+    let status = Command::new("mkfifo").args(&pipes).status();
+    assert!(status.unwrap().success());
+    let summary = std::thread::scope(|scope| {
+        let backup = scope.spawn(|| fixture.try_backup("pruning", false, Some("previous")));
+        fs::write(&pipes[0], []).unwrap();
+        fs::remove_dir_all(fixture.get_path("previous/segments")).unwrap();
+        let pipe = fs::File::options().read(true).write(true).open(&pipes[1]);
+        assert!(pipe.is_ok());
+        backup.join().unwrap().unwrap()
+    });
+    assert!(summary.may_lack_previous_blocks && fixture.get_path("next").exists());
+}

@@ -1,0 +1,60 @@
+//! Checks that a running validator stores current blocks, so that its backup has the recent payments.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use saltmarsh_engine::ArchiverConfig;
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem};
+use saltmarsh_types::{Genesis, Header, Height, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Waits until the stored tip is current as of `started_at_ms`, or no validator has `data_directory`
+/// open. Returns `false` after a timeout, which covers a start, a failed leader and a slow flush.
+pub fn wait_for_current_tip(
+    data_directory: &Path,
+    genesis: &Genesis,
+    started_at_ms: u64,
+) -> Result<bool> {
+    let (started_at, mut initial_height) = (Instant::now(), None);
+    let flush_interval_ms = ArchiverConfig::default().flush_interval.as_millis() as u64;
+    while DiskFileSystem::is_locked(data_directory)? {
+        // The last check starts after the timeout, even if this process was suspended.
+        let elapsed = started_at.elapsed();
+        let (tip, parameters) = read_tip(data_directory, genesis)?;
+        let idle_interval_ms = parameters.block_interval_ms.max(NOMINAL_BLOCK_INTERVAL_MS);
+        let max_age_ms = 2 * flush_interval_ms + idle_interval_ms;
+        let has_advanced = tip.height > *initial_height.get_or_insert(tip.height);
+        // Block time that is ahead stays constant, so it does not show the age of the tip.
+        let is_ahead = tip.timestamp_ms > started_at_ms + parameters.max_clock_skew_ms;
+        if tip.height > Height(0)
+            && started_at_ms.saturating_sub(tip.timestamp_ms) <= max_age_ms
+            && (has_advanced || !is_ahead)
+        {
+            break;
+        }
+        let timeout_ms =
+            2 * max_age_ms + parameters.max_clock_skew_ms + 8 * parameters.view_timeout_ms;
+        if elapsed > Duration::from_millis(timeout_ms) {
+            return Ok(false);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}
+
+/// Returns the stored tip, and the parameters of its child.
+fn read_tip(data_directory: &Path, genesis: &Genesis) -> Result<(Header, Parameters)> {
+    let file_system = Arc::new(DiskFileSystem::open_read_only(data_directory)?);
+    let store = BlockStore::open(file_system, genesis, BlockStoreConfig::default())?;
+    let tip = store.get_tip();
+    let epoch = match tip.is_epoch_boundary() {
+        true => tip.epoch.next(),
+        false => tip.epoch,
+    };
+    let validators = store.get_validator_set(epoch)?.into_option();
+    let validators = validators.as_ref().unwrap_or(genesis.validator_set());
+    Ok((tip, *validators.parameters()))
+}
