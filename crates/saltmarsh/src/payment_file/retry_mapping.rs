@@ -23,15 +23,18 @@ impl Mapping {
                 .position(|other| *other == normalize_name(name))
         };
         find_column("amount_minor_units")?;
+        // The role of this column would apply to the sent reference, and derive another one from it.
+        if (self.columns.keys()).any(|name| normalize_name(name) == "REFERENCE") {
+            return None;
+        }
         let mut mapping = self.clone();
         mapping.columns.retain(|name, role| {
             use Role::{Amount, Currency, Payee, Payer, Reference};
             find_column(name).is_some()
                 || !matches!(role, Payer | Payee | Amount | Currency | Reference)
         });
-        let has_sent_references = find_column("reference")
-            .is_some_and(|index| header.find_first_value(index).is_some())
-            && !(self.columns.keys()).any(|name| normalize_name(name) == "REFERENCE");
+        let has_sent_references =
+            find_column("reference").is_some_and(|index| header.find_first_value(index).is_some());
         let has_mapped_reference = self.columns.values().any(|role| *role == Role::Reference);
         if has_mapped_reference && find_column("reference").is_none() {
             return None;

@@ -319,3 +319,58 @@ fn retries_a_rejected_row_once_with_the_mapping_of_its_export() {
         assert_paid_amount(&network, 100_001);
     }
 }
+
+/// Returns a network that has rejected the row of an export with a column `Reference`, and has its retry in `retry.csv`.
+fn prepare_retry_with_a_reference_column() -> Network {
+    let network = Network::start(1);
+    let mapping = "amount_unit = 'major'|references_per_payee = true|[columns]|Debit = 'payer'|\
+                   Credit = 'payee'|Gross = 'amount'|Reference = 'reference'|Due = 'execution_date'";
+    write_lines(&network, "erp.toml", mapping);
+    let lines = "Debit,Credit,Gross,Reference,Due|0,700,1000.01,INV-17,2020-01-04";
+    pay_lines(&network, "monday.csv --mapping erp.toml", lines).assert_result(3, "");
+    fund_payer(&network);
+    retry_rows(&network, "monday", "retry.csv").assert_result(1, "a mapping must state");
+    network
+}
+
+#[test]
+fn draft_for_a_retry_does_not_derive_its_reference_again() {
+    let network = prepare_retry_with_a_reference_column();
+    let command = "transfer --file retry.csv --mapping erp.toml --print-mapping";
+    let draft = network.run_command(command).stdout;
+    write_lines(
+        &network,
+        "retry.toml",
+        &draft.replace("\"?\"", "\"ignore\""),
+    );
+    network.run_command("transfer --file retry.csv --mapping retry.toml");
+    let lines = "Debit,Credit,Gross,Reference,Due|0,700,1000.01,INV-17,2020-01-04|\
+                 1,701,0.01,INV-18,2020-01-05";
+    pay_lines(&network, "tuesday.csv --mapping erp.toml", lines).assert_result(0, "");
+    assert_paid_amount(&network, 100_001);
+}
+
+#[test]
+fn retries_a_row_once_with_a_new_draft() {
+    let network = prepare_retry_with_a_reference_column();
+    let command = "transfer --file retry.csv --print-mapping";
+    let draft = network.run_command(command).stdout;
+    write_lines(
+        &network,
+        "retry.toml",
+        &draft.replace("\"?\"", "\"ignore\""),
+    );
+    network.get_json("transfer --file retry.csv --mapping retry.toml");
+    network.get_json("transfer --file monday.csv --mapping erp.toml");
+    assert_paid_amount(&network, 100_001);
+}
+
+/// Expected failure: the results have their own column of that name.
+#[test]
+#[should_panic(expected = "the retry is refused")]
+fn retries_a_row_with_a_mapping_that_names_a_column_of_the_results() {
+    let network = prepare_retry_with_a_reference_column();
+    let output = network.run_command("transfer --file retry.csv --mapping erp.toml");
+    assert_eq!(output.exit_code, 0, "the retry is refused");
+    assert_paid_amount(&network, 100_001);
+}
