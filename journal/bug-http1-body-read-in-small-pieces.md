@@ -8,10 +8,13 @@ on 40 new connections per second, none was answered within 5 s. The SDKs use HTT
 **Cause.** Each read was limited to 256 bytes, and the library passes on one piece of an HTTP/1.1 body per round of the runtime. The time between two pieces also counted against the
 turn's limit of 1 ms, so each piece used a whole turn of its client.
 
-**Fix.** After a valid token, the bytes that `Content-Length` announces are read in pieces as large as the credit, and are not timed. The batch then took 0.42 and 0.55 s,
+**Fix.** After a valid token, the bytes that `Content-Length` announces are read in pieces as large as the credit, and the time between them is not counted. The batch then took 0.42 and 0.55 s,
 and in two runs all 600 requests were answered within 0.2 s.
 
-**Costs.** A flood of uploads by one participant delayed another one by at most 0.09 s, against 0.06 s before. The validator's peak memory in such floods rose by 13 to 46 MB.
+**A regression,** found by an independent review of that fix, by a model. With one byte per TLS record, such a piece decrypted thousands of records at once, and 400 connections delayed other clients by up to 3.4 s.
+A piece is now joined from reads of 256 bytes, and 1 ms within those reads ends the turn: `slow_read_of_a_body_ends_the_turn`.
+
+**Costs.** A flood of uploads by one participant delayed another one by at most 0.09 s, against 0.06 s before. The validator's peak memory in such floods rose by 13 to 61 MB.
 
 **Open.** A body with `Transfer-Encoding: chunked` is still read in small pieces, because tiny chunks are costly to parse: `chunked_http1_body_takes_few_rounds_of_the_runtime` is expected to fail.
 

@@ -107,8 +107,8 @@ impl ReadCredit {
         balance.wake_reader();
     }
 
-    /// Lets the next `body_bytes` be read in pieces as large as the credit. Parsing them costs nothing,
-    /// but the library passes on only one piece of an HTTP/1.1 body per round of the runtime.
+    /// Lets the next `body_bytes` be read in pieces as large as the credit, because
+    /// the library passes on only one piece of an HTTP/1.1 body per round of the runtime.
     pub fn expect_body(&self, body_bytes: usize) {
         self.balance.lock().body_bytes = body_bytes;
     }
@@ -157,6 +157,8 @@ pub struct MeteredStream<S> {
     credit: Arc<ReadCredit>,
     /// The time of the first read since the reader last had to wait.
     burst_started_at: Option<Instant>,
+    /// The time within the reads of bodies since it last ended a turn.
+    body_read_duration: Duration,
     linger_timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -166,8 +168,49 @@ impl<S> MeteredStream<S> {
             stream,
             credit,
             burst_started_at: None,
+            body_read_duration: Duration::ZERO,
             linger_timer: None,
         }
+    }
+}
+
+impl<S: AsyncRead + Unpin> MeteredStream<S> {
+    fn poll_limited_read(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+        max_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        let max_bytes = max_bytes.min(MAX_READ_BYTES).min(buffer.remaining());
+        let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
+        let byte_count = prefix.filled().len();
+        buffer.advance(byte_count);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    /// Joins small reads until they have `max_bytes`, or have taken `MAX_TURN_DURATION`. Their cost
+    /// is unknown in advance, because each byte can be a TLS record.
+    fn poll_body_read(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+        max_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        let max_bytes = max_bytes.min(buffer.remaining());
+        let mut byte_count = 0;
+        while byte_count < max_bytes && self.body_read_duration <= MAX_TURN_DURATION {
+            let started_at = tokio::time::Instant::now();
+            let result = self.poll_limited_read(context, buffer, max_bytes - byte_count);
+            self.body_read_duration += started_at.elapsed();
+            match result {
+                Poll::Ready(Ok(read_bytes @ 1..)) => byte_count += read_bytes,
+                _ if byte_count == 0 => return result,
+                // The body is incomplete, so another read follows, and meets the end or the error.
+                _ => break,
+            }
+        }
+        Poll::Ready(Ok(byte_count))
     }
 }
 
@@ -178,10 +221,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let (now, burst_started_at) = (Instant::now(), self.burst_started_at.take());
+        let has_slow_body = self.body_read_duration > MAX_TURN_DURATION;
+        if has_slow_body {
+            self.body_read_duration = Duration::ZERO;
+        }
         let mut balance = self.credit.balance.lock();
         // The time between the pieces of a body is that of other tasks.
         let is_timed = balance.body_bytes == 0;
-        if is_timed && burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION) {
+        if has_slow_body
+            || is_timed && burst_started_at.is_some_and(|time| now - time > MAX_TURN_DURATION)
+        {
             balance.credit_bytes = balance.credit_bytes.min(0);
             self.credit.turn_request.notify_one();
         }
@@ -191,11 +240,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         }
         let body_bytes = balance.body_bytes.min(balance.credit_bytes.unsigned_abs());
         drop(balance);
-        let max_bytes = buffer.remaining().min(body_bytes.max(MAX_READ_BYTES));
-        let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
-        let byte_count = prefix.filled().len();
-        buffer.advance(byte_count);
+        let byte_count = ready!(if body_bytes > MAX_READ_BYTES {
+            self.poll_body_read(context, buffer, body_bytes)
+        } else {
+            self.poll_limited_read(context, buffer, MAX_READ_BYTES)
+        })?;
         self.burst_started_at = burst_started_at.or(Some(now)).filter(|_| is_timed);
         self.credit.update_balance(|balance| {
             balance.charge_bytes(byte_count as isize, byte_count as isize);
@@ -260,6 +309,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+
     use futures_util::FutureExt;
     use saltmarsh_types::ParticipantId;
     use tokio::io::{AsyncReadExt, repeat};
@@ -269,7 +320,35 @@ mod tests {
     use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
     use crate::api::state::owner::Owner;
 
+    /// Like TLS with records of one byte, it takes long to fill a buffer.
+    struct SlowStream;
+
+    impl AsyncRead for SlowStream {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            context: &mut Context<'_>,
+            buffer: &mut ReadBuf<'_>,
+        ) -> Poll<io::Result<()>> {
+            std::thread::sleep(2 * MAX_TURN_DURATION);
+            pin!(repeat(0)).poll_read(context, buffer)
+        }
+    }
+
     #[tokio::test]
+    async fn slow_read_of_a_body_ends_the_turn() {
+        let credit = ReadCredit::new();
+        let mut stream = MeteredStream::new(SlowStream, credit.clone());
+        credit.remove_anonymous_budget();
+        credit.expect_body(1 << 20);
+        let sizes = [(); 2].map(|()| {
+            let result = stream.read(&mut [0; 10 << 10]).now_or_never();
+            result.map(Result::unwrap)
+        });
+        assert_eq!(sizes, [Some(MAX_READ_BYTES), None]);
+    }
+
+    /// The reads take no time on the paused clock.
+    #[tokio::test(start_paused = true)]
     async fn body_gets_its_whole_credit_but_no_more_while_other_tasks_run() {
         let credit = ReadCredit::new();
         let mut stream = MeteredStream::new(repeat(0), credit.clone());
