@@ -18,3 +18,5 @@ a snapshot, which proves them to clients. `holder_with_a_gap_in_its_headers_supp
 **Failed attempt.** The holder's finalization served as the anchor, unless the terms suggested a restart with data loss. The requester also stored it, since no later certificate proves those blocks. That [spread a reversed chain](bug-backfill-spreads-reversed-chain.md), and was reverted.
 
 **Tests.** `returning_holder_supplies_the_later_part_of_an_abandoned_gap` and `headers_that_peers_refuse_without_a_next_height_do_not_block_later_blocks`.
+
+A setting with which an operator pins the right chain could resolve the open cases. It was not tried.

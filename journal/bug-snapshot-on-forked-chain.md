@@ -25,3 +25,5 @@ answers as one that must rejoin. `peers_without_the_header_cause_no_snapshot_on_
 
 **Tests.** `slow_peers_cause_no_snapshot_on_a_forked_chain`, `peers_without_the_header_cause_no_snapshot_on_a_reversed_chain` and `restored_backup_from_before_a_restart_rejoins_without_the_header`.
 Without the condition on the WAL, the last one fails because no snapshot is installed.
+
+A setting with which an operator pins the right chain could resolve the open cases. It was not tried.

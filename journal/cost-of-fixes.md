@@ -18,7 +18,8 @@ A second comparison by the same method includes the later changes to the relay, 
 | 22edde8 | 502, 564, 544 | 768, 830, 812 | 442, 472, 438 | 894, 856, 823 |
 | 5513b20 | 521, 520, 498 | 772, 781, 780 | 435, 423, 467 | 864, 855, 792 |
 
-This time the release had the slower runs, so neither comparison shows a cost beyond the variation between runs.
+This time the release had the slower runs, so neither comparison shows a cost beyond the variation between runs. Nor does a third, after signer calls
+got their own threads: p99 912, 772 and 799 ms for a79697d, against 787, 725 and 821 ms.
 
 ## Faults
 
