@@ -12,7 +12,8 @@ turn's limit of 1 ms, so each piece used a whole turn of its client.
 and in two runs all 600 requests were answered within 0.2 s.
 
 **A regression,** found by an independent review of that fix, by a model. With one byte per TLS record, such a piece decrypted thousands of records at once, and 400 connections delayed other clients by up to 3.4 s.
-A piece is now joined from reads of 256 bytes, and 1 ms within those reads ends the turn: `slow_read_of_a_body_ends_the_turn`.
+A piece is now joined from reads of 256 bytes, and 1 ms within those reads ends the turn: `slow_read_of_a_body_ends_the_turn`. In one run on a busy machine, the delay was then at most 0.5 s,
+against 0.13 s before both changes, and the batch of 81 KB took 0.4 s.
 
 **Costs.** A flood of uploads by one participant delayed another one by at most 0.09 s, against 0.06 s before. The validator's peak memory in such floods rose by 13 to 61 MB.
 
