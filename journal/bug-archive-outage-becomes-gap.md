@@ -40,10 +40,12 @@ That review found two more double payments before protocol version 3. With the o
 The record stores each completed scan, which is repeated only if the gap grows or the validator claims more of it. Tests: `finds_a_payment_without_a_guard_after_the_only_archive_has_returned`,
 `needs_the_only_archive_of_a_gap_without_guards_until_it_has_been_read`. And an archive that lacked one later block was not read, because a status has only the start of the last range of blocks.
 Every running validator is now read before the gap is recorded. Test: `finds_a_payment_without_a_guard_in_an_archive_that_lacks_a_later_block`.
-**Cost:** the next start scans the holders once more, and until its scan is complete, one validator can delay or fail the start of a host with such a gap. By analysis, a range between two missing blocks of one archive is still not read.
+**Cost:** the next start scans the holders once more, and until its scan is complete, one validator can delay or fail the start of a host with such a gap.
 
-**Open.** That review found two more. No fix was built.
+**Open.** That review found the last two of these, and an analysis of the fix found the first. No fix was built.
 
+- Before protocol version 3, blocks between two missing ranges of the only archive are not read, so an outbox with `accept_pruned_history` pays their references again. After a missing block, a scan continues at the start of the last range,
+  the only one that a status has. Reproduced with a proxy that emulates the archive. Expected to fail: `finds_a_payment_without_a_guard_between_two_missing_ranges_of_an_archive`.
 - Before protocol version 3, a faulty holder can serve its blocks slowly. A time limit would exclude a slow honest archive. Expected to fail: `one_validator_cannot_slow_the_scan_of_pruned_blocks_without_guards`.
 - A host with an accepted gap and only f + 1 endpoints cannot start paying while one is paused. That one can be the holder, so this refusal is kept.
   Expected to fail: `pays_with_an_accepted_gap_while_one_of_two_endpoints_is_down`.

@@ -75,3 +75,47 @@ fn resumes_a_file_of_release_0_3_0_whose_equal_predecessor_was_paid_before_it() 
     output.assert_result(0, "");
     assert_paid_amount(&network, 2);
 }
+
+/// Copies the directory of `PATH` with new file times, as `cp -r` does, and returns the input's new path.
+fn copy_without_times(network: &Network) -> &'static str {
+    generate_later_time(network);
+    let output_directory = network.get_path("c");
+    fs::create_dir(&output_directory).unwrap();
+    for entry in fs::read_dir(network.get_path("a")).unwrap() {
+        let entry = entry.unwrap();
+        let bytes = fs::read(entry.path()).unwrap();
+        fs::write(output_directory.join(entry.file_name()), bytes).unwrap();
+    }
+    "c/payments.csv"
+}
+
+/// The journal has no time or height, so the directory equals that of the next test.
+#[test]
+#[should_panic(expected = "the row was paid twice")]
+fn does_not_resume_a_file_of_release_0_3_0_that_lost_its_times_after_its_copy_was_paid() {
+    let network = Network::start(1);
+    start_old_file(&network);
+    generate_later_time(&network);
+    pay_on_host(&network, "host", "b/payments.csv", ROW).assert_result(0, "");
+    let path = copy_without_times(&network);
+    let output = network.run_command(&format!("transfer --file {path}"));
+    if output.exit_code == 0 {
+        assert_paid_amount(&network, 2);
+        panic!("the row was paid twice");
+    }
+    output.assert_result(1, "1 rows may be paid already");
+    assert_paid_amount(&network, 1);
+}
+
+#[test]
+fn resumes_a_file_of_release_0_3_0_that_lost_its_times_after_its_equal_predecessor_was_paid() {
+    let network = Network::start(1);
+    pay_on_host(&network, "host", "b/payments.csv", ROW).assert_result(0, "");
+    generate_later_time(&network);
+    start_file(&network, &format!("{PATH} --allow-duplicate"), ROW);
+    downgrade_journal(&network, &network.get_path(PATH));
+    let path = copy_without_times(&network);
+    let output = network.run_command(&format!("transfer --file {path}"));
+    output.assert_result(0, "");
+    assert_paid_amount(&network, 2);
+}

@@ -888,6 +888,25 @@ async fn finds_a_payment_without_a_guard_in_an_archive_that_lacks_a_later_block(
     assert_paid_once(&network, 1).await;
 }
 
+/// Validator 0 has the payment's block, and lacks the earlier blocks and the next one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reference was paid twice")]
+async fn finds_a_payment_without_a_guard_between_two_missing_ranges_of_an_archive() {
+    let (network, missing_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    super::reversals::add_blocks(&network, 1).await;
+    let handle_request = move |index, url, request| async move {
+        let cursor_height = parse_query_height(&request, "cursor=");
+        match index == 0 && cursor_height == Some(missing_height.previous()) {
+            true => forward_request(url, request, false).await,
+            false => serve_pruned_history(url, request, missing_height.next()).await,
+        }
+    };
+    let outbox = open_outbox_with_proxies(&network, handle_request).await;
+    let paid = pay_numbers(&outbox, 0..1).await[0];
+    assert!(paid.is_repeated, "the reference was paid twice");
+    assert_paid_once(&network, 1).await;
+}
+
 /// The archive of validator 0 returns after the gap is recorded, fails, is read, and fails again.
 #[tokio::test(flavor = "multi_thread")]
 async fn needs_the_only_archive_of_a_gap_without_guards_until_it_has_been_read() {
