@@ -272,6 +272,18 @@ impl Columns {
             reference_index.is_some() || !has_reference_parts,
             "\"reference_part\" and references_per_payee need a column with the role \"reference\""
         );
+        let is_sent_reference = |index: usize| {
+            count_results_columns(&keys) > 0
+                && normalize_name(&keys[index]) == "REFERENCE"
+                && table.find_first_value(index).is_some()
+                && !starts_with_text(table, index)
+        };
+        ensure!(
+            !(has_reference_parts && reference_index.is_some_and(is_sent_reference)),
+            "the column reference of this retry has the references that were sent, and a derived one would pay the row again; \
+             use a mapping without references_per_payee, in which each \"reference_part\" is \"ignore\". \
+             If this file has run with derived references before, check its results instead"
+        );
         let undigested_index = reference_index
             .filter(|&index| !has_reference_parts && !starts_with_text(table, index));
         let is_extra = |&index: &usize| match roles[index] {

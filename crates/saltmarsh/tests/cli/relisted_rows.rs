@@ -374,3 +374,25 @@ fn retries_a_row_with_a_mapping_that_names_a_column_of_the_results() {
     assert_eq!(output.exit_code, 0, "the retry is refused");
     assert_paid_amount(&network, 100_001);
 }
+
+#[test]
+fn refuses_to_derive_a_reference_from_the_sent_one_of_a_retry() {
+    let ignored_month = "[columns]|Month = 'ignore'";
+    let per_payee = format!("references_per_payee = true|{ignored_month}");
+    for mapping in [&per_payee, "[columns]|Month = 'reference_part'"] {
+        let network = Network::start(1);
+        write_lines(&network, "erp.toml", mapping);
+        write_lines(&network, "retry.toml", ignored_month);
+        let lines = "payer,payee,amount_EUR,value date,EndToEndId,Month|\
+                     0,700,1000.01,2020-01-04,INV-17,12";
+        pay_lines(&network, "monday.csv --mapping erp.toml", lines).assert_result(3, "");
+        fund_payer(&network);
+        retry_rows(&network, "monday", "retry.csv").assert_result(1, "a mapping must state");
+        network
+            .run_command("transfer --file retry.csv --mapping erp.toml")
+            .assert_result(1, "has the references that were sent");
+        network.get_json("transfer --file retry.csv --mapping retry.toml");
+        network.get_json("transfer --file monday.csv --mapping erp.toml");
+        assert_paid_amount(&network, 100_001);
+    }
+}
