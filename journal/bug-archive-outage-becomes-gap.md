@@ -57,3 +57,6 @@ Every running validator is now read before the gap is recorded. Test: `finds_a_p
 **Limit.** A holder that is down still leaves a gap, because waiting for every endpoint would let one stopped validator block each new host.
 
 **Tests.** `an_outage_of_the_only_archive_is_not_taken_for_pruned_history`, `an_outage_of_two_archives_is_not_taken_for_pruned_history`, and the latter's variant `_without_guards`.
+
+**A cost of reading returned validators,** found by an independent review, by a model. A lost archive answers like one that is down, so it stops a host whose gap begins before protocol version 3, even if that host had read
+the archive when it accepted the gap. The change stays, because the earlier behavior paid twice. Expected to fail: `pays_with_an_accepted_gap_without_guards_beside_a_lost_archive`.

@@ -49,3 +49,7 @@ Test: `pays_from_a_record_without_anchors_whose_first_header_is_unavailable`.
 **Open.** Under protocol version 2, release 0.3.0 can add a payment to a record of which only the position was reversed. Other hosts' payments below that one are then missing, and are paid again. A model found this by analysis.
 Nothing in the record reveals the reversal, so the only fix is to read the whole feed again at the first use of every such record. That was not built: this scan saves no progress, so a command's timeout could stop an intact record for good.
 Expected to fail: `finds_a_payment_below_the_last_one_of_a_record_without_anchors_after_a_reversal`.
+
+The blocks above the record's last payment are read again, but pruned ones are skipped, so an SDK repeats another host's payment in them. An independent review, by a model, found this. The record has no digest of its position,
+so it equals an intact record whose last blocks are pruned. A gap there would refuse all such records, and was not built.
+Expected to fail: `does_not_repeat_a_pruned_payment_below_the_reversed_position_of_a_record_without_anchors`.

@@ -937,6 +937,32 @@ async fn needs_the_only_archive_of_a_gap_without_guards_until_it_has_been_read()
     assert_paid_once(&network, 4).await;
 }
 
+/// The record does not store that it read the archive of validator 0 when it accepted the gap.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the record with a gap cannot pay")]
+async fn pays_with_an_accepted_gap_without_guards_beside_a_lost_archive() {
+    let (network, first_height) = start_network_with_payment(ProtocolVersion::V2).await;
+    let open_outbox = |is_archive_lost| {
+        open_outbox_with_proxies(&network, move |index, url, request| async move {
+            if index > 0 {
+                return serve_pruned_history(url, request, first_height).await;
+            }
+            match parse_query_height(&request, "cursor=") {
+                Some(height) if is_archive_lost && height < first_height => build_outage_response(),
+                _ => forward_request(url, request, false).await,
+            }
+        })
+    };
+    let outbox = open_outbox(false).await;
+    pay_numbers(&outbox, 1..2).await;
+    outbox.close().await.unwrap();
+    let result = open_outbox(true).await.send_payment(build_payment(2)).await;
+    assert!(
+        result.is_ok(),
+        "the record with a gap cannot pay: {result:?}"
+    );
+}
+
 /// The one that answers can be faulty, and the other can have the payments of the gap.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the record with a gap cannot pay")]

@@ -312,6 +312,41 @@ async fn finds_a_payment_below_the_reversed_position_of_a_record_without_anchors
     assert_paid_once(&network, 3).await;
 }
 
+/// The record looks like an intact one whose last blocks without payments are pruned.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reference was paid twice")]
+async fn does_not_repeat_a_pruned_payment_below_the_reversed_position_of_a_record_without_anchors()
+{
+    use super::omission::{serve_pruned_history, start_proxies};
+
+    let mut network = start_network(1, ProtocolVersion::V2);
+    assert_already_paid(&network, &[false]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    add_blocks(&network, 30).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.find_payments(&[]).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(&network);
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    let receipts = pay_numbers(&open_outbox(&network, "other").await, 1..2).await;
+    let first_height = receipts[0].receipt.cursor.height.next();
+    add_blocks(&network, 2).await;
+    let config = start_proxies(&network, move |_, url, request| {
+        serve_pruned_history(url, request, first_height)
+    });
+    let config_path = network.get_path("pruned.toml");
+    fs::write(&config_path, config.await).unwrap();
+    let participant = Participant::from_config_file(&config_path).unwrap();
+    let options = build_options(network.get_path(STATE_DIRECTORY));
+    let outbox = Outbox::open(participant, options).await.unwrap();
+    let result = outbox.send_payment(build_payment(1)).await;
+    assert!(
+        !result.is_ok_and(|receipt| !receipt.is_repeated),
+        "the reference was paid twice"
+    );
+}
+
 /// Every payment of the record is on the current chain, so nothing reveals the reversal.
 #[tokio::test]
 #[should_panic(expected = "the reference was paid twice")]
