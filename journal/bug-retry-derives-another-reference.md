@@ -11,4 +11,8 @@ in an error, settled under another reference. The next export listed the invoice
 
 **Costs.** Such a retry needs a mapping of its own. One that an earlier release began with derived references cannot be resumed with its mapping.
 
+**Open, without a test.** Release 0.3.0 paid such a retry under the derived references, so the sent ones are still unpaid. Without the settings, the retry is refused under its own name, but a copy in another directory
+or on another host is paid again. A developer, a model, measured this once for each. Before this fix, a run with the old mapping succeeded, and the same host then refused the copy; another host paid it too.
+The fix stays, because the defect that it removes needed only the documented use.
+
 **Test.** `refuses_to_derive_a_reference_from_the_sent_one_of_a_retry`.
