@@ -1,0 +1,5 @@
+//! Parses and checks a payment file.
+
+mod table;
+
+pub use table::Table;

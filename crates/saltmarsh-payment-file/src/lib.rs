@@ -1,0 +1,3 @@
+//! Payment files: CSV exports whose rows are each paid once.
+
+pub mod input;
