@@ -68,6 +68,10 @@ define_id! {
     NetworkId(Digest)
 }
 define_id! {
+    /// The chain between two coordinated restarts: the digest of its [`crate::RestartRecord`].
+    Incarnation(Digest)
+}
+define_id! {
     /// A transfer's 16-byte reference, such as an ISO 20022 UETR.
     Reference(Uuid)
 }

@@ -7,10 +7,12 @@ mod authority;
 mod chain;
 mod model;
 mod network;
+mod restart;
 mod sample;
 
 pub use authority::*;
 pub use chain::*;
 pub use model::*;
 pub use network::*;
+pub use restart::*;
 pub use sample::*;

@@ -9,6 +9,7 @@ mod json;
 #[path = "../../examples/generate_test_vectors/manifest.rs"]
 mod manifest;
 mod proofs;
+mod restart;
 mod salts;
 mod trust;
 mod vectors;
