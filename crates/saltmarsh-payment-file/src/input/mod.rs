@@ -1,5 +1,36 @@
-//! Parses and checks a payment file.
+//! Parses and checks a payment file. `docs/payment-file-format.md` describes the format.
+//!
+//! [`read_payment_file`] returns a [`PaymentFile`] only if every row is valid and has one
+//! interpretation. [`PaymentFile::check_control_total`] then checks that the file is complete.
 
+mod amount;
+mod columns;
+mod control_total;
+mod date;
+mod draft;
+mod field_counts;
+mod file;
+mod ledger;
+mod mapping;
+mod parser;
+mod reader;
+mod reference;
+mod row;
+mod structure;
+mod sums;
 mod table;
+mod titles;
+mod values;
 
+pub use amount::{AmountFormat, AmountUnit, DecimalSeparator};
+pub use columns::RESULTS_COLUMNS;
+pub use control_total::{ControlTotal, Expectations};
+pub use date::TimeRange;
+pub use file::PaymentFile;
+pub use ledger::LedgerFacts;
+pub use mapping::{Mapping, normalize_name};
+pub use parser::{MAX_ROWS, parse_payments};
+pub use reader::{FormatOptions, draft_mapping, read_payment_file};
+pub use reference::{PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference};
+pub use row::Row;
 pub use table::Table;

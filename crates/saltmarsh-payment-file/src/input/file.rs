@@ -1,0 +1,146 @@
+//! A payment file whose rows are all valid.
+
+use std::ops::RangeInclusive;
+
+use csv::StringRecord;
+use saltmarsh_types::{Digest, Encode};
+
+use super::amount::{AmountFormat, AmountUnit, DecimalSeparator};
+use super::columns::Columns;
+use super::mapping::{Mapping, Role};
+use super::row::Row;
+use super::structure::Truncation;
+
+#[derive(Debug)]
+pub struct PaymentFile {
+    pub delimiter: u8,
+    /// The payments, in line order. There is at least one.
+    pub rows: Vec<Row>,
+    /// The lines of the rows that the mapping skips, in ascending order.
+    pub skipped_line_numbers: Vec<usize>,
+    /// The value of the column with the role "run_id". It is not normalized.
+    pub run_id: Option<String>,
+    /// The mapping's setting.
+    pub duplicate_window_hours: Option<u32>,
+    pub ignored_names: Vec<String>,
+    /// The names of the columns that are copied to the results.
+    pub source_names: Vec<String>,
+    pub(super) has_total_title: bool,
+    pub(super) truncation: Option<Truncation>,
+    /// `source_names.len()` fields per payment.
+    source_fields: StringRecord,
+    /// `source_names.len()` fields per skipped row.
+    skipped_fields: StringRecord,
+    currency: String,
+    currency_scale: u8,
+    amount_unit: Option<AmountUnit>,
+    decimal_separator: Option<DecimalSeparator>,
+}
+
+impl PaymentFile {
+    pub(super) fn new(
+        columns: &Columns,
+        delimiter: u8,
+        format: AmountFormat<'_>,
+        mapping: &Mapping,
+    ) -> Self {
+        let ignored_indexes = (0..columns.roles.len()).filter(|&index| {
+            columns.roles[index] == Role::Ignore && !columns.header[index].is_empty()
+        });
+        Self {
+            delimiter,
+            rows: Vec::new(),
+            skipped_line_numbers: Vec::new(),
+            run_id: None,
+            duplicate_window_hours: mapping.duplicate_window_hours,
+            ignored_names: columns.list_names(ignored_indexes),
+            source_names: columns.list_names(columns.source_indexes.iter().copied()),
+            has_total_title: false,
+            truncation: None,
+            source_fields: StringRecord::new(),
+            skipped_fields: StringRecord::new(),
+            currency: format.currency.into(),
+            currency_scale: format.currency_scale,
+            amount_unit: format.unit,
+            decimal_separator: format.decimal_separator,
+        }
+    }
+
+    pub(super) fn add_row<'a>(&mut self, row: Row, source_fields: impl Iterator<Item = &'a str>) {
+        self.rows.push(row);
+        self.source_fields.extend(source_fields);
+    }
+
+    pub(super) fn add_skipped_row<'a>(
+        &mut self,
+        line_number: usize,
+        source_fields: impl Iterator<Item = &'a str>,
+    ) {
+        self.skipped_line_numbers.push(line_number);
+        self.skipped_fields.extend(source_fields);
+    }
+
+    /// Whether a payment or a skipped row starts on `line_number`.
+    pub(super) fn has_line(&self, line_number: usize) -> bool {
+        let row_index = (self.rows).binary_search_by_key(&line_number, |row| row.line_number);
+        row_index.is_ok()
+            || self
+                .skipped_line_numbers
+                .binary_search(&line_number)
+                .is_ok()
+    }
+
+    /// Returns the lines from the first to the last payment or skipped row.
+    pub(super) fn compute_line_range(&self) -> RangeInclusive<usize> {
+        let lines = self.rows.iter().map(|row| row.line_number);
+        let lines = lines.chain(self.skipped_line_numbers.iter().copied());
+        lines.clone().min().unwrap_or(0)..=lines.max().unwrap_or(0)
+    }
+
+    pub(super) fn get_amount_format(&self) -> AmountFormat<'_> {
+        AmountFormat {
+            currency: &self.currency,
+            currency_scale: self.currency_scale,
+            unit: self.amount_unit,
+            decimal_separator: self.decimal_separator,
+        }
+    }
+
+    /// Returns the fields under [`Self::source_names`] of `rows[row_index]`.
+    pub fn list_source_fields(&self, row_index: usize) -> impl Iterator<Item = &str> {
+        self.list_fields(&self.source_fields, row_index)
+    }
+
+    /// Like [`Self::list_source_fields`], for `skipped_line_numbers[skipped_index]`.
+    pub fn list_skipped_fields(&self, skipped_index: usize) -> impl Iterator<Item = &str> {
+        self.list_fields(&self.skipped_fields, skipped_index)
+    }
+
+    fn list_fields<'a>(
+        &self,
+        fields: &'a StringRecord,
+        row_index: usize,
+    ) -> impl Iterator<Item = &'a str> + use<'a> {
+        let field_count = self.source_names.len();
+        (0..field_count).map(move |index| &fields[row_index * field_count + index])
+    }
+
+    pub fn compute_total(&self) -> u128 {
+        let amounts = self.rows.iter().map(|row| row.transfer.amount);
+        amounts.map(u128::from).sum()
+    }
+
+    pub fn count_references(&self) -> usize {
+        let references = self.rows.iter().map(|row| row.transfer.reference);
+        references.flatten().count()
+    }
+
+    /// Covers the transfers and their order, but not the file's formatting.
+    pub fn compute_digest(&self) -> Digest {
+        let mut encoding = Vec::new();
+        for row in &self.rows {
+            row.transfer.encode(&mut encoding);
+        }
+        saltmarsh_crypto::hash_parts(&[b"SM1:PAYF", &encoding])
+    }
+}

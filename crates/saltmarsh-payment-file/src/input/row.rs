@@ -1,0 +1,200 @@
+//! Turns the fields of one row into a transfer.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use saltmarsh_client::parse_reference;
+use saltmarsh_types::{AccountId, Reference, Transfer};
+
+use super::columns::Columns;
+use super::date::TimeRange;
+use super::ledger::{LedgerFacts, parse_account_number};
+use super::mapping::{Mapping, Role, contains_value, normalize_name};
+use super::reference::{
+    PART_SEPARATOR, check_reference, is_absent_reference, is_hyphenated_version_8_uuid,
+    normalize_reference,
+};
+use super::table::Table;
+use super::values::ValueChecker;
+
+/// One payment of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Row {
+    pub line_number: usize,
+    /// Its reference is the row's *own reference*, which no other row of the file has.
+    pub transfer: Transfer,
+    /// The date in the row's columns, or else in a title.
+    pub execution_time: TimeRange,
+}
+
+pub struct RowParser<'a> {
+    columns: &'a Columns,
+    checker: ValueChecker<'a>,
+    ledger: &'a LedgerFacts,
+    reference_part_indexes: Vec<usize>,
+    has_version_8_references: bool,
+    reference_lines: HashMap<Reference, usize>,
+}
+
+impl<'a> RowParser<'a> {
+    pub fn new(
+        columns: &'a Columns,
+        checker: ValueChecker<'a>,
+        ledger: &'a LedgerFacts,
+        mapping: &Mapping,
+    ) -> Self {
+        let mut reference_part_indexes: Vec<_> = (0..columns.roles.len())
+            .filter(|&index| columns.roles[index] == Role::ReferencePart)
+            .collect();
+        // A reference must not depend on the order of the columns.
+        reference_part_indexes.sort_by_key(|&index| normalize_name(&columns.keys[index]));
+        reference_part_indexes.extend(mapping.references_per_payee.then_some(columns.payee_index));
+        Self {
+            columns,
+            checker,
+            ledger,
+            reference_part_indexes,
+            has_version_8_references: mapping.has_version_8_references,
+            reference_lines: HashMap::new(),
+        }
+    }
+
+    /// Returns how many of the payer and payee fields are account numbers.
+    pub fn count_accounts(&self, table: &Table<'_>) -> usize {
+        [self.columns.payer_index, self.columns.payee_index]
+            .into_iter()
+            .filter_map(|index| parse_account_number(table.get_field(index)))
+            .count()
+    }
+
+    pub fn is_skipped(&self, table: &Table<'_>) -> bool {
+        self.columns.roles.iter().enumerate().any(|(index, role)| {
+            matches!(role, Role::Condition(condition) if contains_value(&condition.skip, table.get_field(index)))
+        })
+    }
+
+    pub fn parse_row(
+        &mut self,
+        table: &Table<'_>,
+        report_error: &mut impl FnMut(anyhow::Error),
+    ) -> Option<Row> {
+        let payer = self
+            .parse_payer(table.get_field(self.columns.payer_index))
+            .map_err(&mut *report_error);
+        let payee = self.parse_payee(table).map_err(&mut *report_error);
+        let amount = self.parse_amount(table).map_err(&mut *report_error);
+        let reference = self.parse_reference(table).map_err(&mut *report_error);
+        let execution_time = self
+            .check_other_columns(table)
+            .map_err(&mut *report_error)
+            .ok()?;
+        Some(Row {
+            line_number: table.line_number,
+            transfer: Transfer {
+                payer: payer.ok()?,
+                payee: payee.ok()?,
+                amount: amount.ok()?,
+                reference: reference.ok()?,
+            },
+            execution_time,
+        })
+    }
+
+    /// Returns [`Row::execution_time`].
+    fn check_other_columns(&self, table: &Table<'_>) -> Result<TimeRange> {
+        let mut execution_time = None;
+        for (index, (name, role)) in self
+            .columns
+            .keys
+            .iter()
+            .zip(&self.columns.roles)
+            .enumerate()
+        {
+            let value = table.get_field(index);
+            let result = self.checker.check_value(role, value);
+            execution_time =
+                execution_time.max(result.map_err(|reason| anyhow!("{name} {value:?} {reason}"))?);
+        }
+        Ok(execution_time.unwrap_or_default())
+    }
+
+    fn parse_account(&self, name: &str, text: &str) -> Result<AccountId> {
+        let account_count = self.ledger.account_count;
+        let account = parse_account_number(text)
+            .with_context(|| format!("{name} {text:?} is not an account number"))?;
+        ensure!(
+            account < account_count,
+            "{name} {account} does not exist: the ledger has {account_count} accounts"
+        );
+        Ok(AccountId(account))
+    }
+
+    fn parse_payee(&self, table: &Table<'_>) -> Result<AccountId> {
+        let payee = self.parse_account("payee", table.get_field(self.columns.payee_index))?;
+        for (index, role) in self.columns.roles.iter().enumerate() {
+            if *role == Role::PayeeInstitution && !table.get_field(index).is_empty() {
+                self.ledger
+                    .owners
+                    .confirm_payee(payee, table.get_field(index))?;
+            }
+        }
+        Ok(payee)
+    }
+
+    fn parse_payer(&self, text: &str) -> Result<AccountId> {
+        let payer = self.parse_account("payer", text)?;
+        ensure!(
+            self.ledger.owned_accounts.contains(&payer.0),
+            "payer {payer} belongs to another participant"
+        );
+        Ok(payer)
+    }
+
+    fn parse_amount(&self, table: &Table<'_>) -> Result<u64> {
+        let text = table.get_field(self.columns.amount_index);
+        self.checker
+            .format
+            .parse_amount(text)
+            .map_err(|reason| anyhow!("amount {text:?} {reason}"))
+    }
+
+    /// Returns the row's own reference. A change of its derivation would pay old invoices again.
+    fn parse_reference(&mut self, table: &Table<'_>) -> Result<Option<Reference>> {
+        let columns = self.columns;
+        let field = columns
+            .reference_index
+            .map_or("", |index| table.get_field(index));
+        if is_absent_reference(field) {
+            return Ok(None);
+        }
+        ensure!(
+            self.reference_part_indexes.is_empty()
+                || self.has_version_8_references
+                || !is_hyphenated_version_8_uuid(field),
+            "reference {field:?} is a UUID of version 8, as in results, and references_per_payee or a \"reference_part\" would change it. \
+             If it is copied from results, copy its whole row and pass --from-results instead of the mapping. \
+             If it is the export's own value, add has_version_8_references = true to the mapping"
+        );
+        let mut text = Cow::from(normalize_reference(field)?);
+        for &index in &self.reference_part_indexes {
+            let part = normalize_reference(table.get_field(index))?;
+            text = format!("{text}{PART_SEPARATOR}{part}").into();
+        }
+        let is_text = text.parse::<Reference>().is_err();
+        ensure!(
+            !(is_text && columns.requires_uuids && field.parse::<Reference>().is_err()),
+            "reference {field:?} is not a UUID like the first one; to use text, give the column the role \"reference\" in a mapping"
+        );
+        ensure!(
+            field.contains(|character: char| character.is_alphanumeric() && character != '0'),
+            "reference {field:?} is a placeholder; omit it, or use a unique value"
+        );
+        let reference = parse_reference(&text);
+        check_reference(reference)?;
+        match self.reference_lines.insert(reference, table.line_number) {
+            Some(line_number) => bail!("reference {field:?} is also on line {line_number}"),
+            None => Ok(Some(reference)),
+        }
+    }
+}
