@@ -160,6 +160,13 @@ interrupt_file() {
     wait $! || (($? == 137))
 }
 
+# Leaves a payment in the outbox's queue. No validator may run.
+queue_payment() {
+    ln -s . devnet
+    timeout --foreground --signal KILL 3 "${program%/*}/examples/outbox_payment" || (($? == 137))
+    rm devnet
+}
+
 # Usage: restart_and_wait BLOCK_COUNT
 restart_and_wait() {
     stop_validators TERM
@@ -219,19 +226,26 @@ if [[ $output_file == *-hidden-history.tar.xz ]]; then
     exit
 fi
 if [[ $output_file == *-payment-files.tar.xz ]]; then
-    pay_rows extended.csv 0,701,1,INV-1, 0,701,2,INV-2,
-    pay_rows extended.csv 0,701,2,INV-2, 0,701,4,INV-3,
-    pay_rows PAYMENTS.001 0,702,1,202412030000011234,03/12/2024
-    pay_rows january.csv 1,703,100000001,LEASE,2024-01-28 || (($? == 3))
-    saltmarsh transfer --from 2 --to 1 --amount 1
-    pay_rows february.csv 1,703,100000001,LEASE,2024-02-28
+    pay_rows paid.csv 0,701,1,, 0,701,2,,
+    pay_rows paid-dated.csv 0,702,1,,2025-01-10 0,702,2,,2025-01-10
+    pay_rows paid-references.csv 0,703,1,PAID-1, "0,703,2,$(format_reference 2),2025-01-10" 0,703,4,,
+    pay_rows extended.csv 0,706,1,EXT-1,2025-01-10 0,706,2,EXT-2,2025-01-10
+    pay_rows extended.csv 0,706,1,EXT-1,2025-01-10 0,706,2,EXT-2,2025-01-10 0,706,4,EXT-3,2025-01-10
+    pay_rows rejected.csv 0,707,1,, 1,707,100000001,, || (($? == 3))
+    pay_rows rejected-references.csv 0,708,1,REJ-1, 2,708,100000001,REJ-2, || (($? == 3))
+    pay_rows retried.csv 0,709,1,, 3,709,100000001,, || (($? == 3))
+    saltmarsh transfer --from 4 --to 3 --amount 1
+    grep -v ,settled, retried.results.csv | cut -d, -f 1-7 > retry.csv
+    saltmarsh transfer --file retry.csv
+    saltmarsh transfer --from 0 --to 700 --amount 1 --reference INV-1
     # Leaves time to kill a run between two batches.
     set_parameter block_interval_ms=400
-    { echo payer,payee,amount_minor_units && seq -f 0,704,%g 8000; } > interrupted.csv
+    { echo payer,payee,amount_minor_units && seq -f 0,704,%g 4000; } > interrupted.csv
     interrupt_file interrupted.csv 704
-    { echo payer,payee,amount_minor_units,EndToEndId && seq -f 0,705,1,E2E-%g 8000; } > interrupted-references.csv
+    { echo payer,payee,amount_minor_units,EndToEndId,value date && seq -f 0,705,1,E2E-%g,2025-01-10 4000; } > interrupted-references.csv
     interrupt_file interrupted-references.csv 705
     stop_validators TERM
+    queue_payment
     write_archive
     exit
 fi
@@ -280,9 +294,5 @@ wait_for_flush
 send_transfer unflushed 300
 stop_validators KILL
 
-# Leaves a payment in the outbox's queue.
-ln -s . devnet
-timeout --foreground --signal KILL 3 "${program%/*}/examples/outbox_payment" || (($? == 137))
-rm devnet
-
+queue_payment
 write_archive

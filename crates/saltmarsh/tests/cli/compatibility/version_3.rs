@@ -1,4 +1,4 @@
-//! The files of release 0.3.0: protocol version 3, the archive and the outbox.
+//! The files of releases 0.3.0 and 0.4.0: protocol versions 3 and 4, the archive and the outbox.
 
 use std::fs;
 
@@ -9,46 +9,51 @@ use serde_json::json;
 use super::{Fixture, INITIAL_BALANCE, format_recorded_transfer};
 use crate::support::{STATE_DIRECTORY, run_command};
 
-const RELEASE: &str = "0.3.0";
+/// The releases whose archives have the same contents.
+const RELEASES: [&str; 2] = ["0.3.0", "0.4.0"];
 /// The name and amount of each transfer from account 0 to account 700 that settled.
 const TRANSFERS: [(&str, u64); 3] = [("archived", 1), ("open", 20), ("unflushed", 300)];
 
 #[test]
 fn verifies_stored_proofs() {
-    let fixture = Fixture::extract(RELEASE, "single");
-    for name in ["archived", "rejected", "open", "unflushed"] {
-        fixture.assert_receipt(name, &fixture.read_acknowledgement(name));
+    for release in RELEASES {
+        let fixture = Fixture::extract(release, "single");
+        for name in ["archived", "rejected", "open", "unflushed"] {
+            fixture.assert_receipt(name, &fixture.read_acknowledgement(name));
+        }
+        let first = fixture.read_acknowledgement("archived");
+        fixture.assert_receipt("batch", &first);
+        assert_eq!(
+            fixture.verify_proof("block")["blocks"][0]["height"],
+            first["height"]
+        );
+        assert_eq!(
+            fixture.verify_proof("balance")["balances"][0]["balance"],
+            (INITIAL_BALANCE + 21).to_string()
+        );
     }
-    let first = fixture.read_acknowledgement("archived");
-    fixture.assert_receipt("batch", &first);
-    assert_eq!(
-        fixture.verify_proof("block")["blocks"][0]["height"],
-        first["height"]
-    );
-    assert_eq!(
-        fixture.verify_proof("balance")["balances"][0]["balance"],
-        (INITIAL_BALANCE + 21).to_string()
-    );
 }
 
 #[test]
 fn serves_transfers_from_the_archive_the_block_store_and_the_wal() {
-    let fixture = Fixture::start(RELEASE);
-    for (name, amount) in TRANSFERS {
-        fixture.get_json(&format!(
-            "find 97ed4827-7b6f-4491-a06f-{amount:012} --proof proofs/new-{name}.proof"
-        ));
-        fixture.assert_receipt(&format!("new-{name}"), &fixture.read_acknowledgement(name));
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        for (name, amount) in TRANSFERS {
+            fixture.get_json(&format!(
+                "find 97ed4827-7b6f-4491-a06f-{amount:012} --proof proofs/new-{name}.proof"
+            ));
+            fixture.assert_receipt(&format!("new-{name}"), &fixture.read_acknowledgement(name));
+        }
+        let statement = fixture.get_json("statement 700");
+        assert_eq!(
+            statement["entries"].as_array().unwrap().len(),
+            TRANSFERS.len()
+        );
+        assert_eq!(
+            statement["closing_balance"],
+            (INITIAL_BALANCE + 321).to_string()
+        );
     }
-    let statement = fixture.get_json("statement 700");
-    assert_eq!(
-        statement["entries"].as_array().unwrap().len(),
-        TRANSFERS.len()
-    );
-    assert_eq!(
-        statement["closing_balance"],
-        (INITIAL_BALANCE + 321).to_string()
-    );
 }
 
 #[test]
@@ -66,97 +71,109 @@ fn regains_the_intact_transfers_that_the_release_no_longer_served() {
 
 #[test]
 fn only_the_archive_has_the_first_transfer_and_only_the_wal_the_last() {
-    let fixture = Fixture::extract(RELEASE, "single");
-    let report = run_command(
-        &fixture.directory,
-        "audit validators/0/data --genesis genesis.json --json",
-    )
-    .parse_json(1);
-    let get_height = |name| fixture.read_acknowledgement(name)["height"].as_u64();
-    assert_eq!(report["findings"][0]["kind"], "pruned", "{report}");
-    assert!(
-        report["findings"][0]["last_height"].as_u64() >= get_height("archived"),
-        "{report}"
-    );
-    assert!(report["tip_height"].as_u64() < get_height("unflushed"));
+    for release in RELEASES {
+        let fixture = Fixture::extract(release, "single");
+        let report = run_command(
+            &fixture.directory,
+            "audit validators/0/data --genesis genesis.json --json",
+        )
+        .parse_json(1);
+        let get_height = |name| fixture.read_acknowledgement(name)["height"].as_u64();
+        assert_eq!(report["findings"][0]["kind"], "pruned", "{report}");
+        assert!(
+            report["findings"][0]["last_height"].as_u64() >= get_height("archived"),
+            "{report}"
+        );
+        assert!(report["tip_height"].as_u64() < get_height("unflushed"));
+    }
 }
 
 #[test]
 fn audits_the_archive_in_full_and_from_the_stored_state() {
-    let fixture = Fixture::extract(RELEASE, "single");
-    let report = fixture.audit_history("validators/0/archive");
-    assert_eq!(report["transfer_count"], 9);
-    let continued = fixture.get_json(
-        "audit validators/0/archive --genesis genesis.json --state-directory audit-state",
-    );
-    assert!(continued["start_height"].as_u64() > Some(0), "{continued}");
-    for field in ["transfer_count", "supply", "tip_height"] {
-        assert_eq!(continued[field], report[field], "{field}");
+    for release in RELEASES {
+        let fixture = Fixture::extract(release, "single");
+        let report = fixture.audit_history("validators/0/archive");
+        assert_eq!(report["transfer_count"], 9);
+        let continued = fixture.get_json(
+            "audit validators/0/archive --genesis genesis.json --state-directory audit-state",
+        );
+        assert!(continued["start_height"].as_u64() > Some(0), "{continued}");
+        for field in ["transfer_count", "supply", "tip_height"] {
+            assert_eq!(continued[field], report[field], "{field}");
+        }
     }
 }
 
 #[test]
 fn keeps_the_authority_the_suspension_and_the_guard_policy() {
-    let fixture = Fixture::start(RELEASE);
-    let run_cli = |arguments| run_command(&fixture.directory, arguments);
-    run_cli("transfer --from 0 --to 700 --amount 1").assert_result(3, "guard_required");
-    run_cli("participant show 2").assert_result(0, "SUSPENDED");
-    run_cli("authority propose resume --participant 2 --output resume.json")
-        .assert_result(0, "2 of the authority's keys");
-    run_cli("authority approve resume.json --authority-key first.key --output first.json")
-        .assert_result(0, "");
-    run_cli("authority approve resume.json --authority-key second.key --output second.json")
-        .assert_result(0, "");
-    let repeated =
-        fixture.get_json("authority submit issue.json issue.first.json issue.second.json");
-    assert_eq!(repeated["was_final"], true);
-    fixture.get_json("authority submit resume.json first.json second.json");
-    fixture.get_json("participant suspend --participant 2 --offline-key offline.key");
-    fixture.assert_balance(999, INITIAL_BALANCE + 5000);
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        let run_cli = |arguments| run_command(&fixture.directory, arguments);
+        run_cli("transfer --from 0 --to 700 --amount 1").assert_result(3, "guard_required");
+        run_cli("participant show 2").assert_result(0, "SUSPENDED");
+        run_cli("authority propose resume --participant 2 --output resume.json")
+            .assert_result(0, "2 of the authority's keys");
+        run_cli("authority approve resume.json --authority-key first.key --output first.json")
+            .assert_result(0, "");
+        run_cli("authority approve resume.json --authority-key second.key --output second.json")
+            .assert_result(0, "");
+        let repeated =
+            fixture.get_json("authority submit issue.json issue.first.json issue.second.json");
+        assert_eq!(repeated["was_final"], true);
+        fixture.get_json("authority submit resume.json first.json second.json");
+        fixture.get_json("participant suspend --participant 2 --offline-key offline.key");
+        fixture.assert_balance(999, INITIAL_BALANCE + 5000);
+    }
 }
 
 #[test]
 fn pays_with_the_encrypted_key() {
-    let fixture = Fixture::start(RELEASE);
-    fixture.edit_file("client.toml", |text| {
-        let mut config: toml::Table = text.parse().unwrap();
-        config.extend(toml::toml! {
-            participant = 1
-            key_file = "encrypted.key"
-            passphrase_file = "passphrase"
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        fixture.edit_file("client.toml", |text| {
+            let mut config: toml::Table = text.parse().unwrap();
+            config.extend(toml::toml! {
+                participant = 1
+                key_file = "encrypted.key"
+                passphrase_file = "passphrase"
+            });
+            config.to_string()
         });
-        config.to_string()
-    });
-    fixture.get_json("transfer --from 250 --to 705 --amount 9");
-    fixture.assert_balance(705, INITIAL_BALANCE + 9);
+        fixture.get_json("transfer --from 250 --to 705 --amount 9");
+        fixture.assert_balance(705, INITIAL_BALANCE + 9);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_the_payment_record_without_the_feed() {
-    let mut fixture = Fixture::start(RELEASE);
-    fixture.hide_payments().await;
-    for (name, amount) in TRANSFERS {
-        let report = fixture.get_json(&format_recorded_transfer(amount));
-        let expected = fixture.read_acknowledgement(name);
-        assert_eq!(
-            [&report["already_paid"], &report["batch_id"]],
-            [&json!(true), &expected["batch_id"]]
-        );
+    for release in RELEASES {
+        let mut fixture = Fixture::start(release);
+        fixture.hide_payments().await;
+        for (name, amount) in TRANSFERS {
+            let report = fixture.get_json(&format_recorded_transfer(amount));
+            let expected = fixture.read_acknowledgement(name);
+            assert_eq!(
+                [&report["already_paid"], &report["batch_id"]],
+                [&json!(true), &expected["batch_id"]]
+            );
+        }
+        fixture.assert_unconfirmed_without_a_validator(1);
     }
-    fixture.assert_unconfirmed_without_a_validator(1);
 }
 
 #[test]
 fn pays_no_file_again_with_or_without_the_payment_record() {
-    let fixture = Fixture::start(RELEASE);
-    for _ in 0..2 {
-        for name in ["payments", "text-references"] {
-            let report = fixture.get_json(&format!("transfer --file {name}.csv"));
-            assert_eq!(report["rows"]["settled_count"], 2);
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        for _ in 0..2 {
+            for name in ["payments", "text-references"] {
+                let report = fixture.get_json(&format!("transfer --file {name}.csv"));
+                assert_eq!(report["rows"]["settled_count"], 2);
+            }
+            fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
+            fixture.assert_balance(704, INITIAL_BALANCE + 150);
+            fs::remove_dir_all(fixture.directory.join(STATE_DIRECTORY)).unwrap();
         }
-        fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
-        fixture.assert_balance(704, INITIAL_BALANCE + 150);
-        fs::remove_dir_all(fixture.directory.join(STATE_DIRECTORY)).unwrap();
     }
 }
 
@@ -171,26 +188,33 @@ async fn open_outbox(fixture: &Fixture) -> Outbox {
 
 #[tokio::test]
 async fn resumes_the_queued_payment() {
-    let fixture = Fixture::start(RELEASE);
-    let outbox = open_outbox(&fixture).await;
-    let mut resumed = outbox.take_resumed_payments();
-    assert_eq!(resumed.len(), 1);
-    let (payment, result) = resumed.remove(0);
-    assert_eq!(payment.reference, parse_reference("INV-1001"));
-    assert!(!result.await.unwrap().is_repeated);
-    fixture.assert_balance(700, INITIAL_BALANCE + 321 + 1250);
+    for release in RELEASES {
+        let fixture = Fixture::start(release);
+        let outbox = open_outbox(&fixture).await;
+        let mut resumed = outbox.take_resumed_payments();
+        assert_eq!(resumed.len(), 1);
+        let (payment, result) = resumed.remove(0);
+        assert_eq!(payment.reference, parse_reference("INV-1001"));
+        assert!(!result.await.unwrap().is_repeated);
+        fixture.assert_balance(700, INITIAL_BALANCE + 321 + 1250);
+    }
 }
 
 #[test]
 fn plans_a_restart_from_a_stored_report() {
-    let fixture = Fixture::extract(RELEASE, "single");
-    let report = include_bytes!("../../compatibility/0.3.0.report");
-    fs::write(fixture.directory.join("0.report"), report).unwrap();
-    run_command(
-        &fixture.directory,
-        "validator --config validators/0/node.toml recover plan 0.report",
-    )
-    .assert_result(0, "every final block is kept");
+    for release in RELEASES {
+        let fixture = Fixture::extract(release, "single");
+        let path = format!(
+            "{}/tests/compatibility/{release}.report",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        fs::copy(path, fixture.directory.join("0.report")).unwrap();
+        run_command(
+            &fixture.directory,
+            "validator --config validators/0/node.toml recover plan 0.report",
+        )
+        .assert_result(0, "every final block is kept");
+    }
 }
 
 #[tokio::test]
