@@ -28,6 +28,7 @@ mod references;
 mod relisted_rows;
 mod repeated_files;
 mod retried_files;
+mod runs;
 mod sdk;
 mod streams;
 mod support;
