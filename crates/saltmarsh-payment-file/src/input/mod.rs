@@ -19,6 +19,8 @@ mod row;
 mod structure;
 mod sums;
 mod table;
+#[cfg(test)]
+mod tests;
 mod titles;
 mod values;
 

@@ -1,0 +1,160 @@
+//! Own references, and rows that are copied from results.
+
+use saltmarsh_client::parse_reference;
+use saltmarsh_types::Reference;
+
+use super::{
+    FORMAT, UUID, assert_refused, build_text, parse_contents, parse_text, parse_with_mapping,
+};
+use crate::input::{FormatOptions, PaymentFile, RESULTS_COLUMNS};
+
+/// The reference of the text `E2E-0001`.
+const VERSION_8_UUID: &str = "bf79ccc0-1b19-8137-96db-96b7d40542a0";
+
+fn get_first_reference(file: &PaymentFile) -> Option<Reference> {
+    file.rows[0].transfer.reference
+}
+
+fn parse_results(text: &str) -> Result<PaymentFile, String> {
+    let options = FormatOptions {
+        is_from_results: true,
+        ..FormatOptions::default()
+    };
+    parse_contents(text.as_bytes(), &options.build_mapping().unwrap(), FORMAT)
+}
+
+/// Returns results whose source has the columns `EndToEndId`, `Reference` and `Status`.
+fn build_results(status: &str) -> String {
+    format!(
+        "{},EndToEndId,Reference,Status\n2,{status},,0,700,5,{VERSION_8_UUID},,,,,may,0a0b0c0d0e0f,E2E-1,Rent,Approved\n",
+        RESULTS_COLUMNS.join(",")
+    )
+}
+
+#[test]
+fn a_text_reference_survives_a_spreadsheet_and_can_have_parts() {
+    let get_reference = |name, value, mapping| {
+        parse_with_mapping(build_text(name, value), mapping)
+            .unwrap()
+            .list_transfers()[0]
+            .reference
+    };
+    for (name, value, mapping, expected) in [
+        ("EndToEndId", "E2E-0001", "", "E2E-0001"),
+        ("End-to-End ID", "007", "", "7"),
+        ("End-to-End ID", "7.0", "", "7"),
+        ("Payment Reference", UUID, "", UUID),
+        (
+            "Reference",
+            "INV-1001",
+            "columns.Reference = 'reference'",
+            "INV-1001",
+        ),
+        (
+            "EndToEndId",
+            "A",
+            "references_per_payee = true",
+            "A\u{1f}700",
+        ),
+        (
+            "Month;EndToEndId",
+            "May;A",
+            "columns.Month = 'reference_part'",
+            "A\u{1f}May",
+        ),
+    ] {
+        assert_eq!(
+            get_reference(name, value, mapping),
+            Some(parse_reference(expected)),
+            "{value}"
+        );
+    }
+    assert_eq!(get_reference("EndToEndId", "NOTPROVIDED", ""), None);
+    for (value, expected) in [
+        ("1.23457E+11", "scientific notation"),
+        ("M\u{fffd}ller-1", "needs the encoding"),
+        ("-", "is a placeholder"),
+        ("0", "is a placeholder"),
+        ("01\n0;701;1.00;1", "is also on line 2"),
+    ] {
+        assert_refused(&build_text("EndToEndId", value), "", expected);
+    }
+    assert_refused(
+        &build_text("UETR", &format!("{UUID}\n0;701;1.00;{}", &UUID[1..])),
+        "",
+        "is not a UUID",
+    );
+}
+
+#[test]
+fn a_row_from_results_keeps_its_reference_and_loses_its_run_id() {
+    for status in ["rejected", "unsent"] {
+        let file = parse_results(&build_results(status)).unwrap();
+        assert_eq!(get_first_reference(&file), VERSION_8_UUID.parse().ok());
+        assert_eq!(file.run_id, None);
+        assert_eq!(file.source_names, ["EndToEndId", "Reference", "Status"]);
+    }
+}
+
+#[test]
+fn only_unpaid_rows_with_their_references_can_be_copied_from_results() {
+    for status in ["settled", "duplicate", "conflict", "unknown", "skipped"] {
+        let message = parse_results(&build_results(status)).unwrap_err();
+        assert!(message.contains("values that permit payment"), "{message}");
+    }
+    for (text, expected) in [
+        (
+            "payer,payee,amount_minor_units,EndToEndId\n0,700,5,E2E-1\n",
+            "needs the column reference",
+        ),
+        (
+            "payer,payee,amount_minor_units,reference\n0,700,5,E2E-1\n",
+            "can affect the payments",
+        ),
+    ] {
+        let message = parse_results(text).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn undeclared_results_are_refused_with_the_option_to_add() {
+    for mapping in ["", "columns.EndToEndId = 'reference'"] {
+        assert_refused(&build_results("rejected"), mapping, "pass --from-results");
+    }
+}
+
+#[test]
+fn a_reference_from_results_is_unchanged_or_refused_in_any_other_file() {
+    let text = build_text("Month;EndToEndId", &format!("May;{VERSION_8_UUID}"));
+    let file = parse_with_mapping(&text, "columns.Month = 'ignore'").unwrap();
+    assert_eq!(get_first_reference(&file), VERSION_8_UUID.parse().ok());
+    let file = parse_text(&build_text("reference", VERSION_8_UUID)).unwrap();
+    assert_eq!(get_first_reference(&file), VERSION_8_UUID.parse().ok());
+    for (mapping, part) in [
+        ("columns.Month = 'reference_part'", "May"),
+        (
+            "columns.Month = 'ignore'\nreferences_per_payee = true",
+            "700",
+        ),
+    ] {
+        assert_refused(&text, mapping, "pass --from-results");
+        let file = parse_with_mapping(
+            &text,
+            &format!("{mapping}\nhas_version_8_references = true"),
+        );
+        let expected = parse_reference(&format!("{VERSION_8_UUID}\u{1f}{part}"));
+        assert_eq!(get_first_reference(&file.unwrap()), Some(expected));
+    }
+}
+
+#[test]
+fn an_export_with_the_column_names_of_results_keeps_its_derived_references() {
+    let text = format!(
+        "line,status,reason,payer,payee,amount_minor_units,reference\n1,Approved,Rent,0,700,5,{UUID}\n"
+    );
+    let mapping = "references_per_payee = true\ncolumns = { line = 'ignore', status = { pay = ['Approved'] }, reason = 'ignore' }";
+    let file = parse_with_mapping(text, mapping).unwrap();
+    let expected = parse_reference(&format!("{UUID}\u{1f}700"));
+    assert_eq!(get_first_reference(&file), Some(expected));
+}
