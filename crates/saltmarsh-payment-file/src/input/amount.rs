@@ -1,11 +1,14 @@
 //! Amounts as spreadsheets format them. A value is accepted only if it has exactly one
 //! interpretation, whatever the other rows contain.
 
+use std::str::FromStr;
+
 use anyhow::{Context, Result, bail, ensure};
 use saltmarsh_types::Genesis;
+use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AmountUnit {
     /// 1250 is 1,250.00
@@ -14,13 +17,29 @@ pub enum AmountUnit {
     Minor,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DecimalSeparator {
     /// 1,234.50
     Point,
     /// 1.234,50
     Comma,
+}
+
+impl FromStr for AmountUnit {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        Self::deserialize(StrDeserializer::new(text))
+    }
+}
+
+impl FromStr for DecimalSeparator {
+    type Err = ValueError;
+
+    fn from_str(text: &str) -> Result<Self, ValueError> {
+        Self::deserialize(StrDeserializer::new(text))
+    }
 }
 
 const SEPARATORS: [DecimalSeparator; 2] = [DecimalSeparator::Point, DecimalSeparator::Comma];
