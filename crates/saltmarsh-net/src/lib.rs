@@ -26,7 +26,10 @@ mod socket;
 mod statistics;
 mod transport;
 
-pub use config::{LaneConfig, Peer, PeerId, ResolveFn, TransportConfig};
+pub use config::{
+    DESCRIPTORS_PER_PEER, LaneConfig, MIN_PENDING_HANDSHAKES, Peer, PeerId, ResolveFn,
+    TransportConfig,
+};
 pub use congestion::avoid_slow_start_after_idle;
 pub use error::TransportError;
 pub use key::{PUBLIC_KEY_BYTES, TransportKey};

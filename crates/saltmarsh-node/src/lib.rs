@@ -7,6 +7,7 @@ mod chain;
 mod clock;
 mod clock_monitor;
 mod config;
+mod descriptor_budget;
 mod disk_monitor;
 mod error;
 #[cfg(feature = "hooks")]

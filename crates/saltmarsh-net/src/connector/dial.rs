@@ -171,6 +171,12 @@ impl Connector {
             .iter()
             .flat_map(|name| self.resolver.get_addresses(name, now))
             .collect();
+        self.reservations.set_address(
+            peer,
+            addresses
+                .get(state.reachable_address_index)
+                .or(addresses.first()),
+        );
         let link = &mut state.links[lane as usize];
         if link.attempt_count > 0 && std::mem::take(&mut link.may_ask_peer) {
             self.shared.request_control(peer, ControlRequest::DialSync);

@@ -2,7 +2,8 @@
 //!
 //! Costs before authentication are charged to the source address, never to the claimed peer ID.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -13,8 +14,9 @@ use saltmarsh_types::TokenBucket;
 use super::Connector;
 use super::handshake::{Failure, Origin, Stage};
 use super::hello::{Hello, decode_version};
-use crate::RateLimit;
+use crate::config::LaneKind;
 use crate::socket::check_ready;
+use crate::{DESCRIPTORS_PER_PEER, PeerId, RateLimit};
 
 const MAX_ACCEPTS_PER_ITERATION: usize = 32;
 /// Handshakes per source that cost a signature and do not authenticate. Further ones wait.
@@ -22,7 +24,7 @@ const UNAUTHENTICATED_RATE: RateLimit = RateLimit {
     per_second: 20,
     burst: 256,
 };
-/// Connections from further sources are dropped until older entries expire.
+/// Connections from further sources without a reservation are dropped until older entries expire.
 const MAX_SOURCES: usize = 65_536;
 /// When both sides dial, the lower ID's handshake has priority unless it is older than this.
 const DIAL_PRIORITY_DURATION: Duration = Duration::from_secs(1);
@@ -39,6 +41,37 @@ pub(super) struct Source {
 impl Source {
     pub fn is_unused(&self, now: Instant) -> bool {
         self.handshakes.is_empty() && self.bucket.is_full(now)
+    }
+}
+
+/// Reserves one incoming handshake per lane for the address at which each peer is dialed, so that
+/// connections from other addresses cannot evict it.
+#[derive(Default)]
+pub(super) struct Reservations {
+    source_keys: BTreeMap<PeerId, IpAddr>,
+    handshake_counts: BTreeMap<IpAddr, usize>,
+}
+
+impl Reservations {
+    pub fn set_address(&mut self, peer: PeerId, address: Option<&SocketAddr>) {
+        if let Some(source_key) = address.copied().map(get_source_key)
+            && self.source_keys.insert(peer, source_key) != Some(source_key)
+        {
+            self.update_counts();
+        }
+    }
+
+    fn update_counts(&mut self) {
+        self.handshake_counts.clear();
+        for &source_key in self.source_keys.values() {
+            *self.handshake_counts.entry(source_key).or_default() += LaneKind::ALL.len();
+        }
+    }
+
+    fn get_count(&self, source_key: &IpAddr) -> usize {
+        self.handshake_counts
+            .get(source_key)
+            .map_or(0, |&count| count)
     }
 }
 
@@ -63,7 +96,10 @@ impl Connector {
                 }
             };
             let source_key = get_source_key(address);
-            if self.sources.len() >= MAX_SOURCES && !self.sources.contains_key(&source_key) {
+            if self.sources.len() >= MAX_SOURCES
+                && !self.sources.contains_key(&source_key)
+                && self.reservations.get_count(&source_key) == 0
+            {
                 self.schedule_timers(now);
                 continue;
             }
@@ -82,28 +118,54 @@ impl Connector {
             });
             source.handshakes.insert(token);
             self.incoming_count += 1;
-            if self.incoming_count > self.config.max_pending_handshakes {
-                self.evict_handshake();
-            }
+            self.evict_excess_handshakes();
         }
         self.is_listener_readable = true;
     }
 
-    /// Drops a handshake of the source that has the most: the oldest one that has not been
-    /// answered yet, or else the oldest one.
-    fn evict_handshake(&mut self) {
-        let token_sets = self.sources.values().map(|source| &source.handshakes);
-        let evicted_token = token_sets
-            .max_by_key(|tokens| (tokens.len(), std::cmp::Reverse(tokens.first())))
-            .and_then(|tokens| {
-                let is_unanswered = |token: &&Token| {
-                    !matches!(self.handshakes[token].stage, Stage::Authenticating(_))
-                };
-                tokens.iter().find(is_unanswered).or(tokens.first())
-            });
-        if let Some(&token) = evicted_token {
+    /// Adapts the reservations and the limit of pending handshakes to a new peer list.
+    pub(super) fn resize_reservations(&mut self) {
+        let source_keys = &mut self.reservations.source_keys;
+        source_keys.retain(|peer, _| self.peers.contains_key(peer));
+        self.reservations.update_counts();
+        let (peer_count, max_descriptors) = (self.peers.len(), self.config.max_descriptors);
+        if DESCRIPTORS_PER_PEER * peer_count > max_descriptors {
+            tracing::error!(
+                peer_count,
+                max_descriptors,
+                "the limit of open files is too low for the new peers; raise it and restart"
+            );
+        }
+        self.evict_excess_handshakes();
+    }
+
+    fn evict_excess_handshakes(&mut self) {
+        let limit = self.config.compute_handshake_limit(self.peers.len());
+        while self.incoming_count > limit
+            && let Some(token) = self.select_evicted_handshake(limit)
+        {
             self.fail_handshake(token, &Failure::Evicted);
         }
+    }
+
+    /// If more than `limit` handshakes have no reservation, returns one of the source that has the
+    /// most of those: the oldest one that has not been answered yet, or else the oldest one.
+    fn select_evicted_handshake(&self, limit: usize) -> Option<Token> {
+        let mut unreserved_count = 0;
+        let (_, tokens) = self
+            .sources
+            .iter()
+            .filter(|(_, source)| !source.handshakes.is_empty())
+            .map(|(source_key, Source { handshakes, .. })| {
+                let reserved_count = self.reservations.get_count(source_key);
+                (handshakes.len().saturating_sub(reserved_count), handshakes)
+            })
+            .inspect(|(count, _)| unreserved_count += count)
+            .max_by_key(|&(count, tokens)| (count, Reverse(tokens.first())))?;
+        let is_unanswered =
+            |token: &&Token| !matches!(self.handshakes[token].stage, Stage::Authenticating(_));
+        let token = tokens.iter().find(is_unanswered).or(tokens.first());
+        token.copied().filter(|_| unreserved_count > limit)
     }
 
     /// Returns the offer with the highest supported version, if it is addressed to this node.

@@ -27,7 +27,7 @@ use mio::{Events, Interest, Poll, Token};
 
 use self::dial::Link;
 use self::handshake::Handshake;
-use self::listen::Source;
+use self::listen::{Reservations, Source};
 use self::resolver::Resolver;
 use crate::config::LaneKind;
 use crate::key_list::{Fingerprint, KeyList, compute_fingerprint};
@@ -74,6 +74,7 @@ pub(crate) struct Connector {
     peers: BTreeMap<PeerId, PeerState>,
     handshakes: BTreeMap<Token, Handshake>,
     sources: BTreeMap<IpAddr, Source>,
+    reservations: Reservations,
     /// The number of `handshakes` that were accepted rather than dialed.
     incoming_count: usize,
     last_token: Token,
@@ -105,6 +106,7 @@ impl Connector {
             peers: BTreeMap::new(),
             handshakes: BTreeMap::new(),
             sources: BTreeMap::new(),
+            reservations: Reservations::default(),
             incoming_count: 0,
             last_token: LISTENER_TOKEN,
             timers_due_at: Instant::now(),
@@ -240,6 +242,7 @@ impl Connector {
         }
         self.key_list = key_list;
         self.peers.retain(|_, state| !state.addresses.is_empty());
+        self.resize_reservations();
         self.resolver
             .retain_names(|name| peers.iter().any(|peer| peer.address == name));
         self.timers_due_at = now;

@@ -95,7 +95,8 @@ fn idle_and_malformed_connections_do_not_block_peers() {
     let _idle: Vec<_> = (0..40)
         .map(|_| TcpStream::connect(address).unwrap())
         .collect();
-    network.wait_until(|network| network.get_statistics(0).refused_handshakes == 1 + 40 - 8);
+    // The peer has the same address, and so three reserved handshakes.
+    network.wait_until(|network| network.get_statistics(0).refused_handshakes == 1 + 40 - 8 - 3);
     network.start_node(1);
     network.wait_for_mesh();
 }

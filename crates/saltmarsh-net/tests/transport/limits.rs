@@ -1,6 +1,8 @@
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use saltmarsh_net::{Peer, PeerId, RateLimit, TransportConfig};
+use saltmarsh_net::{DESCRIPTORS_PER_PEER, Peer, PeerId, RateLimit, TransportConfig};
+use socket2::{Domain, Socket, Type};
 
 use crate::support::*;
 
@@ -284,4 +286,52 @@ fn new_connection_does_not_renew_the_burst() {
             .iter()
             .all(|message| message.len() < 60_000)
     );
+}
+
+/// Opens a nonblocking connection from 127.0.0.`host` that sends nothing.
+fn open_idle_connection(host: u8, address: SocketAddr) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket
+        .bind(&SocketAddr::from(([127, 0, 0, host], 0)).into())
+        .unwrap();
+    socket.connect(&address.into()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    socket.into()
+}
+
+fn count_open_connections(streams: &[TcpStream]) -> usize {
+    streams
+        .iter()
+        .filter(|stream| !matches!(stream.peek(&mut [0]), Ok(0)))
+        .count()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn handshakes_of_strangers_use_only_the_descriptors_that_the_peers_leave() {
+    const SPARE_COUNT: usize = 40;
+    let mut network = Network::new(3).configure(|config| {
+        config.handshake_timeout = Duration::from_secs(3600);
+        config.max_descriptors = DESCRIPTORS_PER_PEER + SPARE_COUNT;
+    });
+    let all_peers = network.configs[0].peers.clone();
+    network = network.configure(|config| config.peers.truncate(2));
+    network.disable_dialing(0, 1);
+    let address = network.configs[0].listen_address;
+    network.start_node(0);
+    network.start_node(1);
+    network.wait_for_mesh();
+    drop(network.take_node(1));
+
+    let reserved = [1; 3].map(|host| open_idle_connection(host, address));
+    let strangers = Vec::from_iter((2..202).map(|host| open_idle_connection(host, address)));
+    network.wait_until(|_| count_open_connections(&strangers) == SPARE_COUNT);
+    assert_eq!(count_open_connections(&reserved), reserved.len());
+    drop(reserved);
+    network.start_node(1);
+    network.wait_for_mesh();
+
+    network.get_node(0).transport.set_peers(all_peers);
+    network
+        .wait_until(|_| count_open_connections(&strangers) == SPARE_COUNT - DESCRIPTORS_PER_PEER);
 }

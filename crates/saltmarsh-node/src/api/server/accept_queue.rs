@@ -165,10 +165,10 @@ pub fn run_accept_queue(
 /// would wait for the whole run queue, whose length busy clients determine.
 pub async fn receive_between_tasks<T>(
     mut receiver: mpsc::Receiver<T>,
-    mut handle_value: impl FnMut(T),
+    mut handle_value: impl AsyncFnMut(T),
 ) {
     while let Some(value) = receiver.recv().await {
-        handle_value(value);
+        handle_value(value).await;
         yield_now().await;
     }
 }
@@ -196,7 +196,7 @@ mod tests {
         (0..CHANNEL_CAPACITY).for_each(|index| sender.try_send(index).unwrap());
         drop(sender);
         let task_reference = Arc::new(());
-        receive_between_tasks(receiver, move |index| {
+        receive_between_tasks(receiver, async move |index| {
             let pending_task_count = Arc::strong_count(&task_reference) - 1;
             assert_eq!(
                 pending_task_count, 0,
@@ -224,7 +224,7 @@ mod tests {
                 }
             });
         }
-        receive_between_tasks(receiver, drop).await;
+        receive_between_tasks(receiver, async |_| {}).await;
         let round_count = poll_count.load(Ordering::Relaxed) / TASK_COUNT;
         assert_eq!(round_count, 0);
     }

@@ -12,10 +12,10 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{Receiver, channel};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::accept_queue::{
     AcceptedConnection, CHANNEL_CAPACITY, Overflow, receive_between_tasks, run_accept_queue,
@@ -25,11 +25,12 @@ use self::credentials::{CredentialLoader, SharedAcceptor};
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
 use crate::api::state::{ApiState, MemoryBudget};
 use crate::clock_monitor::ClockMonitor;
+use crate::descriptor_budget::{ApiDescriptors, MAX_QUEUED_CONNECTIONS};
 use crate::error::{IoContext, Result};
 use crate::runtime::lower_thread_priority;
 use crate::state::NodeState;
 
-const LISTEN_BACKLOG: i32 = 4096;
+const LISTEN_BACKLOG: i32 = MAX_QUEUED_CONNECTIONS as i32;
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bound listener that does not accept connections yet.
@@ -37,6 +38,7 @@ pub(crate) struct ApiServer {
     api: Arc<ApiState>,
     listener: std::net::TcpListener,
     credentials: CredentialLoader,
+    descriptors: ApiDescriptors,
 }
 
 /// Ends the threads other than the runtime's on drop, which includes a panic.
@@ -53,7 +55,7 @@ impl Drop for ThreadGuard<'_> {
 }
 
 impl ApiServer {
-    pub fn bind(node: &Arc<NodeState>) -> Result<Self> {
+    pub fn bind(node: &Arc<NodeState>, descriptors: ApiDescriptors) -> Result<Self> {
         let address = node.config.api.listen_address;
         let api = Arc::new(ApiState::new(node.clone()));
         Ok(Self {
@@ -61,6 +63,7 @@ impl ApiServer {
             listener: bind_listener(address)
                 .add_context(format_args!("bind api.listen_address {address}"))?,
             api,
+            descriptors,
         })
     }
 
@@ -94,9 +97,10 @@ impl ApiServer {
             for _ in 0..api.node.config.api.blocking_threads {
                 build_thread("api-pool").spawn_scoped(scope, || api.read_pool.run_worker())?;
             }
-            let (limits, queue_capacity) = get_connection_limits(&api.node);
+            // The accept thread and the runtime each hold one connection outside the queues.
+            let queue_capacity = self.descriptors.queued_count - CHANNEL_CAPACITY - 2;
             // A smaller queue would close connections that the kernel's can hold.
-            let overflow = match queue_capacity < LISTEN_BACKLOG as usize {
+            let overflow = match self.descriptors.queued_count < MAX_QUEUED_CONNECTIONS {
                 true => Overflow::Wait,
                 false => Overflow::Close,
             };
@@ -104,7 +108,7 @@ impl ApiServer {
             let accept_thread = build_thread("api-accept").spawn_scoped(scope, move || {
                 run_accept_queue(self.listener, queue_capacity, overflow, sender)
             })?;
-            run_runtime(api, receiver, limits, acceptor)?;
+            run_runtime(api, receiver, self.descriptors, acceptor)?;
             accept_thread
                 .join()
                 .unwrap_or_else(|payload| std::panic::resume_unwind(payload))
@@ -116,7 +120,7 @@ impl ApiServer {
 fn run_runtime(
     api: &Arc<ApiState>,
     receiver: Receiver<AcceptedConnection>,
-    limits: ConnectionLimits,
+    descriptors: ApiDescriptors,
     acceptor: SharedAcceptor,
 ) -> io::Result<()> {
     let (node, config) = (&api.node, &api.node.config.api);
@@ -129,7 +133,10 @@ fn run_runtime(
         .thread_name("api-io")
         .enable_all()
         .build()?;
-    let table = ConnectionTable::new(limits);
+    let table = ConnectionTable::new(get_connection_limits(node, descriptors));
+    let permits = Arc::new(Semaphore::new(
+        descriptors.open_count + descriptors.closing_count,
+    ));
     let handler = Arc::new(ConnectionHandler::new(api.clone(), acceptor));
     let waiter_api = api.clone();
     runtime.spawn(async move {
@@ -140,7 +147,11 @@ fn run_runtime(
     });
     let admission = receive_between_tasks(receiver, {
         let handler = handler.clone();
-        move |connection| spawn_connection(connection, &handler, &table)
+        async move |connection| {
+            if let Ok(permit) = permits.clone().acquire_owned().await {
+                spawn_connection(connection, permit, &handler, &table);
+            }
+        }
     });
     runtime.block_on(async {
         tokio::select! {
@@ -169,28 +180,13 @@ fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-/// Reduces `max_connections`, so that clients can neither exceed the memory bound nor take the
-/// file descriptors of storage and peers. Also returns the capacity of the accept queue.
-fn get_connection_limits(node: &NodeState) -> (ConnectionLimits, usize) {
-    const STORAGE_DESCRIPTORS: usize = 512;
-    const DESCRIPTORS_PER_PEER: usize = 4;
-    const MIN_CONNECTIONS: usize = 16;
-    const MIN_QUEUED_CONNECTIONS: usize = 64;
+/// Reduces `max_connections` to the API's shares of descriptors and memory.
+fn get_connection_limits(node: &NodeState, descriptors: ApiDescriptors) -> ConnectionLimits {
     let config = &node.config.api;
     let budget = MemoryBudget::new(config);
-    let peer_count = node
-        .services
-        .ledger
-        .get_state()
-        .validator_set()
-        .validator_count();
-    let descriptor_count = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize)
-        .saturating_sub(STORAGE_DESCRIPTORS + DESCRIPTORS_PER_PEER * peer_count)
-        .saturating_sub(MIN_QUEUED_CONNECTIONS + CHANNEL_CAPACITY)
-        .max(MIN_CONNECTIONS);
     let mut max_connections = config.max_connections;
     for (setting, available_count) in [
-        ("RLIMIT_NOFILE", descriptor_count),
+        ("RLIMIT_NOFILE", descriptors.open_count),
         (
             "api.max_memory_bytes",
             budget.connection_bytes / CONNECTION_MEMORY_BYTES,
@@ -204,18 +200,17 @@ fn get_connection_limits(node: &NodeState) -> (ConnectionLimits, usize) {
             max_connections = max_connections.min(available_count);
         }
     }
-    let queue_capacity =
-        (descriptor_count - max_connections + MIN_QUEUED_CONNECTIONS).min(LISTEN_BACKLOG as usize);
-    let limits = ConnectionLimits {
+    ConnectionLimits {
         max_connections,
         max_connections_per_address: config.max_connections_per_address,
         max_request_bytes: budget.request_bytes,
-    };
-    (limits, queue_capacity)
+    }
 }
 
+/// Holds `descriptor_permit` until the socket is closed, which can be long after its eviction.
 fn spawn_connection(
     (stream, client_address): AcceptedConnection,
+    descriptor_permit: OwnedSemaphorePermit,
     handler: &Arc<ConnectionHandler>,
     table: &Arc<ConnectionTable>,
 ) {
@@ -236,5 +231,6 @@ fn spawn_connection(
             tracing::debug!(%client_address, %error, "an API connection failed");
         }
         connection.remove_entry();
+        drop(descriptor_permit);
     });
 }
