@@ -83,11 +83,11 @@ impl<'de> Deserialize<'de> for Cursor {
 pub struct FeedQuery {
     /// The first position to return, inclusive; by default the start of the ledger.
     pub cursor: Option<Cursor>,
-    /// Matches transfers that this participant signed, or whose payer or payee it owns.
+    /// Matches transfers that this participant signed, and settled ones whose payer or payee it owns.
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
-    /// By default only settled transfers are returned.
+    /// By default only settled transfers are returned. Only its signer and operators get a rejected one.
     pub include_rejected: Option<bool>,
     pub limit: Option<u32>,
     /// How long to wait for a matching entry after reaching the finalized height; by default 0,

@@ -30,11 +30,12 @@ const IDLE_DELAY: Duration = Duration::from_millis(50);
 pub struct FeedOptions {
     /// The first position to return, inclusive.
     pub cursor: Cursor,
-    /// Matches transfers that this participant signed, or whose payer or payee it owns.
+    /// Matches transfers that this participant signed, and settled ones whose payer or payee it owns.
     pub participant: Option<ParticipantId>,
     /// Matches transfers with this payer or payee.
     pub account: Option<AccountId>,
     pub reference: Option<Reference>,
+    /// Only its signer and operators get a rejected transfer.
     pub include_rejected: bool,
     /// Proofs exclude invented entries, but not omitted ones. So a feed merges the pages of
     /// `confirmation_count` validators, of which an honest one supplies every entry. If the client has
@@ -244,6 +245,13 @@ impl Feed {
             entries.sort_by_key(|entry: &FeedEntry| entry.cursor);
             entries.dedup_by_key(|entry| entry.cursor);
         }
+        // A validator of release 0.4.0 also returns the rejections of other signers.
+        entries.retain(|entry| {
+            entry.outcome.is_settled()
+                || options
+                    .participant
+                    .is_none_or(|participant| participant == entry.participant)
+        });
         // With one source, the owners would be only its statement too.
         if let Some(filter) = self
             .participant_filter

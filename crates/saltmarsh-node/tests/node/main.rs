@@ -13,5 +13,6 @@ mod proofs;
 mod reads;
 mod recovery;
 mod references;
+mod rejections;
 mod submission;
 mod support;

@@ -15,7 +15,6 @@ use saltmarsh_api::{
     BINARY_CONTENT_TYPE, Cursor, ErrorCode, FeedPage, FeedQuery, JSON_CONTENT_TYPE, MAX_WAIT_MS,
     ProvenFeedPage, paths,
 };
-use saltmarsh_ledger::OwnedRange;
 use saltmarsh_types::{AccountId, Encode, Outcome, ParticipantId, Transfer};
 use tokio::time::{Instant, timeout_at};
 
@@ -27,6 +26,7 @@ use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_account, authorize_signer};
 use crate::api::services::prover::{CLAIM_MEMORY_BYTES, Prover};
 use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
+use crate::api::services::visibility::may_see_transfer;
 use crate::api::state::capacity::Permit;
 
 const EVENT_STREAM_CONTENT_TYPE: &str = "text/event-stream";
@@ -221,7 +221,7 @@ impl Consumer {
     }
 }
 
-/// Fails unless the access token may see every transfer that `query` can match.
+/// Fails unless the access token includes the participant or else the account that `query` names.
 fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
     let account = query
         .account
@@ -245,7 +245,6 @@ async fn scan_page(
     limit: usize,
     mut prover: Option<&mut Prover<'_>>,
 ) -> ApiResult<FeedPage> {
-    let filter = Filter::new(reader, query);
     // The duration and the end of a page would reveal which blocks name a foreign account.
     let account = query.account.filter(|&account| {
         reader.context.authorize_operator().is_ok() || authorize_account(reader, account).is_ok()
@@ -262,7 +261,7 @@ async fn scan_page(
             Ok(None) | Err(_) => break Cursor::from_height(scan.get_next_height()).max(cursor),
         };
         let matches = list_entries(&block, |signer, transfer, outcome| {
-            filter.is_match(signer, transfer, outcome)
+            is_match(reader, query, signer, transfer, outcome)
         });
         let previous_count = entries.len();
         entries.extend(
@@ -295,45 +294,26 @@ async fn scan_page(
     })
 }
 
-struct Filter<'a> {
-    query: &'a FeedQuery,
-    /// The accounts of `query.participant`, in ascending order.
-    owned_ranges: Vec<OwnedRange>,
-}
-
-impl<'a> Filter<'a> {
-    fn new(reader: &ChainReader, query: &'a FeedQuery) -> Self {
-        let ranges = reader.state().account_ranges().iter().copied();
-        let owned_ranges = ranges
-            .filter(|range| Some(range.owner) == query.participant)
-            .collect();
-        Self {
-            query,
-            owned_ranges,
-        }
-    }
-
-    fn is_owned(&self, account: AccountId) -> bool {
-        let end = self
-            .owned_ranges
-            .partition_point(|range| range.first_account <= account);
-        self.owned_ranges
-            .get(end.saturating_sub(1))
-            .is_some_and(|range| range.contains(account))
-    }
-
-    fn is_match(&self, signer: ParticipantId, transfer: &Transfer, outcome: Outcome) -> bool {
-        let Transfer { payer, payee, .. } = *transfer;
-        self.query
-            .account
-            .is_none_or(|account| account == payer || account == payee)
-            && self
-                .query
-                .reference
-                .is_none_or(|reference| transfer.reference == Some(reference))
-            && (outcome.is_settled() || self.query.include_rejected == Some(true))
-            && self.query.participant.is_none_or(|participant| {
-                participant == signer || self.is_owned(payer) || self.is_owned(payee)
-            })
-    }
+/// A participant's feed has what that participant's token may see, whichever token reads it.
+fn is_match(
+    reader: &ChainReader,
+    query: &FeedQuery,
+    signer: ParticipantId,
+    transfer: &Transfer,
+    outcome: Outcome,
+) -> bool {
+    let is_visible = |scope| may_see_transfer(scope, reader.state(), signer, transfer, outcome);
+    let accounts = [transfer.payer, transfer.payee];
+    query
+        .account
+        .is_none_or(|account| accounts.contains(&account))
+        && query
+            .reference
+            .is_none_or(|reference| transfer.reference == Some(reference))
+        && (outcome.is_settled() || query.include_rejected == Some(true))
+        && query
+            .participant
+            .map(AccessScope::Participant)
+            .is_none_or(is_visible)
+        && reader.context.get_scope().is_some_and(is_visible)
 }

@@ -35,6 +35,11 @@ impl RequestContext {
         &self.api.node
     }
 
+    /// Returns `None` on the routes that need no access token.
+    pub fn get_scope(&self) -> Option<AccessScope> {
+        self.access.map(|(_, scope)| scope)
+    }
+
     /// Fails unless the access token may see the data of `participant`.
     pub fn authorize_participant(&self, participant: ParticipantId) -> ApiResult<()> {
         self.check_scope(

@@ -7,3 +7,4 @@ pub mod context;
 pub mod history;
 pub mod prover;
 pub mod scan;
+pub mod visibility;

@@ -10,6 +10,7 @@ use saltmarsh_types::{
 };
 
 use super::history::{BatchSearch, ChainReader, authorize_account};
+use super::visibility::may_see_transfer;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::state::proof_cache::ProofCache;
 
@@ -123,10 +124,10 @@ impl<'a> Prover<'a> {
 
     async fn add_transfer(&mut self, key: BatchKey, index: usize) -> ApiResult<()> {
         let found = self.require_batch(key).await;
-        // Whoever is no party to the transfer must not learn whether the batch exists. Without the
-        // block, it is unknown who is one.
+        // Whoever may not see the transfer must not learn whether the batch exists. Without the
+        // block, it is unknown who may.
         let may_see_result = match &found {
-            Ok(found) => self.may_see_account_of(found, index),
+            Ok(found) => self.may_see_receipt(found, index),
             Err(error) => matches!(
                 error.code(),
                 ErrorCode::HistoryUnavailable | ErrorCode::HistoryPruned | ErrorCode::Internal
@@ -157,15 +158,14 @@ impl<'a> Prover<'a> {
             .map_err(ApiError::from_internal_error)
     }
 
-    /// Whether the access token includes the payer or the payee of transfer `index`.
-    fn may_see_account_of(&self, found: &FoundBatch, index: usize) -> bool {
-        let transfer = found.block.batches[found.batch_index]
-            .transfers()
-            .get(index);
-        let mut accounts = transfer
-            .into_iter()
-            .flat_map(|transfer| [transfer.payer, transfer.payee]);
-        accounts.any(|account| authorize_account(self.reader, account).is_ok())
+    /// Whether the batch has a transfer `index` that the access token may see.
+    fn may_see_receipt(&self, found: &FoundBatch, index: usize) -> bool {
+        let (executed, state) = (found.get_executed_batch(), self.reader.state());
+        let signer = executed.batch.key().participant;
+        let transfer = executed.batch.transfers().get(index);
+        (self.reader.context.get_scope().zip(transfer)).is_some_and(|(scope, transfer)| {
+            may_see_transfer(scope, state, signer, transfer, executed.outcomes[index])
+        })
     }
 
     fn add_balance(&mut self, account: AccountId) -> ApiResult<()> {

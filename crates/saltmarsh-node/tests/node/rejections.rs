@@ -1,0 +1,136 @@
+//! Only its signer and operators see a rejected transfer, on every route.
+
+use reqwest::header::ACCEPT;
+use reqwest::{RequestBuilder, StatusCode};
+use saltmarsh_api::{
+    BINARY_CONTENT_TYPE, BundleRequest, ClaimRequest, ErrorCode, ErrorResponse, FeedPage,
+    ProvenFeedPage, paths,
+};
+use saltmarsh_types::testing::build_transfer;
+use saltmarsh_types::{Batch, ClaimedReceipts, Transfer};
+
+use crate::access::{build_operator, build_participant, start_protected_validator};
+use crate::feed::build_query;
+use crate::support::*;
+
+const REFERENCE: &str = "8a562c67-ca16-48ba-b074-65581be6f002";
+/// Participant 0 signs these. The second lacks funds, and the third has a payer of participant 1.
+const TRANSFERS: [(u32, u32, u64); 3] = [(0, 10, 1), (0, 10, 5000), (10, 20, 7)];
+
+async fn start_with_rejections() -> (TestCluster, Batch) {
+    let cluster = start_protected_validator(|_| {}).await;
+    let transfers = TRANSFERS.map(|(payer, payee, amount)| Transfer {
+        reference: REFERENCE.parse().ok(),
+        ..build_transfer(payer, payee, amount)
+    });
+    let batch = cluster.sign_transfers(generate_batch_id(), transfers.into());
+    build_operator(&cluster).finalize_batch(&batch).await;
+    (cluster, batch)
+}
+
+/// Returns the transfer indexes in the first page of each of the three formats.
+async fn list_indexes(endpoint: &Endpoint, query: &str) -> [Vec<u16>; 3] {
+    let json_page: FeedPage = fetch_json(build_query(endpoint, paths::FEED, query)).await;
+    let request = build_query(endpoint, paths::FEED_STREAM, query);
+    let (mut stream, mut event) = (request.send().await.unwrap(), String::new());
+    while !event.contains("\n\n") {
+        event += str::from_utf8(&stream.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    let data = event.lines().find_map(|line| line.strip_prefix("data: "));
+    let event_page: FeedPage = serde_json::from_str(data.unwrap()).unwrap();
+    let request = build_query(endpoint, paths::FEED, query).header(ACCEPT, BINARY_CONTENT_TYPE);
+    let binary_page: ProvenFeedPage = fetch_binary(request).await;
+    let claims = binary_page
+        .claims
+        .blocks
+        .iter()
+        .flat_map(|block| &block.receipts);
+    let claimed_indexes = claims.map(|claim| match &claim.content {
+        ClaimedReceipts::Single { receipt, .. } => receipt.index,
+        _ => panic!("the page claims a whole batch"),
+    });
+    let list =
+        |page: FeedPage| Vec::from_iter(page.entries.iter().map(|entry| entry.transfer_index));
+    [list(json_page), list(event_page), claimed_indexes.collect()]
+}
+
+#[tokio::test]
+async fn feed_shows_a_rejection_only_to_its_signer_and_operators() {
+    let (cluster, _) = start_with_rejections().await;
+    let operator = build_operator(&cluster);
+    let [signer, payee, third_party] = [0, 1, 2].map(|id| build_participant(&cluster, id));
+    let by_reference = format!("reference={REFERENCE}");
+    for (endpoint, filter, expected) in [
+        (&payee, "participant=1", &[0][..]),
+        (&payee, "account=10", &[0]),
+        (&payee, "participant=1&account=0", &[0]),
+        (&payee, &by_reference, &[0]),
+        (&third_party, "participant=2", &[]),
+        (&third_party, "account=20", &[]),
+        (&third_party, &by_reference, &[]),
+        (&signer, "participant=0", &[0, 1, 2]),
+        (&signer, "account=0", &[0, 1]),
+        (&signer, &by_reference, &[0, 1, 2]),
+        (&operator, "account=10", &[0, 1, 2]),
+        (&operator, &by_reference, &[0, 1, 2]),
+        (&operator, "participant=1", &[0]),
+    ] {
+        let query = format!("{filter}&include_rejected=true");
+        assert_eq!(
+            list_indexes(endpoint, &query).await,
+            [expected; 3],
+            "{query}"
+        );
+    }
+    for format in ["json", "csv"] {
+        let request = payee.build_get(paths::STATEMENT, &[&10]);
+        let body = fetch_bytes(request.query(&[("format", format)])).await;
+        let text = String::from_utf8(body).unwrap();
+        assert_eq!(text.matches(REFERENCE).count(), 1, "{text}");
+    }
+}
+
+fn list_transfer_requests(endpoint: &Endpoint, batch: &Batch, index: u16) -> [RequestBuilder; 2] {
+    let claims = vec![ClaimRequest::for_transfer(batch.key(), index)];
+    [
+        endpoint.build_transfer_proof_get(batch, index),
+        endpoint
+            .build_post(paths::BUNDLE_PROOF)
+            .json(&BundleRequest { claims }),
+    ]
+}
+
+async fn get_refusal(request: RequestBuilder) -> ErrorResponse {
+    ErrorResponse {
+        finalized_height: None,
+        ..expect_error(request, ErrorCode::Forbidden).await
+    }
+}
+
+#[tokio::test]
+async fn rejection_is_refused_like_a_batch_that_does_not_exist() {
+    let (cluster, batch) = start_with_rejections().await;
+    let (payee, unsent_batch) = (
+        build_participant(&cluster, 1),
+        cluster.sign_batch(&TRANSFERS),
+    );
+    let expected = get_refusal(payee.build_transfer_proof_get(&unsent_batch, 1)).await;
+    let mut requests = vec![
+        payee.build_batch_get(paths::BATCH, &batch),
+        payee.build_batch_get(paths::BATCH_PROOF, &batch),
+        payee.build_submission(&batch, 0),
+    ];
+    requests.extend((1..=3).flat_map(|index| list_transfer_requests(&payee, &batch, index)));
+    for request in requests {
+        assert_eq!(get_refusal(request).await, expected);
+    }
+    for query in [("include_batches", "true"), ("format", "binary")] {
+        get_refusal(payee.build_get(paths::BLOCK, &[&"latest"]).query(&[query])).await;
+    }
+    let (signer, operator) = (build_participant(&cluster, 0), build_operator(&cluster));
+    for (endpoint, index) in [(&payee, 0), (&signer, 1), (&signer, 2), (&operator, 1)] {
+        for request in list_transfer_requests(endpoint, &batch, index) {
+            assert_eq!(request.send().await.unwrap().status(), StatusCode::OK);
+        }
+    }
+}
