@@ -12,7 +12,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStoreExt, RetryConfig};
-use saltmarsh_storage::{ObjectStore, StorageError, create_private_directory};
+use saltmarsh_storage::{INCARNATION_PREFIX, ObjectStore, StorageError, create_private_directory};
 use saltmarsh_types::NetworkId;
 use serde::Deserialize;
 use tokio::runtime::Runtime;
@@ -245,9 +245,10 @@ impl ObjectStore for ArchiveStore {
     }
 
     fn list_directory(&self, directory: &str) -> Result<BTreeMap<String, u64>, StorageError> {
-        let timeout = match directory {
-            "" => ROOT_LISTING_TIMEOUT,
-            _ => BASE_TIMEOUT,
+        let is_incarnation = directory.starts_with(INCARNATION_PREFIX) && !directory.contains('/');
+        let timeout = match directory.is_empty() || is_incarnation {
+            true => ROOT_LISTING_TIMEOUT,
+            false => BASE_TIMEOUT,
         };
         let path = self.get_path(directory);
         let listing = self.run_request(directory, timeout, async {

@@ -145,6 +145,12 @@ impl<T: FileSystem> FileSystem for MonitoredFileSystem<T> {
         })
     }
 
+    fn link_file(&self, source_path: &str, destination_path: &str) -> Result<()> {
+        self.track_operation("link", source_path, || {
+            self.inner.link_file(source_path, destination_path)
+        })
+    }
+
     fn remove_file(&self, path: &str) -> Result<()> {
         self.track_operation("removal", path, || self.inner.remove_file(path))
     }

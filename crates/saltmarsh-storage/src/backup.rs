@@ -13,7 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use saltmarsh_types::{Genesis, Height};
+use saltmarsh_types::{Genesis, Height, RestartHistory};
 
 use crate::block_store::archive::CATALOG_DIRECTORY;
 use crate::block_store::{
@@ -23,7 +23,7 @@ use crate::error::check_argument;
 use crate::file_system::{IoContext, copy_sparse_file, count_unreadable_pages, sync_path};
 use crate::{
     BlockStore, BlockStoreConfig, DiskFileSystem, FileSystem, ObjectStore, Result, SnapshotStore,
-    evidence_store, snapshot_store,
+    evidence_store, read_restart_history, snapshot_store,
 };
 
 const OPERATION: &str = "back up the history";
@@ -57,6 +57,8 @@ pub struct BackupSummary {
     pub retained_paths: Vec<PathBuf>,
     /// Whether files of the previous backup disappeared during the run, and this one has a gap.
     pub may_lack_previous_blocks: bool,
+    /// The height from which a restart has reversed the blocks of the previous backup. This one omits them.
+    pub reversed_height: Option<Height>,
 }
 
 /// Copies `data_directory`, without the WAL and the indexes, to the new `backup_directory`,
@@ -91,6 +93,7 @@ pub fn back_up_history(
             directory.display()
         );
     }
+    let history = read_history(data_directory, genesis)?;
     let mut writer = BackupWriter {
         source,
         data_directory,
@@ -103,12 +106,26 @@ pub fn back_up_history(
     };
     let summary = writer
         .copy_files()
+        .and_then(|()| {
+            // Otherwise a commit of the reversed chain could be stored under the new history.
+            check_argument!(
+                read_history(&partial_directory, genesis)? == history,
+                OPERATION,
+                "the validator learned of a restart during the copy; repeat the backup"
+            );
+            Ok(())
+        })
         .and_then(|()| writer.complete_history(genesis, archive))
         .inspect_err(|_| drop(fs::remove_dir_all(&partial_directory)))?;
     sync_path(&partial_directory)?;
     fs::rename(&partial_directory, backup_directory).add_context("rename", &partial_directory)?;
     sync_path(&backup_directory.join(".."))?;
     Ok(summary)
+}
+
+fn read_history(directory: &Path, genesis: &Genesis) -> Result<RestartHistory> {
+    let file_system: Arc<dyn FileSystem> = Arc::new(DiskFileSystem::open_read_only(directory)?);
+    read_restart_history(&file_system, *genesis.network_id())
 }
 
 struct BackupWriter<'a> {
@@ -267,6 +284,10 @@ impl BackupWriter<'_> {
             )
         };
         let previous = self.previous_directory.map(open_source).transpose()?;
+        let reversed_height = match &previous {
+            Some(previous) => previous.hide_reversed_blocks(&store.restart_history())?,
+            None => None,
+        };
         // A failed read removes its blocks from these ranges.
         let previous_heights =
             Vec::from_iter(previous.iter().flat_map(BlockStore::list_available_ranges));
@@ -287,6 +308,7 @@ impl BackupWriter<'_> {
             match open_source(&directory) {
                 _ if directory.is_file() => {}
                 Ok(older) if has_original_tip(&older, &directory) => {
+                    older.hide_reversed_blocks(&store.restart_history())?;
                     intact_backups.push((older, directory))
                 }
                 _ => damaged_directories.push(directory),
@@ -335,6 +357,7 @@ impl BackupWriter<'_> {
                 && !self.previous_paths.iter().all(|path| path.exists()),
             heights,
             retained_paths,
+            reversed_height,
         };
         let had_snapshots = !self.list_paths(snapshot_store::DIRECTORY)?.is_empty();
         let snapshots = SnapshotStore::open(file_system.clone(), *genesis.network_id())?;

@@ -18,13 +18,14 @@ mod wal;
 pub use backup::{BackupSize, BackupSummary, back_up_history, can_restore_ledger};
 pub use block_store::account_index::{AccountActivity, IndexWindow};
 pub use block_store::archive::{
-    ArchiveWindow, ArchiveWriter, ArchivedSnapshot, MAX_OBJECT_BYTES, ObjectFault, ObjectStore,
-    SnapshotUploader, list_archived_windows,
+    ArchiveWindow, ArchiveWriter, ArchivedSnapshot, INCARNATION_PREFIX, MAX_OBJECT_BYTES,
+    ObjectFault, ObjectStore, SnapshotUploader, list_archived_windows, read_archived_history,
 };
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
     BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MIN_RESTART_GAP_TERMS,
-    MissingRanges, PrunePolicy, ScrubProgress, find_state_root_header,
+    MissingRanges, PrunePolicy, ScrubProgress, WalPolicy, apply_restart_history,
+    find_state_root_header, read_restart_history,
 };
 pub use copy::copy_history;
 pub use error::{Result, StorageError, reject_newer_format};

@@ -43,6 +43,26 @@ fn read_contents(directory: &DataDirectory, path: &str) -> Result<Option<Bytes>>
         .map(|body| body.slice(path.len()..)))
 }
 
+/// Returns the height and the path of every file.
+fn list_files(file_system: &dyn FileSystem) -> Result<Vec<(Height, String)>> {
+    let names = file_system.list_directory(DIRECTORY)?;
+    let files = names.iter().filter_map(|name| {
+        let height = name.split_once('.')?.0.parse().ok()?;
+        Some((height, format!("{DIRECTORY}/{name}")))
+    });
+    Ok(files.collect())
+}
+
+/// Returns the paths of all snapshots and downloads from `min_height` on.
+pub(crate) fn list_paths_from(
+    file_system: &dyn FileSystem,
+    min_height: Height,
+) -> Result<Vec<String>> {
+    let files = list_files(file_system)?.into_iter();
+    let files = files.filter(|(height, _)| *height >= min_height);
+    Ok(files.map(|(_, path)| path).collect())
+}
+
 struct CommittedSnapshot {
     directory: DataDirectory,
     height: Height,
@@ -294,18 +314,8 @@ impl SnapshotStore {
         self.remove_uncommitted_files(|other| other == height)
     }
 
-    /// Returns the height and the path of every file.
     fn list_files(&self) -> Result<Vec<(Height, String)>> {
-        let names = self.0.directory.file_system.list_directory(DIRECTORY)?;
-        Ok(names
-            .iter()
-            .filter_map(|name| {
-                Some((
-                    name.split_once('.')?.0.parse().ok()?,
-                    format!("{DIRECTORY}/{name}"),
-                ))
-            })
-            .collect())
+        list_files(&*self.0.directory.file_system)
     }
 
     /// Removes the files of the heights that are not in `committed` and satisfy `is_selected`.

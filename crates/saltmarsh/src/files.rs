@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use saltmarsh_api::files::{read_bytes, replace_file, replace_private_file};
-use saltmarsh_types::Decode;
+use saltmarsh_types::{Decode, MAX_RESTART_HISTORY_BYTES, RestartHistory};
 
 /// Reads a binary file of at most `max_bytes`.
 pub fn read_file(path: &Path, max_bytes: usize) -> Result<Bytes> {
@@ -20,6 +20,11 @@ pub fn decode_contents<T: Decode>(path: &Path, contents: Bytes) -> Result<T> {
 
 pub fn decode_file<T: Decode>(path: &Path, max_bytes: usize) -> Result<T> {
     decode_contents(path, read_file(path, max_bytes)?)
+}
+
+/// Reads the output of `saltmarsh export restarts`.
+pub fn read_restarts(path: &Path) -> Result<RestartHistory> {
+    decode_file(path, MAX_RESTART_HISTORY_BYTES)
 }
 
 pub fn write_file(path: &Path, contents: &[u8]) -> Result<()> {

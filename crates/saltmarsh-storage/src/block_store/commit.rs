@@ -14,7 +14,7 @@ use saltmarsh_types::{
 };
 
 use super::segment::SegmentBoundary;
-use crate::envelope::{COMMIT_TAG, DataDirectory};
+use crate::envelope::{COMMIT_TAG, DIRECTORY_VERSION, DataDirectory, RESTARTED_DIRECTORY_VERSION};
 use crate::file_system::check_readable;
 use crate::frame::{FrameCodec, Integrity};
 use crate::{Result, StorageError, reject_newer_format};
@@ -236,11 +236,15 @@ pub(super) struct CommitFiles {
     next_sequence: u64,
     /// The size of both files; 0 until they are replaced.
     file_bytes: usize,
+    format_version: u8,
 }
 
 impl CommitFiles {
     /// Returns the files, the latest intact commit, and the condition of any later one.
-    pub fn open(directory: &DataDirectory) -> Result<(Self, Option<Commit>, Integrity)> {
+    pub fn open(
+        directory: &DataDirectory,
+        has_restarts: bool,
+    ) -> Result<(Self, Option<Commit>, Integrity)> {
         let codec = FrameCodec::new(&[COMMIT_TAG]);
         let mut contents = [Vec::new(), Vec::new()];
         let (mut next_sequence, mut latest) = (1, None);
@@ -269,6 +273,10 @@ impl CommitFiles {
             Self {
                 next_sequence,
                 file_bytes: 0,
+                format_version: match has_restarts {
+                    true => RESTARTED_DIRECTORY_VERSION,
+                    false => DIRECTORY_VERSION,
+                },
             },
             latest.map(|record| record.commit),
             integrity,
@@ -281,7 +289,8 @@ impl CommitFiles {
             other_file_bytes: self.file_bytes as u64,
             commit: commit.clone(),
         };
-        let envelope = directory.encode_envelope(COMMIT_TAG, &record.to_bytes());
+        let envelope =
+            directory.encode_with_version(COMMIT_TAG, self.format_version, &record.to_bytes());
         let mut frame = Vec::new();
         FrameCodec::new(&[COMMIT_TAG]).encode_frame(self.next_sequence, &envelope, &[], &mut frame);
         (COMMIT_PATHS[self.next_sequence as usize % 2], frame)

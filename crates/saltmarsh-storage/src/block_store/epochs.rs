@@ -430,8 +430,41 @@ impl BlockStore {
         file_system.sync_directory(FINALIZATION_DIRECTORY)
     }
 
-    /// Returns the highest intact finalization in the directory.
-    pub(super) fn read_last_permanent_finalization(&self) -> Result<Option<Arc<Finalization>>> {
+    /// Returns the paths of the checkpoint finalizations from `min_height` on, and those of the
+    /// transitions that end `first_epoch` or a later one.
+    pub(super) fn list_epoch_paths_from(
+        &self,
+        min_height: Height,
+        first_epoch: u64,
+    ) -> Result<Vec<String>> {
+        let list_numbers = |directory, suffix, min_number| -> Result<_> {
+            let numbers = self
+                .0
+                .directory
+                .list_numbers(directory, suffix)?
+                .into_iter();
+            Ok(numbers.filter(move |&number| number >= min_number))
+        };
+        let (mut paths, min_index) = (Vec::new(), self.get_interval_index(min_height));
+        for index in list_numbers(FINALIZATION_DIRECTORY, CHECKPOINT_SUFFIX, min_index)? {
+            let key = FinalizationKey::Checkpoint(index);
+            let finalization = self.read_finalization(key)?;
+            if finalization.is_none_or(|finalization| finalization.header.height >= min_height) {
+                paths.push(key.get_path());
+            }
+        }
+        let epochs = list_numbers(FINALIZATION_DIRECTORY, EPOCH_SUFFIX, first_epoch)?;
+        paths.extend(epochs.map(|epoch| FinalizationKey::Epoch(epoch).get_path()));
+        let epochs = list_numbers(VALIDATOR_SET_DIRECTORY, EPOCH_SUFFIX, first_epoch + 1)?;
+        paths.extend(epochs.map(get_validator_set_path));
+        Ok(paths)
+    }
+
+    /// Returns the highest intact finalization in the directory that is below `end_height`.
+    pub(super) fn read_last_permanent_finalization(
+        &self,
+        end_height: Height,
+    ) -> Result<Option<Arc<Finalization>>> {
         let read_last = |suffix, build_key: fn(u64) -> FinalizationKey| {
             let numbers = self
                 .0
@@ -440,7 +473,8 @@ impl BlockStore {
             numbers
                 .into_iter()
                 .rev()
-                .find_map(|number| self.read_finalization(build_key(number)).transpose())
+                .filter_map(|number| self.read_finalization(build_key(number)).transpose())
+                .find(|result| !matches!(result, Ok(last) if last.header.height >= end_height))
                 .transpose()
         };
         let candidates = [

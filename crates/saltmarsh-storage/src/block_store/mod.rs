@@ -24,9 +24,12 @@ mod pruning;
 mod read;
 mod recheck;
 pub(crate) mod reference_index;
+mod restart_history;
 mod reversal;
+mod reversed_files;
 mod segment;
 mod slot_file;
+mod truncation;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,7 +39,7 @@ use parking_lot::Mutex;
 use saltmarsh_crypto::merkle::Frontier;
 use saltmarsh_types::{
     CheckpointSchedule, Digest, ExecutedBlock, Finalization, Header, Height,
-    NOMINAL_BLOCK_INTERVAL_MS, ValidatorSet, hash_history_leaf,
+    NOMINAL_BLOCK_INTERVAL_MS, RestartHistory, ValidatorSet, hash_history_leaf,
 };
 
 pub use self::above_tip::BlocksAboveTip;
@@ -54,6 +57,7 @@ pub use self::maintenance::ScrubProgress;
 pub use self::pruning::PrunePolicy;
 pub use self::read::FoundBatch;
 use self::recheck::RecheckState;
+pub use self::restart_history::{WalPolicy, apply_restart_history, read_restart_history};
 pub use self::reversal::MIN_RESTART_GAP_TERMS;
 use self::slot_file::SlotFile;
 use crate::Result;
@@ -174,6 +178,7 @@ struct Shared {
     checkpoint_schedule: CheckpointSchedule,
     genesis_header: Header,
     genesis_validator_set: ValidatorSet,
+    restart_history: Arc<RestartHistory>,
     headers: HeaderFiles,
     locations: SlotFile,
     history: SlotFile,

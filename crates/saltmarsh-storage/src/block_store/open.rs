@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltmarsh_types::{Digest, Genesis, ProtocolVersion};
+use saltmarsh_types::{Digest, Genesis, Height, ProtocolVersion};
 
 use super::archive::ArchiveFiles;
 use super::commit::{ChainState, Commit, CommitFiles, get_unit_range};
@@ -13,7 +13,8 @@ use super::header_files::HeaderFiles;
 use super::segment::{self, LOCATION_BYTES, SegmentBoundary, SegmentWriter};
 use super::slot_file::SlotFile;
 use super::{
-    BlockStore, BlockStoreConfig, IMMUTABLE_DIRECTORIES, Lookup, MUTABLE_DIRECTORY, Shared, history,
+    BlockStore, BlockStoreConfig, IMMUTABLE_DIRECTORIES, Lookup, MUTABLE_DIRECTORY, Shared,
+    history, read_restart_history,
 };
 use crate::envelope::DataDirectory;
 use crate::frame::Integrity;
@@ -32,7 +33,9 @@ impl BlockStore {
     ) -> Result<Self> {
         let subdirectories = [IMMUTABLE_DIRECTORIES.as_slice(), &[MUTABLE_DIRECTORY]].concat();
         let directory = DataDirectory::open(file_system, *genesis.network_id(), &subdirectories)?;
-        let (commit_files, commit, integrity) = CommitFiles::open(&directory)?;
+        let restart_history = read_restart_history(&directory.file_system, directory.network_id)?;
+        let has_restarts = !restart_history.records().is_empty();
+        let (commit_files, commit, integrity) = CommitFiles::open(&directory, has_restarts)?;
         let shared = Arc::new(Shared {
             config,
             checkpoint_schedule: genesis
@@ -40,6 +43,7 @@ impl BlockStore {
                 .get_checkpoint_schedule(ProtocolVersion::V2),
             genesis_header: genesis.build_block().header,
             genesis_validator_set: genesis.validator_set().clone(),
+            restart_history: Arc::new(restart_history),
             headers: HeaderFiles::open(&directory)?,
             locations: SlotFile::open(
                 &directory,
@@ -158,7 +162,7 @@ impl BlockStore {
     fn reconstruct_commit(&self) -> Result<Commit> {
         let directory = &self.0.directory;
         let mut chain = ChainState::from_genesis(&self.0.genesis_header);
-        if let Some(finalization) = self.read_last_permanent_finalization()? {
+        if let Some(finalization) = self.read_last_permanent_finalization(Height(u64::MAX))? {
             let tip = finalization.header.clone();
             self.0.state.lock().chain.tip = tip.clone();
             if let Lookup::Available(frontier) = self.get_history_frontier(tip.height.next().0)? {

@@ -1,10 +1,10 @@
 //! Recognizes what a restart with data loss has reversed: the blocks of other validators, and the
 //! transitions above the tip, which catch-up stores before their blocks.
 
-use saltmarsh_types::{Finalization, Header, Height};
+use saltmarsh_types::{Finalization, Header};
 
 use super::{BlockStore, Lookup};
-use crate::{IndexWindow, Result};
+use crate::Result;
 
 /// A restart block is at least this many terms above every reported certificate (R6).
 pub const MIN_RESTART_GAP_TERMS: u64 = 100;
@@ -36,22 +36,6 @@ impl BlockStore {
             }
             _ => (header.height > tip.height).then_some(tip),
         })
-    }
-
-    /// Returns the latest restart block within one window's length of the tip.
-    pub(super) fn find_recent_restart(&self) -> Result<Option<Header>> {
-        let mut child = self.get_tip();
-        let end_height = child.height.0;
-        for height in (end_height.saturating_sub(IndexWindow::BLOCK_COUNT)..end_height).rev() {
-            let Lookup::Available(parent) = self.get_header(Height(height))? else {
-                break;
-            };
-            if is_restart_block(&child, &parent) {
-                return Ok(Some(child));
-            }
-            child = parent;
-        }
-        Ok(None)
     }
 
     /// Discards the transitions from the epoch of the verified `finalization` on, if they are above

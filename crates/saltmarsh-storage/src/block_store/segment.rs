@@ -239,6 +239,29 @@ pub(super) fn scan_segment(
     Ok(scan_records(directory, segment_id)?.locations)
 }
 
+/// Atomically replaces `segment_id` with its records below `end_height`, unless it has only those.
+/// A damaged prefix hides the heights of the later records, so they are removed too.
+pub(super) fn remove_records_from(
+    directory: &DataDirectory,
+    segment_id: u64,
+    end_height: u64,
+) -> Result<()> {
+    let (path, mut scan) = (get_path(segment_id), scan_records(directory, segment_id)?);
+    let has_only_lower_records = scan.locations.split_off(&end_height).is_empty();
+    let file = directory.file_system.open_file(&path)?;
+    let Some(file) = file.filter(|_| !(has_only_lower_records && scan.is_complete)) else {
+        return Ok(());
+    };
+    let mut contents = file.read_at(0, SEGMENT_HEADER_BYTES)?;
+    for Location {
+        offset, summary, ..
+    } in scan.locations.into_values()
+    {
+        contents.extend(file.read_at(offset, summary.get_record_size() as usize)?);
+    }
+    directory.file_system.replace_file(&path, &contents)
+}
+
 /// Returns the summary and the parts of the record of `block`, without copying its payload.
 fn encode_record(directory: &DataDirectory, block: &ExecutedBlock) -> (RecordSummary, [Bytes; 3]) {
     let fingerprints: Vec<u8> = block

@@ -50,6 +50,14 @@ pub(crate) fn sync_path(path: &Path) -> Result<()> {
         .add_context("sync", path)
 }
 
+/// Creates `destination_path` as a hard link or, where that fails, as a synced copy.
+fn link_or_copy_file(source_path: &Path, destination_path: &Path) -> Result<()> {
+    fs::hard_link(source_path, destination_path).or_else(|_| {
+        fs::copy(source_path, destination_path).add_context("copy to", destination_path)?;
+        sync_path(destination_path)
+    })
+}
+
 /// Copies `source` to the empty `destination` without filling its holes. Returns the copied size.
 /// An unreadable page is copied as damaged contents.
 pub(crate) fn copy_sparse_file(source: &fs::File, mut destination: &fs::File) -> io::Result<u64> {
@@ -195,6 +203,14 @@ impl FileSystem for DiskFileSystem {
         let source_path = self.resolve_writable_path(source_path)?;
         fs::rename(&source_path, self.root.join(destination_path))
             .add_context("rename", &source_path)
+    }
+
+    fn link_file(&self, source_path: &str, destination_path: &str) -> Result<()> {
+        self.remove_file(destination_path)?;
+        link_or_copy_file(
+            &self.root.join(source_path),
+            &self.root.join(destination_path),
+        )
     }
 
     fn remove_file(&self, path: &str) -> Result<()> {

@@ -128,6 +128,11 @@ impl State {
         Ok(())
     }
 
+    fn get_inode(&self, operation: &'static str, path: &str) -> Result<SharedInode> {
+        let inode = self.visible.get(path).cloned();
+        inode.ok_or_else(|| StorageError::from_io(operation, path, ErrorKind::NotFound.into()))
+    }
+
     fn change_directory(
         &mut self,
         removed_path: Option<&str>,
@@ -300,11 +305,15 @@ impl FileSystem for MemoryFileSystem {
 
     fn rename_file(&self, source_path: &str, destination_path: &str) -> Result<()> {
         let mut state = self.begin_operation("rename", source_path)?;
-        let inode = state.visible.get(source_path).cloned();
-        let inode = inode.ok_or_else(|| {
-            StorageError::from_io("rename", source_path, ErrorKind::NotFound.into())
-        })?;
+        let inode = state.get_inode("rename", source_path)?;
         state.change_directory(Some(source_path), Some((destination_path, inode)));
+        Ok(())
+    }
+
+    fn link_file(&self, source_path: &str, destination_path: &str) -> Result<()> {
+        let mut state = self.begin_operation("link", source_path)?;
+        let inode = state.get_inode("link", source_path)?;
+        state.change_directory(None, Some((destination_path, inode)));
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The interface to a data directory.
 //!
-//! Paths are relative, separated by `/` and at most one directory deep. File contents are durable
+//! Paths are relative and separated by `/`. File contents are durable
 //! after [`File::sync`]; creations, renames and removals after [`FileSystem::sync_directory`].
 
 mod disk;
@@ -61,10 +61,14 @@ pub trait FileSystem: Send + Sync {
     /// Atomically replaces `destination_path`, which is in the directory of `source_path`.
     fn rename_file(&self, source_path: &str, destination_path: &str) -> Result<()>;
 
+    /// Gives the contents of `source_path`, which are never modified again, a second name. An
+    /// existing `destination_path` is unlinked.
+    fn link_file(&self, source_path: &str, destination_path: &str) -> Result<()>;
+
     /// Removes `path` if it exists.
     fn remove_file(&self, path: &str) -> Result<()>;
 
-    /// Durably creates `directory` unless it exists.
+    /// Creates `directory` and its ancestors unless they exist. The first of them is then durable.
     fn create_directory(&self, directory: &str) -> Result<()>;
 
     /// Returns the sorted names of the files in `directory`; none if it does not exist.
@@ -72,6 +76,12 @@ pub trait FileSystem: Send + Sync {
 
     /// Makes the entries of `directory` durable. The root is `""`.
     fn sync_directory(&self, directory: &str) -> Result<()>;
+
+    /// Like [`Self::list_directory`], with the path of each file.
+    fn list_paths(&self, directory: &str) -> Result<Vec<String>> {
+        let names = self.list_directory(directory)?.into_iter();
+        Ok(names.map(|name| format!("{directory}/{name}")).collect())
+    }
 
     /// Returns the contents of `path`, or `None` if it does not exist. An oversized file is cut
     /// off, so that its checksum reveals the damage.
@@ -93,6 +103,6 @@ pub trait FileSystem: Send + Sync {
 }
 
 /// Returns the directory and the file name of `path`.
-fn split_path(path: &str) -> (&str, &str) {
+pub(crate) fn split_path(path: &str) -> (&str, &str) {
     path.rsplit_once('/').unwrap_or(("", path))
 }

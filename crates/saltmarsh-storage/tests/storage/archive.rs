@@ -3,6 +3,7 @@
 mod identity;
 mod pruned_windows;
 mod repair;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -13,5 +13,6 @@ mod file_system;
 mod pruning;
 mod recheck;
 mod reference_index;
+mod restarts;
 mod snapshots;
 mod wal;

@@ -125,7 +125,8 @@ fn read_archived_balance(
     height: Height,
     is_useful: impl Fn(Height) -> bool,
 ) -> Result<Option<KnownBalance>, Box<dyn std::error::Error>> {
-    let snapshot = ArchivedSnapshot::find(archive, height)?;
+    let history = reader.block_store().restart_history();
+    let snapshot = ArchivedSnapshot::find(archive, &history, height)?;
     let Some(snapshot) = snapshot.filter(|snapshot| is_useful(snapshot.height().next())) else {
         return Ok(None);
     };

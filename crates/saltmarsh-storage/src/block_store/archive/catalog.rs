@@ -6,8 +6,8 @@ use std::ops::Range;
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{Decode, DecodeError, Digest, Encode, Height, Reader, impl_struct_codec};
 
-use super::ArchiveState;
 use super::window::{format_heights, parse_heights};
+use super::{ArchiveState, get_window_heights};
 use crate::block_store::lookup::{ReadError, ReadResult};
 use crate::envelope::{CHECKSUM_BYTES, DataDirectory, Tag};
 use crate::{BlockStore, Result};
@@ -145,6 +145,21 @@ impl BlockStore {
                 Err(ReadError::Corrupt)
             }
         }
+    }
+
+    /// Returns the paths of the catalogs in the window of `height` and in later ones.
+    pub(in crate::block_store) fn list_catalog_paths_from(
+        &self,
+        height: u64,
+    ) -> Result<Vec<String>> {
+        let names = self
+            .0
+            .directory
+            .file_system
+            .list_directory(CATALOG_DIRECTORY)?;
+        let ranges = names.iter().filter_map(|name| parse_heights(name, SUFFIX));
+        let ranges = ranges.filter(|heights| heights.start >= get_window_heights(height).start);
+        Ok(ranges.map(|heights| get_catalog_path(&heights)).collect())
     }
 
     /// Replaces the catalogs that overlap `catalog`.

@@ -32,7 +32,8 @@ impl BlockStore {
             let heights = get_window_heights(range.start.max(next_height));
             next_height = heights.end;
             let index = IndexWindow::from_height(Height(heights.start));
-            let window = match ArchiveWindow::open(objects.clone(), index) {
+            let window = match ArchiveWindow::open(objects.clone(), &self.0.restart_history, index)
+            {
                 Err(StorageError::Archive { .. }) => break,
                 result => result?,
             };

@@ -8,6 +8,7 @@ use super::index_file::FileCatalog;
 use super::pruned_windows::PrunedWindow;
 use crate::block_store::commit::ChainState;
 use crate::block_store::slot_file::SlotFile;
+use crate::block_store::{history, reference_index};
 use crate::envelope::{DataDirectory, Tag};
 use crate::{BlockStore, IndexWindow, Result};
 
@@ -68,6 +69,21 @@ impl BlockStore {
     pub(super) fn get_archive_files(&self) -> &ArchiveFiles {
         let files = self.0.archive_files.as_ref();
         files.expect("only a store with has_archive moves data to an archive")
+    }
+
+    /// Durably erases every slot that depends on a block from `height` on.
+    pub(in crate::block_store) fn erase_archive_slots_from(&self, height: u64) -> Result<()> {
+        let Some(files) = &self.0.archive_files else {
+            return Ok(());
+        };
+        let window_index = height / IndexWindow::BLOCK_COUNT;
+        let [account_files, reference_files] = &files.index_files;
+        account_files.erase_slots_from(window_index)?;
+        reference_files.erase_slots_from(reference_index::get_slot_index(height))?;
+        // A leaf of this tree covers two windows.
+        let first_node_index = history::get_slot_index(0, window_index / 2);
+        files.history.erase_slots_from(first_node_index)?;
+        files.windows.erase_slots_from(window_index)
     }
 
     /// The first step of opening the archive's state, which reads of the history need.

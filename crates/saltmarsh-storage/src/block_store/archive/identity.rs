@@ -2,14 +2,15 @@
 //! point of an unmounted file system.
 //!
 //! The archive has an object with a random name, which the data directory remembers. Other objects
-//! name the restart blocks of its chain, which excludes a validator with a reversed one.
+//! name its restarts, which excludes a validator with a reversed chain.
 
 use std::collections::BTreeMap;
 
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{Digest, Header, Height, impl_struct_codec};
+use saltmarsh_types::{Digest, Height, impl_struct_codec};
 
-use super::{ObjectStore, list_archived_windows};
+use super::ObjectStore;
+use super::incarnation::check_listed_histories;
 use crate::envelope::Tag;
 use crate::{BlockStore, IndexWindow, Result, StorageError};
 
@@ -19,13 +20,11 @@ const PATH: &str = "archive-identity";
 /// ID of the provisional archive that this store has adopted.
 const REQUIREMENT_PATH: &str = "archive-required";
 const TAG: Tag = b"SM3:AIDN";
-const DIRECTORY: &str = "identity";
+pub(super) const DIRECTORY: &str = "identity";
 /// Marks an archive that a validator with a replaced disk created, possibly at an empty mount point.
 const PROVISIONAL_NAME: &str = "provisional";
 /// The operator creates this object to make validators adopt a location.
 const ACCEPTED_NAME: &str = "accepted";
-/// Precedes `HEIGHT.VIEW.PARENT_VIEW` of a restart block.
-const RESTART_PREFIX: &str = "restart.";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Identity {
@@ -50,46 +49,6 @@ impl Identity {
     }
 }
 
-/// Makes the archive refuse every validator whose chain contradicts the restart block of `header`.
-pub(super) fn record_restart(
-    store: &BlockStore,
-    objects: &dyn ObjectStore,
-    header: &Header,
-) -> Result<()> {
-    let parent = store.get_header(header.height.previous())?.into_option();
-    let parent_view = parent.map_or(header.view, |parent| parent.view).0;
-    let (height, view) = (header.height.0, header.view.0);
-    let name = format!("{RESTART_PREFIX}{height}.{view}.{parent_view}");
-    match objects.list_directory(DIRECTORY)?.contains_key(&name) {
-        true => Ok(()),
-        false => objects.write_object(&format!("{DIRECTORY}/{name}"), TAG[..].into()),
-    }
-}
-
-/// Whether the archive names a restart block below `end_height`.
-pub(super) fn has_restart_below(objects: &dyn ObjectStore, end_height: u64) -> Result<bool> {
-    let names = objects.list_directory(DIRECTORY)?.into_keys();
-    let mut restarts = names.filter_map(|name| parse_restart(&name));
-    Ok(restarts.any(|[height, ..]| height < end_height))
-}
-
-/// Returns the height, the view and the parent's view in a name of [`record_restart`].
-fn parse_restart(name: &str) -> Option<[u64; 3]> {
-    let fields = name.strip_prefix(RESTART_PREFIX)?.split('.');
-    let numbers: Option<Vec<u64>> = fields.map(|field| field.parse().ok()).collect();
-    numbers?.try_into().ok()
-}
-
-/// Returns the refusal of an archive in which `name` shows a chain that has reached `view`.
-pub(super) fn build_later_chain_error(name: &str, view: u64) -> StorageError {
-    let reason = format!(
-        "it has a later chain than this validator's, in view {view}. If a restart with data loss has \
-         reversed this validator's chain, replace its disk. If this persists on all validators, \
-         repeat the restart with --above-view {view}"
-    );
-    StorageError::archive(name, reason)
-}
-
 fn build_error() -> StorageError {
     let reason = format!(
         "the location is not the archive that this validator has used; mount or copy that \
@@ -109,19 +68,11 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Fails if the archive names a restart block that has skipped the view of this store's tip, or
-    /// that the tip has passed in height but not in view.
+    /// Fails if the archive names a restart that this store does not.
     fn list_identity_objects(&self, objects: &dyn ObjectStore) -> Result<BTreeMap<String, u64>> {
-        let (names, tip) = (objects.list_directory(DIRECTORY)?, self.get_tip());
-        let restarts = names.keys().filter_map(|name| parse_restart(name));
-        let later_views = restarts.filter_map(|[height, view, parent_view]| {
-            let is_past_parent = tip.height.0 >= height || tip.view.0 > parent_view;
-            (is_past_parent && tip.view.0 < view).then_some(view)
-        });
-        match later_views.max() {
-            None => Ok(names),
-            Some(view) => Err(build_later_chain_error(DIRECTORY, view)),
-        }
+        let listing = objects.list_directory(DIRECTORY)?;
+        check_listed_histories(&listing, &self.0.restart_history)?;
+        Ok(listing)
     }
 
     /// Returns the identity of `objects` if it is, or may become, this store's archive.
@@ -153,7 +104,7 @@ impl BlockStore {
                 false
             }
             _ if !listed_ids.is_empty() => true,
-            None if requirement.is_some() && list_archived_windows(objects)?.is_empty() => {
+            None if requirement.is_some() && self.list_archived_windows(objects)?.is_empty() => {
                 is_provisional = !is_accepted;
                 !has_prune_policy
             }
@@ -199,6 +150,6 @@ impl BlockStore {
             return Ok(true);
         };
         let window = IndexWindow::from_height(Height(range.start));
-        Ok(list_archived_windows(objects)?.contains(&window))
+        Ok(self.list_archived_windows(objects)?.contains(&window))
     }
 }

@@ -9,12 +9,12 @@ mod catalog;
 mod confirmation;
 mod files;
 mod identity;
+mod incarnation;
 mod index_file;
 mod metadata;
 mod pruned_windows;
 mod read;
 mod reopen;
-mod replaced;
 mod snapshot;
 mod window;
 mod write;
@@ -29,10 +29,11 @@ use saltmarsh_types::Height;
 
 pub(crate) use self::catalog::CATALOG_DIRECTORY;
 pub(super) use self::files::ArchiveFiles;
+pub use self::incarnation::{INCARNATION_PREFIX, list_archived_windows, read_archived_history};
 pub(super) use self::index_file::{IndexFileId, IndexKind};
 pub(super) use self::read::ArchiveReader;
 pub use self::snapshot::{ArchivedSnapshot, SnapshotUploader};
-pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, ObjectFault, list_archived_windows};
+pub use self::window::{ArchiveWindow, MAX_OBJECT_BYTES, ObjectFault};
 pub use self::write::ArchiveWriter;
 use super::BlockStore;
 use super::commit::subtract_ranges;
@@ -80,8 +81,6 @@ pub(super) struct ArchiveState {
     unreadable_index_objects: BTreeMap<String, (IndexFileId, u64)>,
     /// The objects that the writer has written, and has failed to read since.
     unverified_objects: BTreeSet<String>,
-    /// The windows after a restart block in which the writer has failed to check a certificate.
-    unchecked_certificate_heights: RangeSet<u64>,
     /// The part of `heights` whose objects the writer has found to be missing or damaged.
     pub lost_heights: RangeSet<u64>,
     /// The heights that a repair has found neither in the store nor in other objects.
@@ -143,7 +142,15 @@ fn get_first_absent(heights: &RangeSet<u64>) -> u64 {
 impl BlockStore {
     /// Returns a handle to this store that reads pruned headers, blocks and index files from `objects`.
     pub fn with_archive(&self, objects: Arc<dyn ObjectStore>) -> Self {
-        Self(self.0.clone(), Some(Arc::new(ArchiveReader::new(objects))))
+        let reader = ArchiveReader::new(objects, &self.0.restart_history);
+        Self(self.0.clone(), Some(Arc::new(reader)))
+    }
+
+    pub(super) fn list_archived_windows(
+        &self,
+        objects: &dyn ObjectStore,
+    ) -> Result<Vec<IndexWindow>> {
+        list_archived_windows(objects, &self.0.restart_history)
     }
 
     /// Whether [`super::BlockStoreConfig::has_archive`] is set.

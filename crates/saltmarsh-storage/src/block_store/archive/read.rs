@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltmarsh_crypto::hash_bytes;
-use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, Height};
+use saltmarsh_types::{BatchKey, Decode, Encode, ExecutedBlock, Height, RestartHistory};
 
 use super::catalog::Catalog;
+use super::incarnation::WindowObjects;
 use super::metadata::Metadata;
 use super::window::{BLOCKS_SUFFIX, METADATA_SUFFIX, get_object_name};
 use super::{ObjectStore, get_window_heights};
@@ -38,15 +39,15 @@ struct CachedMetadata {
 
 /// An object store with first-in, first-out caches.
 pub(in crate::block_store) struct ArchiveReader {
-    objects: Arc<dyn ObjectStore>,
+    objects: WindowObjects,
     cached_ranges: Mutex<VecDeque<CachedRange>>,
     cached_metadata: Mutex<VecDeque<CachedMetadata>>,
 }
 
 impl ArchiveReader {
-    pub(super) fn new(objects: Arc<dyn ObjectStore>) -> Self {
+    pub(super) fn new(objects: Arc<dyn ObjectStore>, history: &RestartHistory) -> Self {
         Self {
-            objects,
+            objects: WindowObjects::new(objects, history.records()),
             cached_ranges: Mutex::default(),
             cached_metadata: Mutex::default(),
         }

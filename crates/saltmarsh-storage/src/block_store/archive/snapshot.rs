@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use saltmarsh_types::Height;
+use saltmarsh_types::{Height, RestartHistory};
 
+use super::incarnation::add_prefix;
 use super::window::read_whole_object;
 use super::{ArchiveWriter, ObjectStore};
 use crate::{IndexWindow, Result, SnapshotStore, StorageError};
@@ -13,8 +14,15 @@ use crate::{IndexWindow, Result, SnapshotStore, StorageError};
 const PERIOD_BLOCKS: u64 = 16 * IndexWindow::BLOCK_COUNT;
 const MANIFEST_SUFFIX: &str = ".manifest";
 
-fn get_directory(height: Height) -> String {
-    format!("snapshots/{:012}", height.0 - height.0 % PERIOD_BLOCKS)
+/// A period belongs to the incarnation that made its last block. No snapshot is overwritten, so a
+/// retroactive one needs no prefix.
+fn get_directory(history: &RestartHistory, height: Height) -> String {
+    let start = height.0 - height.0 % PERIOD_BLOCKS;
+    let mut records = history.records().iter();
+    let record = records.rfind(|record| {
+        !record.is_retroactive && record.height.0.saturating_sub(start) < PERIOD_BLOCKS
+    });
+    add_prefix(record, &format!("snapshots/{start:012}"))
 }
 
 fn get_manifest_name(height: Height) -> String {
@@ -28,22 +36,28 @@ fn get_chunk_name(height: Height, index: u32) -> String {
 /// A snapshot in the archive. Nothing that it returns is authenticated.
 pub struct ArchivedSnapshot<'a> {
     objects: &'a dyn ObjectStore,
+    directory: String,
     object_sizes: BTreeMap<String, u64>,
     height: Height,
 }
 
 impl<'a> ArchivedSnapshot<'a> {
     /// Returns a snapshot of the period that contains `height`.
-    pub fn find(objects: &'a dyn ObjectStore, height: Height) -> Result<Option<Self>> {
-        let directory = get_directory(height);
+    pub fn find(
+        objects: &'a dyn ObjectStore,
+        history: &RestartHistory,
+        height: Height,
+    ) -> Result<Option<Self>> {
+        let directory = get_directory(history, height);
         let object_sizes = objects.list_directory(&directory)?;
         let height = object_sizes
             .keys()
             .filter_map(|name| name.strip_suffix(MANIFEST_SUFFIX)?.parse().ok())
             .map(Height)
-            .find(|&height| get_directory(height) == directory);
+            .find(|&height| get_directory(history, height) == directory);
         Ok(height.map(|height| Self {
             objects,
+            directory,
             object_sizes,
             height,
         }))
@@ -62,7 +76,7 @@ impl<'a> ArchivedSnapshot<'a> {
     }
 
     fn read_object(&self, name: &str) -> Result<Bytes> {
-        let full_name = format!("{}/{name}", get_directory(self.height));
+        let full_name = format!("{}/{name}", self.directory);
         match self.object_sizes.get(name) {
             Some(&size_bytes) => read_whole_object(self.objects, &full_name, size_bytes),
             None => Err(StorageError::archive(&full_name, "it does not exist")),
@@ -88,12 +102,13 @@ impl SnapshotUploader {
             return Ok(());
         };
         let height = snapshot.height();
-        let directory = get_directory(height);
+        let history = writer.restart_history();
+        let directory = get_directory(&history, height);
         if directory == self.complete_directory {
             return Ok(());
         }
         let objects = writer.get_identified_objects()?;
-        if ArchivedSnapshot::find(objects, height)?.is_none() {
+        if ArchivedSnapshot::find(objects, &history, height)?.is_none() {
             let write_object =
                 |name, contents| objects.write_object(&format!("{directory}/{name}"), contents);
             for index in 0..snapshot.chunk_count() {

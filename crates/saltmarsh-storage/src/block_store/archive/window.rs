@@ -7,10 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use saltmarsh_types::{
-    Decode, DecodeError, Digest, ExecutedBlock, Finalization, Header, Height, Reader, Transition,
+    Decode, DecodeError, Digest, ExecutedBlock, Finalization, Header, Height, Reader,
+    RestartHistory, RestartRecord, Transition,
 };
 
 use super::ObjectStore;
+use super::incarnation::WindowObjects;
 use super::metadata::Metadata;
 use crate::{IndexWindow, Lookup, Result, StorageError};
 
@@ -18,8 +20,8 @@ pub(super) const BLOCKS_SUFFIX: &str = ".blocks";
 pub(super) const METADATA_SUFFIX: &str = ".metadata";
 pub(super) const FINALIZATION_SUFFIX: &str = ".finalization";
 pub(super) const TRANSITION_SUFFIX: &str = ".transition";
-/// Replaces the certificate of a reversed block, because validators cannot delete objects.
-pub(super) const TOMBSTONE: &[u8] = b"SM3:REVERSED";
+/// Release 0.4.0 has replaced the certificates of reversed blocks with this text.
+const TOMBSTONE: &[u8] = b"SM3:REVERSED";
 /// Exceeds every valid object. A larger one is cut off, which makes it corrupt.
 pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
 
@@ -45,6 +47,13 @@ pub(super) fn get_directory(height: u64) -> String {
     format!("{:012}", window.heights().start.0)
 }
 
+/// Returns the window whose directory is `name`.
+pub(super) fn parse_directory(name: &str) -> Option<IndexWindow> {
+    let height = name.parse().ok()?;
+    (name.len() == 12 && get_directory(height) == name)
+        .then(|| IndexWindow::from_height(Height(height)))
+}
+
 pub(super) fn get_object_name(heights: &Range<u64>, suffix: &str) -> String {
     let directory = get_directory(heights.start);
     format!("{directory}/{}{suffix}", format_heights(heights))
@@ -59,16 +68,6 @@ pub(super) fn read_whole_object(
         0 => Ok(Bytes::new()),
         _ => objects.read_object(name, 0..size_bytes.min(MAX_OBJECT_BYTES)),
     }
-}
-
-/// Returns the windows that have a directory in `objects`, in ascending order.
-pub fn list_archived_windows(objects: &dyn ObjectStore) -> Result<Vec<IndexWindow>> {
-    let names = objects.list_directory("")?.into_keys();
-    let heights = names.filter_map(|name| {
-        let height = name.parse().ok()?;
-        (name.len() == 12 && get_directory(height) == name).then_some(Height(height))
-    });
-    Ok(heights.map(IndexWindow::from_height).collect())
 }
 
 /// Why validators cannot read an archived block.
@@ -91,17 +90,40 @@ struct CachedObject {
 
 /// The objects of one window, as of one listing. Nothing that it returns is authenticated.
 pub struct ArchiveWindow {
-    objects: Arc<dyn ObjectStore>,
+    objects: WindowObjects,
     /// By full name.
     object_sizes: BTreeMap<String, u64>,
     /// The objects that have the height that was read last, by full name.
     cached_objects: BTreeMap<String, (Range<u64>, CachedObject)>,
     /// Further sources of [`Self::find_block`] and [`Self::find_header`].
-    pub(super) replaced_windows: Vec<Self>,
+    earlier_windows: Vec<Self>,
 }
 
 impl ArchiveWindow {
-    pub fn open(objects: Arc<dyn ObjectStore>, window: IndexWindow) -> Result<Self> {
+    /// Lists `window` of the chain that `history` describes.
+    pub fn open(
+        objects: Arc<dyn ObjectStore>,
+        history: &RestartHistory,
+        window: IndexWindow,
+    ) -> Result<Self> {
+        let (records, heights) = (history.records(), window.heights());
+        let mut opened = Self::open_incarnation(objects.clone(), records, window)?;
+        // The blocks below a restart block are also in the reversed chain's copy of its window.
+        for (index, record) in records.iter().enumerate() {
+            if heights.contains(&record.height) {
+                let earlier = Self::open_incarnation(objects.clone(), &records[..index], window)?;
+                opened.earlier_windows.push(earlier);
+            }
+        }
+        Ok(opened)
+    }
+
+    fn open_incarnation(
+        objects: Arc<dyn ObjectStore>,
+        records: &[RestartRecord],
+        window: IndexWindow,
+    ) -> Result<Self> {
+        let objects = WindowObjects::new(objects, records);
         let directory = get_directory(window.heights().start.0);
         let entries = objects.list_directory(&directory)?.into_iter();
         Ok(Self {
@@ -110,7 +132,7 @@ impl ArchiveWindow {
                 .map(|(name, size_bytes)| (format!("{directory}/{name}"), size_bytes))
                 .collect(),
             cached_objects: BTreeMap::new(),
-            replaced_windows: Vec::new(),
+            earlier_windows: Vec::new(),
         })
     }
 
@@ -259,7 +281,7 @@ impl ArchiveWindow {
                 }
             }
         }
-        for window in &mut self.replaced_windows {
+        for window in &mut self.earlier_windows {
             if let Ok(Some(block)) = window.find_block(height, digest) {
                 return Ok(Some(block));
             }
@@ -276,7 +298,7 @@ impl ArchiveWindow {
                 return Ok(Some(header));
             }
         }
-        for window in &mut self.replaced_windows {
+        for window in &mut self.earlier_windows {
             if let Ok(Some(header)) = window.find_header(height, digest) {
                 return Ok(Some(header));
             }
@@ -341,6 +363,11 @@ impl ArchiveWindow {
         Ok(item.and_then(|item| T::from_slice(item).ok()))
     }
 
+    /// Whether a write can replace the object that a read of `name` returns.
+    pub(super) fn may_overwrite(&self, name: &str) -> bool {
+        self.objects.list_full_names(name).len() == 1
+    }
+
     pub(super) fn get_object_size(&self, name: &str) -> Option<u64> {
         self.object_sizes.get(name).copied()
     }
@@ -354,7 +381,7 @@ impl ArchiveWindow {
         }
         let size_bytes = self.get_object_size(name);
         size_bytes
-            .map(|size_bytes| read_whole_object(&*self.objects, name, size_bytes))
+            .map(|size_bytes| read_whole_object(&self.objects, name, size_bytes))
             .transpose()
     }
 

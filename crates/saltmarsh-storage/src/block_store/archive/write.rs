@@ -9,11 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use saltmarsh_types::{Epoch, Height};
+use saltmarsh_types::{Epoch, Height, RestartHistory};
 
 use self::upload::Upload;
-use super::identity::{Identity, record_restart};
-use super::{IndexFileId, ObjectStore, get_window_heights, list_archived_windows};
+use super::identity::Identity;
+use super::incarnation::store_history;
+use super::{IndexFileId, ObjectStore, get_window_heights};
 use crate::block_store::commit::{clip_ranges, contains_all, subtract_ranges};
 use crate::block_store::{BlockStore, State};
 use crate::{IndexWindow, Result};
@@ -40,11 +41,6 @@ pub struct ArchiveWriter {
     repair_steps: BTreeMap<u64, u64>,
     /// The windows whose catalogs are yet to be compared with a listing of this archive.
     unlisted_heights: RangeSet<u64>,
-    /// Whether the archive had a certificate above the tip. Only a later tip shows whether it is reversed.
-    has_later_certificate: bool,
-    should_recheck_certificates: bool,
-    /// The windows whose unreadable certificates are yet to be read again.
-    certificate_retry_heights: RangeSet<u64>,
     is_backfill_stalled: bool,
     is_disk_space_low: bool,
 }
@@ -64,7 +60,6 @@ enum Task {
     Inspect(Range<u64>),
     Repair(Range<u64>),
     CompareListing(Range<u64>),
-    WithdrawCertificates(Range<u64>),
 }
 
 impl Task {
@@ -78,7 +73,6 @@ impl Task {
             | Self::Restore(heights)
             | Self::Inspect(heights)
             | Self::Repair(heights)
-            | Self::WithdrawCertificates(heights)
             | Self::CompareListing(heights) => [heights.clone()].into(),
         }
     }
@@ -144,9 +138,6 @@ impl ArchiveWriter {
             inspected_heights: RangeSet::new(),
             repair_steps: BTreeMap::new(),
             unlisted_heights: RangeSet::new(),
-            has_later_certificate: false,
-            should_recheck_certificates: false,
-            certificate_retry_heights: RangeSet::new(),
             is_backfill_stalled: false,
             is_disk_space_low: false,
         }
@@ -165,9 +156,6 @@ impl ArchiveWriter {
         self.incomplete_heights.clear();
         self.unrecoverable_heights.clear();
         self.inspected_heights.clear();
-        self.should_recheck_certificates = self.has_later_certificate;
-        let archive = &self.store.0.state.lock().archive;
-        self.certificate_retry_heights = archive.unchecked_certificate_heights.clone();
     }
 
     /// Does the most urgent work on one window or segment, and returns whether there was any. An
@@ -178,10 +166,6 @@ impl ArchiveWriter {
     pub fn step(&mut self, min_retained_height: Height) -> Result<bool> {
         if self.identity.is_none() {
             self.identify_archive()?;
-        }
-        if std::mem::take(&mut self.should_recheck_certificates) {
-            let identity = self.identify_archive()?;
-            self.withdraw_later_certificates(identity, &self.list_archived_heights()?)?;
         }
         let is_stalled = self.store.0.state.lock().recheck.is_backfill_stalled();
         if !std::mem::replace(&mut self.is_backfill_stalled, is_stalled) && is_stalled {
@@ -198,6 +182,10 @@ impl ArchiveWriter {
             self.failed_heights.extend(task.list_windows());
         }
         result.map(|()| true)
+    }
+
+    pub(super) fn restart_history(&self) -> Arc<RestartHistory> {
+        self.store.restart_history()
     }
 
     /// Returns the object store after checking that it is this store's archive.
@@ -219,11 +207,8 @@ impl ArchiveWriter {
         if self.identity == Some(identity) {
             return Ok(identity);
         }
-        if let Some(header) = self.store.find_recent_restart()? {
-            record_restart(&self.store, objects, &header)?;
-        }
+        store_history(objects, &self.store.0.restart_history)?;
         let listed_heights = self.list_archived_heights()?;
-        self.withdraw_later_certificates(identity, &listed_heights)?;
         let transition_heights = self.store.list_pruned_transition_heights()?;
         let archive = &mut self.store.0.state.lock().archive;
         let absent_heights = subtract_ranges(&archive.pruned_headers, &listed_heights);
@@ -234,28 +219,12 @@ impl ArchiveWriter {
         Ok(*self.identity.insert(identity))
     }
 
-    /// Withdraws the reversed certificates above the tip, up to one that may be of this chain.
-    fn withdraw_later_certificates(
-        &mut self,
-        identity: Identity,
-        listed_heights: &RangeSet<u64>,
-    ) -> Result<()> {
-        let (tip, mut has_later_certificate) = (self.store.get_tip(), false);
-        for heights in list_windows(&clip_ranges(listed_heights, &(tip.height.0..u64::MAX))) {
-            let mut upload = self.start_upload(identity, &heights)?;
-            upload.withdraw_reversed_certificates()?;
-            has_later_certificate = upload.has_certificate_above(tip.height);
-            if has_later_certificate {
-                break;
-            }
-        }
-        self.has_later_certificate = has_later_certificate;
-        Ok(())
-    }
-
     /// Returns the heights of the windows that have a directory in the archive.
     fn list_archived_heights(&self) -> Result<RangeSet<u64>> {
-        let windows = list_archived_windows(&*self.objects)?.into_iter();
+        let windows = self
+            .store
+            .list_archived_windows(&*self.objects)?
+            .into_iter();
         Ok(windows
             .map(|window| get_window_heights(window.heights().start.0))
             .collect())
@@ -301,7 +270,6 @@ impl ArchiveWriter {
                 .map(|(&height, _)| Task::Repair(get_window_heights(height))),
             (list_pending(&self.unlisted_heights, &RangeSet::new()).next_back())
                 .map(Task::CompareListing),
-            (list_windows(&self.certificate_retry_heights).next()).map(Task::WithdrawCertificates),
         ];
         if !self.failed_heights.is_empty() {
             // All old objects may be unreadable, as after a change of their storage class.
@@ -419,10 +387,6 @@ impl ArchiveWriter {
                 self.repair_steps.insert(heights.start, step);
                 result?;
                 self.repair_steps.remove(&heights.start);
-            }
-            Task::WithdrawCertificates(heights) => {
-                self.certificate_retry_heights.remove(heights.clone());
-                (self.start_upload(identity, heights)?).withdraw_reversed_certificates()?;
             }
             Task::CompareListing(heights) => {
                 self.start_upload(identity, heights)?.compare_listing()?;

@@ -9,7 +9,7 @@ use saltmarsh_types::{Epoch, Height};
 use super::super::commit::{get_unit_range, subtract_ranges};
 use super::super::{BlockStore, Lookup, segment};
 use crate::error::check_argument;
-use crate::{ObjectStore, Result, list_archived_windows};
+use crate::{ObjectStore, Result};
 
 const OPERATION: &str = "back up the history";
 /// Bounds the memory of one backfill step.
@@ -28,9 +28,14 @@ impl BlockStore {
     ) -> Result<()> {
         let (tip_height, previous_height) = (self.get_tip().height, previous.get_tip().height);
         check_argument!(
+            !previous.restart_history().extends(&self.restart_history()),
+            OPERATION,
+            "the previous backup names a restart that the validator does not; keep that backup, and repeat this one when the validator has rejoined"
+        );
+        check_argument!(
             previous_height <= tip_height,
             OPERATION,
-            "the previous backup reaches height {previous_height}, but the validator only {tip_height}; keep that backup, and repeat this one when the validator has caught up, or without it if a restart has reversed those blocks"
+            "the previous backup reaches height {previous_height}, but the validator only {tip_height}; keep that backup, and repeat this one when the validator has caught up"
         );
         self.restore_pruned_windows(previous, archive, &mut add_file)?;
         let is_same_chain = self.confirm_block(previous, previous_height)?;
@@ -76,7 +81,9 @@ impl BlockStore {
         let unconfirmed_heights = &older_heights & &self.0.state.lock().archive.irreparable_heights;
         if let Some(range) = unconfirmed_heights.first() {
             // An unmounted archive is empty.
-            let is_outage = list_archived_windows(&*objects).map_or(true, |list| list.is_empty());
+            let is_outage = self
+                .list_archived_windows(&*objects)
+                .map_or(true, |list| list.is_empty());
             check_argument!(
                 is_outage,
                 OPERATION,
@@ -215,10 +222,12 @@ impl BlockStore {
             let mut unlocated = adopted.clone();
             for segment_id in previous_start.segment_id..previous_end.segment_id {
                 let mut locations = segment::scan_segment(&previous.0.directory, segment_id)?;
+                // A record above that tip can be reversed, and a rebuilt index would find it.
+                let has_later_record = locations.keys().last() > Some(&previous.get_tip().height.0);
                 locations.retain(|height, _| adopted.contains(height));
                 let heights = locations.keys().copied().map(get_unit_range);
                 heights.clone().for_each(|range| unlocated.remove(range));
-                if segment_id >= first_id {
+                if segment_id >= first_id || has_later_record {
                     unadoptable.extend(heights);
                 } else if !locations.is_empty() {
                     add_file(&segment::get_path(segment_id))?;

@@ -71,7 +71,7 @@ impl Run {
             kind: IndexKind::Reference,
             path: self.get_path(),
             first_height: self.first_height,
-            slot_index: is_last_level.then_some(self.first_height >> self.offset_bits()),
+            slot_index: is_last_level.then_some(get_slot_index(self.first_height)),
         }
     }
 
@@ -100,6 +100,11 @@ impl Run {
             self.first_height + entry % (1 << bit_count),
         )
     }
+}
+
+/// Returns the [`IndexFileId::slot_index`] of the file that covers `height`.
+pub(super) fn get_slot_index(height: u64) -> u64 {
+    height >> Run::from_height(0, LEVEL_COUNT - 1).offset_bits()
 }
 
 enum RunError {
@@ -144,6 +149,14 @@ impl BlockStore {
         Ok(runs
             .find(|run| run.level == LEVEL_COUNT - 1 && self.are_payloads_pruned(run.heights()))
             .map(Run::get_file_id))
+    }
+
+    /// Returns the paths of the local files that cover a block from `min_height` on.
+    pub(super) fn list_reference_paths_from(&self, min_height: u64) -> Result<Vec<String>> {
+        let names = self.0.directory.file_system.list_directory(DIRECTORY)?;
+        let runs = names.iter().filter_map(|name| Run::parse_name(name));
+        let runs = runs.filter(|run| run.heights().end > min_height);
+        Ok(runs.map(Run::get_path).collect())
     }
 
     /// Searches the blocks from `from_height` to the end of the largest intact index file that

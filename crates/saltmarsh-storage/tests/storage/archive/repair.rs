@@ -252,7 +252,6 @@ fn blocks_from_a_peer_replace_the_lost_objects_of_pruned_windows() {
     fixture.run_maintenance();
     assert_eq!(fixture.store.skip_pruned_headers(Height(1)), Height(2048));
     fixture.assert_blocks(0..=TIP);
-    fixture.objects.remove_objects("replaced/");
     assert!(*fixture.objects.objects.lock() == expected);
 }
 
@@ -289,7 +288,6 @@ fn repairs_archived_empty_blocks_before_pruning_their_headers() {
     });
     fixture.archive_and_prune().unwrap();
     assert!(fixture.store.is_header_pruned(Height(1)));
-    fixture.objects.remove_objects("replaced/");
     assert!(*fixture.objects.objects.lock() == expected);
 }
 
@@ -326,7 +324,9 @@ fn partial_range_without_its_blocks_is_a_fault_until_its_metadata_is_deleted() {
     fixture.run_writer().unwrap();
     let find_fault = || {
         let index = IndexWindow::from_height(Height(1024));
-        let mut window = ArchiveWindow::open(fixture.objects.clone(), index).unwrap();
+        let mut window =
+            ArchiveWindow::open(fixture.objects.clone(), &RestartHistory::default(), index)
+                .unwrap();
         window.get_block(Height(1024)).unwrap().err()
     };
     assert!(find_fault().is_none());

@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use saltmarsh_storage::{
     ArchiveWindow, IndexWindow, Lookup, ObjectStore, StorageError, list_archived_windows,
 };
-use saltmarsh_types::{Epoch, Finalization, Genesis, Header, Height};
+use saltmarsh_types::{Epoch, Finalization, Genesis, Header, Height, RestartHistory};
 
 use super::report::{FindingKind, classify_lookup};
 use super::source::{Source, StoredBlock, StoredTransition};
@@ -19,6 +19,7 @@ const MAX_OPEN_WINDOWS: usize = 3;
 
 pub struct ArchiveSource {
     objects: Arc<dyn ObjectStore>,
+    restarts: RestartHistory,
     windows: BTreeSet<IndexWindow>,
     /// The most recently used is last.
     open_windows: RefCell<VecDeque<(IndexWindow, ArchiveWindow)>>,
@@ -32,9 +33,14 @@ pub struct ArchiveSource {
 
 impl ArchiveSource {
     /// Ignores the certificates of the windows below `min_height`.
-    pub fn open(objects: Arc<dyn ObjectStore>, min_height: Height) -> Result<Self> {
+    pub fn open(
+        objects: Arc<dyn ObjectStore>,
+        restarts: &RestartHistory,
+        min_height: Height,
+    ) -> Result<Self> {
         let mut source = Self {
-            windows: BTreeSet::from_iter(list_archived_windows(&*objects)?),
+            windows: BTreeSet::from_iter(list_archived_windows(&*objects, restarts)?),
+            restarts: restarts.clone(),
             objects,
             open_windows: RefCell::default(),
             finalization_heights: Vec::new(),
@@ -43,7 +49,7 @@ impl ArchiveSource {
             tip: Header::default(),
         };
         for &window in source.windows.range(IndexWindow::from_height(min_height)..) {
-            let window = ArchiveWindow::open(source.objects.clone(), window)?;
+            let window = ArchiveWindow::open(source.objects.clone(), restarts, window)?;
             source
                 .finalization_heights
                 .extend(window.list_finalization_heights());
@@ -76,7 +82,7 @@ impl ArchiveSource {
         let index = open_windows.iter().position(|(other, _)| *other == key);
         let mut window = match index.and_then(|index| open_windows.remove(index)) {
             Some((_, window)) => window,
-            None => ArchiveWindow::open(self.objects.clone(), key)?,
+            None => ArchiveWindow::open(self.objects.clone(), &self.restarts, key)?,
         };
         let lookup = read(&mut window)?;
         open_windows.push_back((key, window));

@@ -102,7 +102,7 @@ pub(super) fn check_unreplayed_blocks(history: &History, report: &mut Report) ->
             Height(0) => block.digest == history.genesis.build_block().digest,
             _ => {
                 let parent = history.blocks.get_header(height.previous())?.into_option();
-                // A lower view starts the windows of a reversed chain, which validators have yet to replace.
+                // A lower view starts the windows that a restart by release 0.4.0 has reversed.
                 parent.is_none_or(|parent| {
                     parent.compute_digest() == block.header.parent
                         || block.header.view < parent.view

@@ -20,8 +20,12 @@ use anyhow::{Result, bail, ensure};
 use saltmarsh_node::{ArchiveConfig, ArchiveStore, read_json};
 use saltmarsh_storage::{
     BlockStore, BlockStoreConfig, DiskFileSystem, SnapshotStore, find_state_root_header,
+    read_archived_history,
 };
-use saltmarsh_types::{Genesis, Header, Height, NetworkId, PinnedCheckpoint, TransitionChain};
+use saltmarsh_types::{
+    Genesis, Header, Height, NetworkId, PinnedCheckpoint, RestartHistory, RestartRecord,
+    TransitionChain,
+};
 
 use self::archive::ArchiveSource;
 use self::prefetch::PrefetchingStore;
@@ -29,6 +33,7 @@ use self::report::{Finding, FindingKind, Report};
 use self::source::Source;
 use self::state::{StartingPoint, StateDirectory};
 use super::genesis::check_network_id;
+use crate::files::read_restarts;
 use crate::output::{OutputArguments, start_progress_bar};
 
 /// The sequential replay cannot supply more workers, and each may hold a copy of the balances.
@@ -64,6 +69,9 @@ pub struct Arguments {
     /// Require that the history contains this independently recorded block (repeatable)
     #[arg(long, value_name = "HEIGHT:DIGEST")]
     pin: Vec<PinnedCheckpoint>,
+    /// Reject a history that these restart records have reversed. `saltmarsh export restarts` writes them
+    #[arg(long, value_name = "FILE")]
+    restarts: Option<PathBuf>,
     /// Threads that verify signatures, receipts and state roots [default: the cores, at most 8]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
@@ -138,8 +146,8 @@ pub fn run_command(mut arguments: Arguments) -> Result<()> {
         return run_audit(&arguments, &genesis, archive);
     };
     ensure!(
-        arguments.pin.is_empty(),
-        "extract does not accept --pin; add the pinned height with --block, and pass the pin to `saltmarsh verify`"
+        arguments.pin.is_empty() && arguments.restarts.is_none(),
+        "extract does not accept --pin or --restarts; add the pinned height with --block, and pass the pin to `saltmarsh verify`"
     );
     ensure!(
         archive.is_none() && arguments.state_directory.is_none(),
@@ -186,16 +194,28 @@ fn run_audit(
         None => StartingPoint::from_genesis(genesis),
     };
     let start_height = ledger.get_finalized_header().height;
+    let pinned_restarts = arguments
+        .restarts
+        .as_deref()
+        .map(read_restarts)
+        .transpose()?;
+    let mut restarts = pinned_restarts.unwrap_or_default();
     let (blocks, directory): (Box<dyn Source>, _) = match archive {
         Some(config) => {
             let objects = PrefetchingStore::new(ArchiveStore::open(&config, genesis.network_id())?);
+            adopt_later_restarts(&mut restarts, read_archived_history(&objects)?);
             (
-                Box::new(ArchiveSource::open(Arc::new(objects), start_height)?),
+                Box::new(ArchiveSource::open(
+                    Arc::new(objects),
+                    &restarts,
+                    start_height,
+                )?),
                 None,
             )
         }
         None => {
             let directory = DataDirectory::open(&arguments.location, genesis.clone())?;
+            adopt_later_restarts(&mut restarts, (*directory.blocks.restart_history()).clone());
             (Box::new(directory.blocks.clone()), Some(directory))
         }
     };
@@ -210,7 +230,13 @@ fn run_audit(
     if let Some(directory) = &directory {
         check_tip(directory, &mut report)?;
     }
-    let pins = [&arguments.pin, pin.as_slice()].concat();
+    // The earlier restarts of the current chain are ancestors of this one.
+    let restart = restarts.find_record_at(blocks.get_tip().height);
+    // An earlier audit has checked a stored record, whose block may be pruned by now.
+    let restart =
+        restart.filter(|record| arguments.restarts.is_some() || record.height > start_height);
+    let restart_pin = restart.map(RestartRecord::get_pin);
+    let pins = [&arguments.pin, pin.as_slice(), restart_pin.as_slice()].concat();
     // The headers between an old pin and `start_height` link it to a certificate.
     let first_height = pins
         .iter()
@@ -250,6 +276,13 @@ fn run_audit(
         bail!("the audit failed: {finding}");
     }
     Ok(())
+}
+
+/// `stored` is untrusted. It cannot replace a pinned record, and the audit checks the blocks that it names.
+fn adopt_later_restarts(pinned: &mut RestartHistory, stored: RestartHistory) {
+    if stored.extends(pinned) {
+        *pinned = stored;
+    }
 }
 
 /// Reports a tip below the one that the files once had.

@@ -55,6 +55,11 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
             age_ms / 1000
         );
     }
+    if let Some(height) = summary.reversed_height {
+        print_diagnostic!(
+            "warning: a restart has reversed the blocks of --previous from height {height} on, so this backup omits them; keep that backup as evidence"
+        );
+    }
     for path in &summary.retained_paths {
         print_diagnostic!(
             "warning: the archive did not supply some pruned blocks of an older backup, or that backup is damaged, so it is kept in {}",

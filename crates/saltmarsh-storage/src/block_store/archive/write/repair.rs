@@ -64,9 +64,6 @@ impl Upload {
     /// those as lost that are neither local nor in the archive.
     pub fn repair_heights(&mut self, heights: &RangeSet<u64>) -> Result<bool> {
         let mut unreadable_heights = self.list_unreadable_heights(heights)?;
-        if !unreadable_heights.is_empty() {
-            self.add_replaced_objects()?;
-        }
         if self.has_any_block(&unreadable_heights)? {
             self.archive_window(true)?;
             self.reopen_window()?;
@@ -123,7 +120,7 @@ impl Upload {
 
     /// Stores the objects that the catalogs need and the listing lacks.
     pub fn compare_listing(&mut self) -> Result<()> {
-        let mut is_intact = !self.withdraw_reversed_certificates()?;
+        let mut is_intact = true;
         for heights in self.list_catalog_heights() {
             let catalog = convert_to_lookup(self.store.read_catalog(heights.start))?.into_option();
             let name = get_object_name(&heights, METADATA_SUFFIX);

@@ -10,11 +10,10 @@ use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Batch, Encode, ExecutedBlock, Header, Height};
 
 use crate::block_store::archive::catalog::{Catalog, CatalogSummary, Outlier};
-use crate::block_store::archive::identity::{Identity, has_restart_below};
+use crate::block_store::archive::identity::Identity;
 use crate::block_store::archive::metadata::{BlockEntry, Metadata};
-use crate::block_store::archive::replaced::{get_copy_name, open_replaced_windows};
 use crate::block_store::archive::window::{
-    BLOCKS_SUFFIX, METADATA_SUFFIX, TOMBSTONE, get_object_name,
+    BLOCKS_SUFFIX, METADATA_SUFFIX, get_directory, get_object_name,
 };
 use crate::block_store::archive::{ArchiveWindow, get_window_heights};
 use crate::block_store::commit::{get_unit_range, subtract_ranges};
@@ -63,7 +62,7 @@ impl Upload {
         let window = IndexWindow::from_height(Height(height));
         let upload = Self {
             store: store.clone(),
-            window: ArchiveWindow::open(objects.clone(), window)?,
+            window: ArchiveWindow::open(objects.clone(), &store.0.restart_history, window)?,
             objects,
             identity,
             heights: get_window_heights(height),
@@ -84,14 +83,6 @@ impl Upload {
         Ok(())
     }
 
-    /// Makes the searches for authentic headers and blocks include the replaced objects.
-    pub fn add_replaced_objects(&mut self) -> Result<()> {
-        let window = IndexWindow::from_height(Height(self.heights.start));
-        self.window.replaced_windows = open_replaced_windows(&self.objects, window)?;
-        self.pruned_headers = None;
-        Ok(())
-    }
-
     /// Call it between a request and any local change that depends on its result.
     pub fn check_identity(&self) -> Result<()> {
         self.identity.check_archive(&self.store, &*self.objects)
@@ -101,7 +92,6 @@ impl Upload {
     /// nor the archive has some of its data. With `may_split`, each range of the other blocks then
     /// gets its own objects and catalog.
     pub fn archive_window(&mut self, may_split: bool) -> Result<bool> {
-        self.withdraw_reversed_certificates()?;
         // An archived block counts only with its local header.
         ignore_archive_error(self.restore_headers())?;
         let heights = self.heights.clone();
@@ -163,10 +153,6 @@ impl Upload {
     /// Prunes the window after reading back its metadata, empty blocks and certificates. Returns
     /// `false` if some of that data is missing or damaged.
     pub fn prune_window(&mut self) -> Result<bool> {
-        // Only local headers show that a certificate is reversed.
-        if self.has_unchecked_certificate() {
-            self.withdraw_reversed_certificates()?;
-        }
         let mut verify_and_prune = || {
             let catalog = self.store.read_catalog(self.heights.start)?;
             let metadata = self.read_metadata(&catalog)?;
@@ -317,17 +303,28 @@ impl Upload {
         Ok(false)
     }
 
-    /// Whether this is the store's first upload of a window that ends after a restart block.
-    fn may_have_reversed_objects(&self) -> Result<bool> {
-        let has_catalog = self
-            .store
-            .0
-            .state
-            .lock()
-            .archive
-            .heights
-            .overlaps(&self.heights);
-        Ok(!has_catalog && has_restart_below(&*self.objects, self.heights.end)?)
+    /// Fails if the window has an undamaged header of another chain. Unless a restart record separates
+    /// the two, a write could destroy the only copy of the current one.
+    fn check_window_chain(&mut self) -> Result<()> {
+        for heights in self.window.list_described_heights() {
+            let height = Height(heights.end - 1);
+            let own_digest = self.store.get_block_digest(height)?.into_option();
+            let stored = ignore_archive_error(self.window.get_header(height))?;
+            let stored_digest = stored
+                .and_then(Lookup::into_option)
+                .map(|header| header.compute_digest());
+            // Damage does not change the metadata and the block alike.
+            if own_digest.is_some_and(|digest| stored_digest.is_some_and(|other| other != digest))
+                && self.window.get_block(height)?.is_ok()
+            {
+                let reason = format!(
+                    "it has another chain's block at height {height}. If an earlier release has \
+                     restarted the network with data loss, sign the record of that restart"
+                );
+                return Err(StorageError::archive(&get_directory(height.0), reason));
+            }
+        }
+        Ok(())
     }
 
     pub fn store_object(&mut self, name: &str, contents: Vec<u8>) -> Result<()> {
@@ -335,8 +332,7 @@ impl Upload {
         self.store_valid_object(name, contents.clone(), |stored| stored == contents)
     }
 
-    /// Writes `contents` unless the archive has an object `name` that `is_valid`. A copy of the
-    /// replaced object is kept, because it may be the only record of a reversed chain.
+    /// Writes `contents` unless the archive has an object `name` that `is_valid`.
     pub fn store_valid_object(
         &mut self,
         name: &str,
@@ -347,31 +343,20 @@ impl Upload {
         let stored = match self.window.read_object(name) {
             // Writing the object has not made it readable, so another write would not either.
             Err(error) if is_unverified => return Err(error),
-            Err(StorageError::Archive { reason, .. }) if self.may_have_reversed_objects()? => {
-                let reason = format!(
-                    "it may be of a reversed chain, and is not replaced until it can be copied; \
-                     if it stays unreadable, delete it: {reason}"
-                );
-                return Err(StorageError::archive(name, reason));
-            }
             result => ignore_archive_error(result)?.flatten(),
         };
         (self.store.0.state.lock().archive.unverified_objects).remove(name);
         if stored.clone().is_some_and(&is_valid) {
             return Ok(());
         }
-        if !self.is_chain_checked {
-            self.check_chain_is_latest()?;
-            self.is_chain_checked = true;
-        }
-        if let Some(stored) = stored.filter(|stored| !stored.is_empty() && stored != TOMBSTONE) {
-            let copy_name = get_copy_name(name, &stored);
-            tracing::warn!(
-                name,
-                copy_name,
-                "replacing an object in the archive that is damaged or of a reversed chain"
-            );
-            self.objects.write_object(&copy_name, stored)?;
+        if self.window.may_overwrite(name) {
+            if !self.is_chain_checked {
+                self.check_window_chain()?;
+                self.is_chain_checked = true;
+            }
+            if stored.is_some() {
+                tracing::warn!(name, "replacing a damaged object in the archive");
+            }
         }
         self.window.write_object(name, contents)?;
         if !self.should_verify {

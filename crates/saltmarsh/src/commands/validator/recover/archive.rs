@@ -8,7 +8,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use saltmarsh_engine::restart::RestartPlan;
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
-use saltmarsh_storage::{ArchiveWindow, IndexWindow, Lookup, ObjectStore, list_archived_windows};
+use saltmarsh_storage::{
+    ArchiveWindow, IndexWindow, Lookup, ObjectStore, list_archived_windows, read_archived_history,
+};
 use saltmarsh_types::{Header, ValidatorSet, VerifiedFinalization};
 
 use crate::output::format_timestamp;
@@ -54,20 +56,24 @@ pub fn read_archive_status(
         Arc::new(ArchiveStore::open(config, validators.network_id())?);
     let restart = plan.header();
     // Unlike the listing of the root, this request has a short timeout.
-    let mut window =
-        ArchiveWindow::open(objects.clone(), IndexWindow::from_height(restart.height))?;
+    let history = read_archived_history(&*objects)?;
+    let mut window = ArchiveWindow::open(
+        objects.clone(),
+        &history,
+        IndexWindow::from_height(restart.height),
+    )?;
     // Other signers may have finished already. A block that ends an epoch is in a reversed chain too.
     if (!restart.is_epoch_boundary() || plan.check_completeness().is_ok())
         && window.get_header(restart.height)?.into_option().as_ref() == Some(restart)
     {
         return Ok(ArchiveStatus::NoLaterBlock);
     }
-    let indexes = list_archived_windows(&*objects)?;
+    let indexes = list_archived_windows(&*objects, &history)?;
     if indexes.is_empty() {
         return Ok(ArchiveStatus::Empty);
     }
     for index in indexes.into_iter().rev() {
-        let mut window = ArchiveWindow::open(objects.clone(), index)?;
+        let mut window = ArchiveWindow::open(objects.clone(), &history, index)?;
         for height in window.list_finalization_heights().into_iter().rev() {
             let Lookup::Available(finalization) = window.get_finalization(height)? else {
                 continue;
