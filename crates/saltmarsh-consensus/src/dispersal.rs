@@ -14,8 +14,8 @@ use reed_solomon_simd::rate::{EncoderWork, HighRateEncoder, RateEncoder};
 use saltmarsh_crypto::merkle::{self, MerkleTree};
 use saltmarsh_types::codec::{write_bytes, write_varint};
 use saltmarsh_types::{
-    Decode, DecodeError, Digest, Encode, Header, MAX_PAYLOAD_BYTES, MAX_VALIDATORS,
-    ProtocolVersion, Reader, ValidatorIndex, ValidatorSet,
+    Decode, DecodeError, Digest, Encode, Header, MAX_PAYLOAD_BYTES, MAX_VALIDATORS, Reader,
+    ValidatorIndex, ValidatorSet,
 };
 
 use self::engine::FieldEngine;
@@ -99,9 +99,9 @@ pub struct Coder {
 impl Coder {
     /// Returns the code of the epoch of `validators` (E3).
     pub fn new(validators: &ValidatorSet) -> Self {
-        let data_shard_count = match validators.protocol_version() {
-            ProtocolVersion::V1 => validators.quorum(),
-            _ => validators.max_faulty() + 1,
+        let data_shard_count = match validators.rules().decodes_from_minority {
+            false => validators.quorum(),
+            true => validators.max_faulty() + 1,
         };
         Self::with_shard_counts(validators.validator_count(), data_shard_count)
     }

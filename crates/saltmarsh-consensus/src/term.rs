@@ -1,6 +1,6 @@
 //! The division of view numbers into terms (E3).
 
-use saltmarsh_types::{ProtocolVersion, ValidatorSet, View, impl_struct_codec};
+use saltmarsh_types::{ValidatorSet, View, impl_struct_codec};
 
 const VIEWS_PER_TERM: u64 = 10_000;
 /// Notarize votes may run ahead by the blocks of this duration.
@@ -29,7 +29,7 @@ pub struct TermLayout {
 
 impl TermLayout {
     pub fn new(validators: &ValidatorSet) -> Self {
-        if validators.protocol_version() == ProtocolVersion::V1 {
+        if !validators.rules().has_terms {
             return Self {
                 views_per_term: 1,
                 lookahead: 0,

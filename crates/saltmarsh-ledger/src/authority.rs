@@ -7,7 +7,7 @@ use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::codec::write_varint;
 use saltmarsh_types::{
     Authority, AuthorityError, Authorization, Batch, BatchContent, BatchId, DecodeError, Digest,
-    Encode, NetworkId, Outcome, ProtocolVersion, Reader, Transfer, impl_struct_codec,
+    Encode, NetworkId, Outcome, ProtocolRules, Reader, Transfer, impl_struct_codec,
 };
 
 /// Bounds the record to 1 MB. Exceeding it starts a new revision, which needs no earlier entry.
@@ -106,9 +106,9 @@ impl AuthorityState {
     }
 
     /// The state of protocol versions 1 and 2 has no revision.
-    pub(crate) fn replace_authority(&mut self, authority: Authority, version: ProtocolVersion) {
+    pub(crate) fn replace_authority(&mut self, authority: Authority, rules: &ProtocolRules) {
         self.authority = authority;
-        self.revision += u64::from(version >= ProtocolVersion::V3);
+        self.revision += u64::from(rules.has_authority_quorum);
     }
 
     /// Whether `batch` is a proposal of one transfer that the record has as settled.
@@ -148,7 +148,7 @@ impl AuthorityState {
         &mut self,
         batches: &[Batch],
         parent_timestamp_ms: u64,
-        version: ProtocolVersion,
+        rules: &ProtocolRules,
     ) {
         let proposals = &mut self.executed_proposals;
         proposals.extend(batches.iter().filter_map(|batch| {
@@ -159,7 +159,7 @@ impl AuthorityState {
             };
             Some((authorization.proposal_digest(), proposal))
         }));
-        if version < ProtocolVersion::V4 || proposals.len() > MAX_EXECUTED_PROPOSALS {
+        if !rules.retains_expired_proposals || proposals.len() > MAX_EXECUTED_PROPOSALS {
             proposals.retain(|_, proposal| proposal.valid_until_ms >= parent_timestamp_ms);
         }
         if proposals.len() > MAX_EXECUTED_PROPOSALS {

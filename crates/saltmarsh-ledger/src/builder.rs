@@ -33,7 +33,7 @@ pub(crate) fn start_header(
     }
     let checkpoint = parent.get_child_checkpoint(timestamp_ms);
     Ok(checkpoint.map(|(checkpoint_height, state_root)| Header {
-        version: protocol_version.header_version(),
+        version: protocol_version.rules().header_version,
         epoch: parent.validator_set.epoch(),
         height: parent.header.height.next(),
         view,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use saltmarsh_crypto::PublicKey;
 use saltmarsh_types::{
     Authority, MAX_ACCOUNTS, MAX_PARTICIPANTS, Operation, Outcome, Participant, ParticipantId,
-    ProtocolVersion, ValidatorSet,
+    ValidatorSet,
 };
 
 use crate::SuspensionState;
@@ -23,12 +23,12 @@ struct AccountLimits {
 impl AccountLimits {
     fn for_epoch(validators: &ValidatorSet) -> Self {
         let max_accounts = validators.parameters().max_accounts;
-        match validators.protocol_version() {
-            ProtocolVersion::V1 => Self {
+        match validators.rules().has_configurable_limits {
+            false => Self {
                 max_accounts: MAX_ACCOUNTS as u64,
                 max_ranges: u64::MAX,
             },
-            _ => Self {
+            true => Self {
                 max_accounts,
                 max_ranges: (max_accounts / 32).max(4096),
             },
@@ -132,8 +132,8 @@ impl Registry {
     }
 
     pub fn replace_authority(&mut self, parent: &BlockState, authority: Authority) {
-        let version = parent.validator_set.protocol_version();
-        Arc::make_mut(&mut self.authority).replace_authority(authority, version);
+        let rules = parent.validator_set.rules();
+        Arc::make_mut(&mut self.authority).replace_authority(authority, rules);
     }
 
     fn rotate_key(
@@ -144,7 +144,7 @@ impl Registry {
         public_key: &PublicKey,
     ) -> Outcome {
         // A key that this block has replaced must not overwrite its replacement.
-        let is_replaced = parent.validator_set.protocol_version() >= ProtocolVersion::V3
+        let is_replaced = parent.validator_set.rules().protects_rotated_keys
             && signer == participant
             && self.get_public_key(signer) != parent.registry.get_public_key(signer);
         let offline_key = self.get_suspension_state(participant).offline_key;

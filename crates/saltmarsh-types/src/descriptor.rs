@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{MAX_STRING_BYTES, write_bytes};
 use crate::{
-    Decode, DecodeError, Encode, Height, NetworkId, ProtocolVersion, Reader, TRANSPORT_KEY_BYTES,
-    Validator, ValidatorId, ValidatorSet, define_format_version, json,
+    Decode, DecodeError, Encode, Height, NetworkId, Reader, TRANSPORT_KEY_BYTES, Validator,
+    ValidatorId, ValidatorSet, define_format_version, json,
 };
 
 const DESCRIPTOR_TAG: &[u8; 8] = b"SM1:DESC";
@@ -77,7 +77,7 @@ impl DescriptorContext {
         member: &Validator,
         administration_key: &PublicKey,
     ) -> Self {
-        if current.protocol_version() < ProtocolVersion::V4
+        if !current.rules().revokes_pending_replacements
             || *administration_key != member.administration_key
         {
             return Self::for_membership(current);

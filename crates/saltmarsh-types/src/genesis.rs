@@ -142,9 +142,10 @@ impl GenesisFields {
             .chain([&self.network_name, &self.currency])
             .map(String::len)
             .max();
-        let max_accounts = match self.protocol_version {
-            ProtocolVersion::V1 => MAX_ACCOUNTS as u64,
-            _ => self.parameters.max_accounts.min(MAX_ACCOUNTS as u64),
+        let rules = self.protocol_version.rules();
+        let max_accounts = match rules.has_configurable_limits {
+            false => MAX_ACCOUNTS as u64,
+            true => self.parameters.max_accounts.min(MAX_ACCOUNTS as u64),
         };
         for (field, value, maximum) in [
             ("timestamp_ms", self.timestamp_ms, (1 << 48) - 1),
@@ -172,7 +173,7 @@ impl GenesisFields {
         ] {
             OutOfRange::check(field, value, 0..=maximum)?;
         }
-        if self.authority.keys().len() > 1 && self.protocol_version < ProtocolVersion::V3 {
+        if self.authority.keys().len() > 1 && !rules.has_authority_quorum {
             return Err(GenesisError::AuthorityTooNew);
         }
         match self
@@ -233,7 +234,7 @@ impl Genesis {
     pub fn build_block(&self) -> ExecutedBlock {
         let empty_root = merkle::compute_root(&[]);
         let header = Header {
-            version: self.fields.protocol_version.header_version(),
+            version: self.fields.protocol_version.rules().header_version,
             parent: self.network_id().0,
             timestamp_ms: self.fields.timestamp_ms,
             payload_digest: hash_bytes(&[]),

@@ -132,7 +132,7 @@ impl<'a> EpochChange<'a> {
                     authorization,
                 },
                 Some(next),
-            ) if current.protocol_version() != ProtocolVersion::V1
+            ) if current.rules().combines_validator_updates
                 && next.fields().membership_revision == current.fields().membership_revision =>
             {
                 let member = find_updated_member(next, descriptor)?;
@@ -261,7 +261,7 @@ impl ValidatorSet {
     /// interval. Others can take that epoch first, so each member can also end one with its first
     /// update, and `validator_count` intervals after its latest change.
     pub fn get_update_epoch_height(&self, member: &Validator) -> Height {
-        if self.protocol_version() == ProtocolVersion::V1 || member.changed_height == Height(0) {
+        if !self.rules().combines_validator_updates || member.changed_height == Height(0) {
             return self.get_update_height(member);
         }
         let reserved_blocks = self.get_update_interval_blocks() * self.validator_count() as u64;
@@ -446,7 +446,7 @@ impl MembershipProposal {
                 return Err(GovernanceError::ConstantChanged(name));
             }
         }
-        if self.authority.is_some() && current.protocol_version() < ProtocolVersion::V3 {
+        if self.authority.is_some() && !current.rules().has_authority_quorum {
             return Err(GovernanceError::AuthorityTooNew);
         }
         if self.remove.is_empty()

@@ -187,14 +187,15 @@ impl Parameters {
 
     /// Returns the checkpoint schedule of the epochs with `protocol_version`.
     pub fn get_checkpoint_schedule(&self, protocol_version: ProtocolVersion) -> CheckpointSchedule {
-        let is_timed = protocol_version != ProtocolVersion::V1
+        let rules = protocol_version.rules();
+        let is_timed = rules.has_timed_checkpoints
             && self.checkpoint_interval_blocks >= MIN_TIMED_CHECKPOINT_INTERVAL_BLOCKS;
         // The margin keeps timer jitter at the nominal interval from skipping a height.
         let get_min_duration_ms = |block_count: u64| {
             u64::from(is_timed) * block_count * NOMINAL_BLOCK_INTERVAL_MS * 63 / 64
         };
         let get_max_block_count = |block_count: u64| {
-            if protocol_version >= ProtocolVersion::V4 {
+            if rules.has_max_checkpoint_distance {
                 block_count * MAX_CHECKPOINT_MULTIPLE
             } else {
                 u64::MAX

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{MAX_STRING_BYTES, write_list};
 use crate::{
-    CheckpointSchedule, Decode, DecodeError, DescriptorFields, Encode, Epoch, Height, NetworkId,
-    OutOfRange, Parameters, Protocol, ProtocolVersion, Reader, ValidatorId, ValidatorIndex,
-    define_format_version,
+    CheckpointSchedule, Decode, DecodeError, DescriptorFields, Encode, Epoch, Height,
+    MAX_PAYLOAD_BYTES, NetworkId, OutOfRange, Parameters, Protocol, ProtocolRules, ProtocolVersion,
+    Reader, ValidatorId, ValidatorIndex, define_format_version,
 };
 
 /// Largest number of validators in a set.
@@ -240,6 +240,18 @@ impl ValidatorSet {
 
     pub fn protocol_version(&self) -> ProtocolVersion {
         self.fields.protocol.version
+    }
+
+    pub fn rules(&self) -> &'static ProtocolRules {
+        self.protocol_version().rules()
+    }
+
+    /// Returns the largest payload of a valid block in the epoch.
+    pub fn get_max_block_bytes(&self) -> usize {
+        match self.rules().has_configurable_limits {
+            true => self.parameters().max_block_bytes as usize,
+            false => MAX_PAYLOAD_BYTES,
+        }
     }
 
     /// The parameters of the epoch.

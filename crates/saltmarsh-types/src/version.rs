@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use saltmarsh_crypto::{PublicKey, Scheme};
 use serde::{Deserialize, Serialize};
 
-use crate::{HeaderVersion, impl_struct_codec};
+use crate::impl_struct_codec;
 
-/// The rules of consensus and execution in one epoch. Every number is representable, so that a
+/// Selects the [rules](Self::rules) of one epoch. Every number is representable, so that a
 /// build can recognize an epoch that it cannot execute.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -21,10 +21,9 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The protocol of release 0.2.0.
     pub const V2: Self = Self(2);
-    /// Adds guarded batches, Falcon-1024, an authority of several keys, and suspension.
+    /// The protocol of release 0.3.0.
     pub const V3: Self = Self(3);
-    /// No batch of the authority follows its replacement in a block, and a validator's update
-    /// revokes its pending replacement.
+    /// The protocol of release 0.4.0.
     pub const V4: Self = Self(4);
     /// The version of new networks.
     pub const LATEST: Self = Self::V4;
@@ -43,14 +42,6 @@ impl ProtocolVersion {
         match public_key.scheme() == Scheme::falcon1024() {
             true => Self::V3,
             false => Self::V1,
-        }
-    }
-
-    /// The format of the headers under this protocol.
-    pub fn header_version(self) -> HeaderVersion {
-        match self {
-            Self::V1 => HeaderVersion::V1,
-            _ => HeaderVersion::V2,
         }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use saltmarsh_types::{Certificate, Header, ValidatorIndex, View, Vote, VoteKind};
 
-use super::{Consensus, get_max_payload_bytes};
+use super::Consensus;
 use crate::payloads::ReceivedProposal;
 use crate::{Body, Message, Now, Offense, Proposal, Shard, Suspension, VoteMessage};
 
@@ -152,7 +152,7 @@ impl Consensus {
             > self
                 .payloads
                 .coder()
-                .get_shard_size(get_max_payload_bytes(&self.config))
+                .get_shard_size(self.config.validators.get_max_block_bytes())
     }
 
     fn handle_vote(
@@ -254,7 +254,7 @@ impl Consensus {
             .get_shard_size(header.payload_size as usize);
         let is_well_formed = vote == Vote::notarize(header.epoch, vote.view, digest)
             && parent_view < vote.view
-            && header.payload_size as usize <= get_max_payload_bytes(&self.config)
+            && header.payload_size as usize <= self.config.validators.get_max_block_bytes()
             && recipient_shard
                 .as_ref()
                 .map(|shard| (shard.index, shard.data.len()))

@@ -5,7 +5,7 @@ use saltmarsh_types::{
     Bitmap, Certificate, Digest, Encode, HEADER_BYTES, Header, ValidatorIndex, Vote, VoteKind,
 };
 
-use super::{Consensus, get_max_payload_bytes};
+use super::Consensus;
 use crate::Body;
 use crate::repair::ResponseKind;
 
@@ -56,7 +56,7 @@ impl Consensus {
                         header.payload_size as usize
                     });
                 let shard_bytes = self.get_encoded_shard_bytes(
-                    payload_bytes.min(get_max_payload_bytes(&self.config)),
+                    payload_bytes.min(self.config.validators.get_max_block_bytes()),
                 );
                 let missing_count = self
                     .payloads

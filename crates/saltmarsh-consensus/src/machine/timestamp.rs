@@ -1,6 +1,6 @@
 //! The time of this validator's blocks, given its peers' clocks (L5).
 
-use saltmarsh_types::{Header, ProtocolVersion, ValidatorIndex, VoteKind};
+use saltmarsh_types::{Header, ValidatorIndex, VoteKind};
 
 use super::Consensus;
 use super::elect::SHORT_TERMS_BEFORE_ROTATION;
@@ -21,7 +21,7 @@ impl Consensus {
     fn get_min_timestamp_ms(&self) -> u64 {
         self.peers
             .get_attested_time_ms(Some(self.clock.get_unix_s()))
-            .filter(|_| self.config.validators.protocol_version() >= ProtocolVersion::V4)
+            .filter(|_| self.config.validators.rules().has_attested_block_time)
             .unwrap_or_default()
     }
 

@@ -129,7 +129,7 @@ fn write_header_mutations(writer: &mut Writer, chain: &TestChain) {
         writer.add_bytes(name, &edited, &get_epoch_anchor(3), error);
     }
     let mut downgraded = chain.prove_blocks(6, &[6]);
-    downgraded.finalization.header.version = ProtocolVersion::V1.header_version();
+    downgraded.finalization.header.version = ProtocolVersion::V1.rules().header_version;
     writer.add_proof(
         "header-relabeled-as-version-1",
         &downgraded,

@@ -79,7 +79,7 @@ impl TestChain {
         let payload = encode_payload(&batches);
         let transfer_count: usize = batches.iter().map(|batch| batch.transfers().len()).sum();
         let mut header = Header {
-            version: self.validators().protocol_version().header_version(),
+            version: self.validators().rules().header_version,
             epoch: self.validators().epoch(),
             height: parent.height.next(),
             view: parent.view.next(),

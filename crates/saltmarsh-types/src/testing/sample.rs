@@ -206,9 +206,9 @@ pub fn build_largest_proof(network: &TestNetwork, certified_height: u64, heights
     let history =
         Frontier::from_peaks(certified_height, peaks.collect()).expect("each set bit has a peak");
     let validators = network.validators();
-    let leader_state_bytes = match validators.protocol_version() {
-        ProtocolVersion::V1 => 0,
-        _ => get_max_leader_state_bytes(validators.validator_count()),
+    let leader_state_bytes = match validators.rules().has_terms {
+        false => 0,
+        true => get_max_leader_state_bytes(validators.validator_count()),
     };
     let header = Header {
         history_root: history.root(),

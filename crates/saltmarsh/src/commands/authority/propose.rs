@@ -7,9 +7,7 @@ use anyhow::{Result, ensure};
 use saltmarsh_api::{OperationJson, TransferJson};
 use saltmarsh_client::Client;
 use saltmarsh_crypto::generate_seed;
-use saltmarsh_types::{
-    AccountId, Authority, Digest, ParticipantId, ProposalContext, ProtocolVersion, Reference,
-};
+use saltmarsh_types::{AccountId, Authority, Digest, ParticipantId, ProposalContext, Reference};
 
 use super::proposal::{Proposal, ProposedAction};
 use super::read_authority;
@@ -136,7 +134,7 @@ pub async fn write_proposal(arguments: Arguments) -> Result<()> {
         .latest_validator_set()
         .protocol_version();
     ensure!(
-        version >= ProtocolVersion::V3,
+        version.rules().has_authority_quorum,
         "proposals of the authority need protocol_version 3; the network has {version}"
     );
     let action = build_action(&client, arguments.action).await?;
