@@ -3,6 +3,7 @@
 #
 # Usage: generate.sh SALTMARSH_PROGRAM OUTPUT.tar.xz
 # An OUTPUT that ends in -payment-files gets only payment files, in more states.
+# One that ends in -interrupted gets two interrupted files, also from release 0.1.0 or 0.2.0.
 # One that ends in -hidden-history gets two transfers that release 0.3.0 no longer serves.
 # Needs faketime, Python 3, xz, and the example outbox_payment of saltmarsh-client beside the program.
 set -euo pipefail
@@ -51,11 +52,11 @@ stop_validators() {
     wait 2> /dev/null
 }
 
-# Usage: create_network NAME VALIDATOR_COUNT
+# Usage: create_network NAME VALIDATOR_COUNT [BLOCK_INTERVAL_MS]
 create_network() {
     mkdir -p "$work_directory/$1" && cd "$work_directory/$1"
     export SALTMARSH_STATE_DIRECTORY=$PWD/state
-    saltmarsh devnet --output-directory . --validators "$2" --block-interval-ms 20 \
+    saltmarsh devnet --output-directory . --validators "$2" --block-interval-ms "${3:-20}" \
         --checkpoint-interval-blocks 32 > "../$1.log" &
     process_ids=($!)
     wait_until grep 'is ready' "../$1.log"
@@ -181,6 +182,17 @@ require_hidden() {
         exit 1
     fi
 }
+
+if [[ $output_file == *-interrupted.tar.xz ]]; then
+    create_network single 1 400
+    { echo payer,payee,amount_minor_units && seq -f 0,704,%g 4000; } > interrupted.csv
+    interrupt_file interrupted.csv 704
+    { echo payer,payee,amount_minor_units,EndToEndId && seq -f 0,705,1,E2E-%g 4000; } > interrupted-references.csv
+    interrupt_file interrupted-references.csv 705
+    stop_validators TERM
+    write_archive
+    exit
+fi
 
 create_network single 1
 if [[ $output_file == *-hidden-history.tar.xz ]]; then
