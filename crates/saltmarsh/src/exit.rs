@@ -59,14 +59,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     }
     let cause = match error.downcast_ref() {
         Some(OutboxError::Submit(cause)) => Some(cause),
-        Some(
-            OutboxError::UnsignedRetry { .. }
-            | OutboxError::OldBatch { .. }
-            | OutboxError::UnorderedRejection { .. }
-            | OutboxError::Closed,
-        ) => {
-            return UNRESOLVED.into();
-        }
+        Some(error) if error.may_have_executed() => return UNRESOLVED.into(),
         _ => error.downcast_ref(),
     };
     ExitCode::from(match cause {

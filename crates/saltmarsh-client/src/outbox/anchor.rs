@@ -11,7 +11,7 @@ use saltmarsh_api::{ClaimRequest, ErrorCode, NetworkResponse, ReadQuery, paths};
 use saltmarsh_types::{Digest, Header, Height, VerifiedFinalization, impl_struct_codec};
 use tokio::time::Instant;
 
-use super::PaymentReceipt;
+use super::payment::PaymentReceipt;
 use crate::confirmation::Confirmation;
 use crate::hedge::ReadPolicy;
 use crate::{Client, ClientError, Request, Response};

@@ -1,4 +1,4 @@
-//! The location of the outbox's files, and SQLite connections that several processes share.
+//! SQLite connections that several processes share.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -12,36 +12,15 @@ use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use saltmarsh_api::files::{FileError, sync_parent_directory};
 use saltmarsh_types::DecodeError;
 
-use super::OutboxError;
+use super::error::OutboxError;
 use super::fork::{ConnectionSlot, ForkGuard, block_forks, create_connection_slot};
 
-/// Overrides the default of [`find_state_directory`].
-pub const STATE_DIRECTORY_VARIABLE: &str = "SALTMARSH_STATE_DIRECTORY";
 /// How long a transaction waits for those of other processes.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The extension of each file in which an open connection has a read lock, and the offset of a
 /// locked byte: the first of the shared range, and the last lock of the WAL index.
 const CONNECTION_LOCKS: [(&str, libc::off_t); 2] = [("sqlite", 0x4000_0002), ("sqlite-shm", 128)];
-
-/// Returns `$SALTMARSH_STATE_DIRECTORY`, `$XDG_STATE_HOME/saltmarsh` or `~/.local/state/saltmarsh`.
-/// A relative path is an error, because each working directory would have its own outbox.
-pub fn find_state_directory() -> Result<PathBuf, OutboxError> {
-    let get_path = |name| std::env::var_os(name).map(PathBuf::from);
-    let get_default = || {
-        let state_home = get_path("XDG_STATE_HOME").filter(|path| path.is_absolute());
-        let state_home = state_home.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        Some(state_home?.join("saltmarsh"))
-    };
-    get_path(STATE_DIRECTORY_VARIABLE)
-        .or_else(get_default)
-        .filter(|path| path.is_absolute())
-        .ok_or_else(|| {
-            OutboxError::Record(format!(
-                "the outbox has no directory: set {STATE_DIRECTORY_VARIABLE} to an absolute path"
-            ))
-        })
-}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum DatabaseError {
@@ -92,7 +71,7 @@ impl DatabaseError {
 pub(super) struct DatabaseLock<'a> {
     path: &'a Path,
     _file: File,
-    pub fork_guard: ForkGuard,
+    _fork_guard: ForkGuard,
 }
 
 impl<'a> DatabaseLock<'a> {
@@ -106,7 +85,7 @@ impl<'a> DatabaseLock<'a> {
                 return Ok(Self {
                     path,
                     _file: file,
-                    fork_guard,
+                    _fork_guard: fork_guard,
                 });
             }
             drop((file, fork_guard));
@@ -197,7 +176,7 @@ pub(super) struct Database {
     pub path: PathBuf,
     /// Runs on each new connection.
     schema: &'static str,
-    slot: Arc<ConnectionSlot>,
+    slot: Arc<ConnectionSlot<WalConnection>>,
 }
 
 impl Database {
@@ -297,5 +276,15 @@ pub(super) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> 
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+pub(super) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, OutboxError> + Send + 'static,
+) -> Result<T, OutboxError> {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(OutboxError::Closed),
     }
 }

@@ -4,6 +4,7 @@
 //! the reference log reveals that, so one validator's feed suffices. Earlier blocks, and the range
 //! of an omission, are read from `confirmation_count` validators.
 
+mod queries;
 mod repair;
 mod verification;
 
@@ -15,10 +16,12 @@ use saltmarsh_api::{Cursor, ErrorCode, FeedEntry, ReadQuery, ReferenceLogRespons
 use saltmarsh_types::{Guard, Height, ParticipantId, ProtocolVersion, ValidatorId};
 use tokio::time::Instant;
 
-use super::anchor::{Anchor, build_policy};
+use super::anchor::{Anchor, build_policy, read_latest_height};
+use super::database::run_blocking;
+use super::error::OutboxError;
 use super::history::{History, Lookup};
+use super::payment::PaymentReceipt;
 use super::record::Progress;
-use super::{OutboxError, PaymentReceipt, run_blocking};
 use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
 
 /// The number of payments in memory that causes a write to the record.
@@ -36,9 +39,7 @@ enum FeedSource {
     /// One. It skips the blocks that fewer than `confirmation_count` retain, because a faulty validator
     /// could be their only source and serve them slowly. The count shows whether they had payments.
     Shared,
-    /// Any one that has the blocks.
-    Any,
-    /// This one, with the whole read timeout for each page.
+    /// This one.
     Pinned(ValidatorId),
 }
 
@@ -82,15 +83,14 @@ struct SyncState {
     last_failure: LastFailure,
     /// Guards below this height predate the last repair.
     repaired_height: Height,
-    /// The retained blocks of a gap from this height have no payment that the record lacks.
-    searched_height: Option<Height>,
 }
 
 pub(super) struct Follower {
     client: Client,
     signer: ParticipantId,
     history: Arc<History>,
-    accepts_pruned_history: bool,
+    /// See [`OutboxOptions::accepted_pruned_height`](super::options::OutboxOptions::accepted_pruned_height).
+    accepted_height: Height,
     has_synchronized: AtomicBool,
     state: tokio::sync::Mutex<SyncState>,
     opened_at: Instant,
@@ -105,13 +105,13 @@ impl Follower {
         client: &Client,
         signer: ParticipantId,
         history: History,
-        accepts_pruned_history: bool,
+        accepted_height: Height,
     ) -> Self {
         Self {
             client: client.unpin_validator(),
             signer,
             history: Arc::new(history),
-            accepts_pruned_history,
+            accepted_height,
             has_synchronized: AtomicBool::new(false),
             state: tokio::sync::Mutex::default(),
             opened_at: Instant::now(),
@@ -120,13 +120,20 @@ impl Follower {
         }
     }
 
-    fn get_log_start(&self) -> Height {
-        let upgrade = self
-            .client
-            .shared
-            .finality
-            .find_upgrade(ProtocolVersion::V3);
-        upgrade.map_or(Height(u64::MAX), |(height, _)| height.next())
+    /// Returns the first height with protocol version 3, if the client has verified the upgrade.
+    pub fn find_log_start(&self) -> Option<Height> {
+        let finality = &self.client.shared.finality;
+        let upgrade = finality.find_upgrade(ProtocolVersion::V3);
+        upgrade.map(|(height, _)| height.next())
+    }
+
+    pub fn get_log_start(&self) -> Height {
+        self.find_log_start().unwrap_or(Height(u64::MAX))
+    }
+
+    /// Returns the last height at which the history can lack payments, or have reversed ones, or 0.
+    pub fn get_gap_end(&self, lookup: &Lookup) -> Height {
+        lookup.progress.gap_end.max(lookup.unproven_height)
     }
 
     /// Runs `operation`, which also gets the start of the reference log, on a blocking thread.
@@ -151,11 +158,13 @@ impl Follower {
             .await
     }
 
+    /// Does nothing if the record no longer has `salt`.
     async fn edit_progress(
         &self,
+        salt: [u8; 32],
         edit: impl Fn(&mut Progress) + Send + 'static,
     ) -> Result<(), OutboxError> {
-        self.access_history(move |history, log_start| history.edit_record(log_start, edit))
+        self.access_history(move |history, log_start| history.edit_record(salt, log_start, edit))
             .await
     }
 
@@ -168,7 +177,7 @@ impl Follower {
     pub fn is_sufficient(&self, lookup: &Lookup, height: Height) -> bool {
         self.has_synchronized.load(Ordering::Relaxed)
             && lookup.guard.height >= height
-            && (lookup.gap_start.is_none() || self.accepts_pruned_history)
+            && self.get_gap_end(lookup) <= self.accepted_height
     }
 
     pub async fn synchronize_history(&self, target: SyncTarget) -> Result<(), OutboxError> {
@@ -192,14 +201,7 @@ impl Follower {
         }
         // This also follows the validator set changes, which determine the start of the log.
         self.client.get_certified_time_ms().await?;
-        if let Some(gap_start) = current.gap_start {
-            if !self.accepts_pruned_history {
-                self.reopen_gap(gap_start, current.guard.height, state)
-                    .await?;
-            } else if !self.has_synchronized.load(Ordering::Relaxed) {
-                self.reopen_accepted_gap(gap_start, current.gap_end).await?;
-            }
-        }
+        self.check_accepted_height().await?;
         let log_start = self.get_log_start();
         if log_start == Height(u64::MAX) {
             let height = match target {
@@ -222,11 +224,34 @@ impl Follower {
                 }
             }
         }
-        if !self.accepts_pruned_history && self.find_payments(Vec::new()).await?.gap_start.is_some()
-        {
-            return Err(OutboxError::HistoryPruned);
-        }
         self.has_synchronized.store(true, Ordering::Relaxed);
+        // Only a caller needs the search of a gap, and its error.
+        if matches!(target, SyncTarget::Latest(_)) {
+            return Ok(());
+        }
+        let lookup = self.find_payments(Vec::new()).await?;
+        if lookup.unproven_height > self.accepted_height {
+            let gap_end = self.get_gap_end(&lookup);
+            return Err(OutboxError::HistoryPruned { gap_end });
+        }
+        match lookup.progress.gap_end > self.accepted_height {
+            true => self.close_gap(&lookup).await,
+            false => Ok(()),
+        }
+    }
+
+    /// A future height would also accept a later gap, which can have this outbox's own payments.
+    async fn check_accepted_height(&self) -> Result<(), OutboxError> {
+        let accepted_height = self.accepted_height;
+        if accepted_height > self.client.min_height() {
+            let latest_height = read_latest_height(&self.client, true).await?;
+            if accepted_height > latest_height {
+                return Err(OutboxError::FutureHeight {
+                    accepted_height,
+                    latest_height,
+                });
+            }
+        }
         Ok(())
     }
 
@@ -268,75 +293,6 @@ impl Follower {
         own_entries.filter_map(PaymentReceipt::from_entry).collect()
     }
 
-    async fn has_unknown_payment(&self, entries: &[FeedEntry]) -> Result<bool, OutboxError> {
-        let payments = self.list_own_payments(entries);
-        let references = payments.iter().map(|found| found.payment.reference);
-        let lookup = self.find_payments(references.collect()).await?;
-        Ok(payments.iter().zip(lookup.results).any(|(payment, known)| {
-            let mut cursors = known.iter().map(|found| found.receipt.cursor);
-            !cursors.any(|cursor| cursor == payment.receipt.cursor)
-        }))
-    }
-
-    /// Returns to `gap_start` if a validator now has all the blocks between it and `end_height`, or
-    /// a payment in them that the record lacks.
-    async fn reopen_gap(
-        &self,
-        gap_start: Guard,
-        end_height: Height,
-        state: &mut SyncState,
-    ) -> Result<(), OutboxError> {
-        let mut feed = self.open_feed(gap_start.height, FeedSource::Any);
-        let mut first_height = None;
-        // A page ends before a pruned block, and empty blocks are never pruned.
-        loop {
-            if feed.cursor().height > end_height {
-                state.searched_height = first_height;
-                match first_height {
-                    Some(_) => return Err(OutboxError::HistoryPruned),
-                    None => break,
-                }
-            }
-            match feed.next_page(false).await {
-                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    let pruned_height = feed.cursor().height;
-                    let height = skip_pruned_blocks(&mut feed).await?;
-                    // No count can show that a pruned block below the log has no payment.
-                    if pruned_height < self.get_log_start()
-                        || state
-                            .searched_height
-                            .is_some_and(|searched| searched <= height)
-                    {
-                        return Err(OutboxError::HistoryPruned);
-                    }
-                    (feed, first_height) = (
-                        self.open_feed(height.previous(), FeedSource::Any),
-                        Some(height),
-                    );
-                }
-                Err(error) => return Err(error.into()),
-                Ok(entries) if self.has_unknown_payment(&entries).await? => break,
-                Ok(_) => {}
-            }
-        }
-        self.rewind_to_gap(gap_start).await
-    }
-
-    /// Removes the gap, so that the blocks above `gap_start` are read again.
-    async fn rewind_to_gap(&self, gap_start: Guard) -> Result<(), OutboxError> {
-        let progress = Progress {
-            position: gap_start,
-            confirmed: gap_start,
-            ..Progress::default()
-        };
-        self.edit_progress(move |current| {
-            if current.gap_start == Some(gap_start) {
-                *current = progress;
-            }
-        })
-        .await
-    }
-
     /// Returns the feed above `height`.
     fn open_feed(&self, height: Height, source: FeedSource) -> Feed {
         let client = match source {
@@ -357,67 +313,44 @@ impl Follower {
         }
     }
 
-    /// Adds the payments up to `end_height`, and returns the last height that it skipped as pruned.
-    async fn read_feed(
-        &self,
-        end_height: Height,
-        source: FeedSource,
-    ) -> Result<Option<Height>, OutboxError> {
-        self.scan_feed(None, end_height, source).await
-    }
-
-    /// Like [`Self::read_feed`], but with `scanned_height` it reads every block above that height,
-    /// whatever the record's position is.
-    async fn scan_feed(
-        &self,
-        mut scanned_height: Option<Height>,
-        end_height: Height,
-        source: FeedSource,
-    ) -> Result<Option<Height>, OutboxError> {
-        let (mut open_feed, mut pruned_height) = (None::<Feed>, None);
+    /// Adds the payments up to `end_height`. It skips pruned blocks, which leave a gap unless the
+    /// count covers them.
+    async fn read_feed(&self, end_height: Height, source: FeedSource) -> Result<(), OutboxError> {
+        let mut open_feed = None::<Feed>;
         let (started_at, mut check_delay) = (Instant::now(), RETENTION_CHECK_DELAY);
         loop {
             // Another process can move the record's position at any time.
-            let start_height = match scanned_height {
-                Some(height) => height,
-                None => self.find_payments(Vec::new()).await?.guard.height,
-            };
+            let lookup = self.find_payments(Vec::new()).await?;
+            let start_height = lookup.guard.height;
             if start_height >= end_height {
-                return Ok(pruned_height);
+                return Ok(());
             }
-            if source == FeedSource::Shared && started_at.elapsed() > check_delay {
-                pruned_height =
-                    pruned_height.max(self.skip_unshared_blocks(start_height, end_height).await);
+            let (entries, next_height) = if source == FeedSource::Shared
+                && started_at.elapsed() > check_delay
+            {
+                let shared_start = self.find_shared_start().await;
                 check_delay = 2 * started_at.elapsed();
-                continue;
-            }
-            open_feed.take_if(|feed| feed.cursor().height != start_height.next());
-            let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
-            let cursor = feed.cursor();
-            let (entries, next_height) = match feed.next_page(false).await {
-                // A pinned read has no `min_height`, and this validator has no block at `cursor`.
-                Ok(_) if feed.cursor() == cursor && matches!(source, FeedSource::Pinned(_)) => {
-                    return Ok(pruned_height);
+                match start_height.next() >= self.get_log_start() {
+                    true => (Vec::new(), shared_start),
+                    false => continue,
                 }
-                Ok(entries) => (entries, feed.cursor().height),
-                Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                    let first_height = skip_pruned_blocks(feed).await?;
-                    pruned_height = Some(first_height.previous().min(end_height));
-                    if start_height.next() < self.get_log_start() {
-                        let gap_end = first_height
-                            .min(self.get_log_start())
-                            .previous()
-                            .min(end_height);
-                        self.confirm_pruning(start_height, gap_end).await?;
-                        self.record_gap(start_height, gap_end).await?;
-                        scanned_height = scanned_height.and(Some(gap_end));
-                        continue;
+            } else {
+                open_feed.take_if(|feed| feed.cursor().height != start_height.next());
+                let feed = open_feed.get_or_insert_with(|| self.open_feed(start_height, source));
+                match feed.next_page(false).await {
+                    Ok(entries) => (entries, feed.cursor().height),
+                    Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
+                        let next_height = skip_pruned_blocks(feed, error).await?;
+                        if start_height.next() < self.get_log_start() {
+                            let gap_end = next_height.min(self.get_log_start()).previous();
+                            self.record_gap(&lookup, gap_end.min(end_height)).await?;
+                            continue;
+                        }
+                        (Vec::new(), next_height)
                     }
-                    (Vec::new(), first_height)
+                    Err(error) => return Err(error.into()),
                 }
-                Err(error) => return Err(error.into()),
             };
-            scanned_height = scanned_height.and(Some(next_height.previous()));
             let payments = self.list_own_payments(&entries);
             self.access_history(move |history, log_start| {
                 history.add_payments(&payments, None);
@@ -428,42 +361,22 @@ impl Follower {
         }
     }
 
-    /// Skips the blocks above `start_height` and up to `end_height` that the count covers, and that
-    /// fewer than `confirmation_count` validators retain. Returns the last one.
-    async fn skip_unshared_blocks(
-        &self,
-        start_height: Height,
-        end_height: Height,
-    ) -> Option<Height> {
+    /// Returns the first height that `confirmation_count` validators claim to retain, or 0.
+    async fn find_shared_start(&self) -> Height {
         // After an error the scan continues, which is slower at worst.
         let starts = self.client.list_history_starts().await.unwrap_or_default();
-        let shared_start = starts
-            .iter()
-            .take(self.client.get_confirmation_count())
-            .next_back();
-        let last_height = shared_start.map_or(Height(0), |(height, _)| height.previous());
-        let should_skip = last_height > start_height && start_height.next() >= self.get_log_start();
-        if should_skip {
-            let skip = self.access_history(move |history, _| {
-                history.complete_range(start_height, last_height.min(end_height));
-                Ok(())
-            });
-            return skip.await.ok().map(|()| last_height.min(end_height));
-        }
-        None
+        let mut starts = starts.iter().take(self.client.get_confirmation_count());
+        starts.next_back().map_or(Height(0), |&(height, _)| height)
     }
 
-    /// Skips the pruned blocks above `start_height` and up to `end_height`, which no count covers.
-    async fn record_gap(
-        &self,
-        start_height: Height,
-        end_height: Height,
-    ) -> Result<(), OutboxError> {
-        self.edit_progress(move |progress| {
+    /// Skips the pruned blocks above the position of `lookup` and up to `gap_end`, which no count covers.
+    async fn record_gap(&self, lookup: &Lookup, gap_end: Height) -> Result<(), OutboxError> {
+        let start_height = lookup.guard.height;
+        self.edit_progress(lookup.salt, move |progress| {
             if progress.position.height == start_height {
                 progress.gap_start.get_or_insert(progress.position);
-                progress.gap_end = end_height;
-                progress.position.height = end_height;
+                progress.gap_end = gap_end;
+                progress.position.height = gap_end;
                 progress.confirmed = progress.position;
             }
         })
@@ -505,10 +418,10 @@ impl Follower {
     }
 }
 
-/// Returns the height at which `feed` continues.
-async fn skip_pruned_blocks(feed: &mut Feed) -> Result<Height, OutboxError> {
+/// Returns the height at which `feed` continues after `error`, which is `history_pruned`.
+async fn skip_pruned_blocks(feed: &mut Feed, error: ClientError) -> Result<Height, ClientError> {
     match feed.skip_pruned_blocks().await? {
         true => Ok(feed.cursor().height),
-        false => Err(OutboxError::HistoryPruned),
+        false => Err(error),
     }
 }

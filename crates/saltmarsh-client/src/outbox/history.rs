@@ -3,21 +3,22 @@
 //! Invariant: a lookup's guard counts exactly the payments that the same lookup searched. So if
 //! the record is replaced, deleted or shared, the guard changes with it, and the chain judges it.
 
-use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use saltmarsh_api::files::{FileError, replace_private_file};
-use saltmarsh_types::{Guard, Height, Reference};
+use saltmarsh_types::{Guard, Height, Reference, ValidatorId};
 
 use super::anchor::{Anchor, KnownAnchors};
+use super::error::OutboxError;
 use super::imports::ImportDirectory;
-use super::record::{GapScan, Metadata, Progress, Record, Rollback, Snapshot};
-use super::{OutboxError, PaymentReceipt};
+use super::payment::PaymentReceipt;
+use super::record::{ContentSearch, GapScan, Metadata, Progress, Record, Rollback, Snapshot};
 use crate::reference::find_former_reference;
 
 /// Of a file in the [`ImportDirectory`] with final payments.
@@ -28,12 +29,10 @@ pub(super) struct Lookup {
     pub results: Vec<Vec<PaymentReceipt>>,
     pub metadata: Metadata,
     pub guard: Guard,
-    /// The height of [`Progress::confirmed`].
-    pub confirmed_height: Height,
-    /// See [`Progress::gap_start`].
-    pub gap_start: Option<Guard>,
-    /// See [`Progress::gap_end`].
-    pub gap_end: Height,
+    /// That of the record. `guard` also covers the payments in memory.
+    pub progress: Progress,
+    /// See [`KnownAnchors::unproven_height`].
+    pub unproven_height: Height,
     /// See [`Snapshot::salt`].
     pub salt: [u8; 32],
 }
@@ -103,11 +102,7 @@ impl View {
 }
 
 impl History {
-    /// Also returns the highest certified block that the record names.
-    pub fn open(
-        path: &Path,
-        imports: ImportDirectory,
-    ) -> Result<(Self, Option<Anchor>), OutboxError> {
+    pub fn open(path: &Path, imports: ImportDirectory) -> Result<Self, OutboxError> {
         let owner = imports.owner;
         let mut view = View {
             reader: Record::new(path.into(), owner),
@@ -118,14 +113,13 @@ impl History {
             accepted_guard: Guard::default(),
             complete_imports: None,
         };
-        let tips = view.read_record(&[])?.metadata.tips;
-        let history = Self {
+        view.read_record(&[])?;
+        Ok(Self {
             writer: Mutex::new(Record::new(path.into(), owner)),
             view: Mutex::new(view),
             imports,
             anchors: Mutex::default(),
-        };
-        Ok((history, tips.into_iter().rfind(Anchor::has_digest)))
+        })
     }
 
     pub fn find_payments(
@@ -160,42 +154,90 @@ impl History {
                 found
             }));
         }
-        let sizes = view.get_block_sizes();
+        let (sizes, known_height) = (view.get_block_sizes(), self.anchors.lock().unproven_height);
         Ok(Lookup {
             results,
-            metadata: snapshot.metadata,
             guard: advance_position(progress.position, view.complete_height, log_start, &sizes),
-            confirmed_height: progress.confirmed.height,
-            gap_start: progress.gap_start,
-            gap_end: progress.gap_end,
+            progress,
+            unproven_height: known_height.max(snapshot.metadata.unproven_height),
             salt: snapshot.salt,
+            metadata: snapshot.metadata,
         })
     }
 
-    /// Returns the payments for which `is_match` holds, in the order of the chain, and the height
-    /// up to which they are complete.
+    /// Runs `query` on the record, and then shows it the payments in memory, some of which can be in the
+    /// record too. `query` returns the record's position. The result is the height up to which it has
+    /// seen all payments.
+    fn query_payments<T>(
+        &self,
+        state: &mut T,
+        query: impl FnOnce(&mut Record, &mut T) -> Result<Guard, OutboxError>,
+        visit_payment: impl Fn(&mut T, &PaymentReceipt),
+    ) -> Result<Height, OutboxError> {
+        // The lock keeps payments from moving from the view to the record.
+        let mut writer = self.writer.lock();
+        let stored_height = query(&mut writer, state)?.height;
+        let view = self.view.lock();
+        for payment in view.blocks.values().flat_map(BTreeMap::values) {
+            visit_payment(state, payment);
+        }
+        Ok(match stored_height >= view.base_height {
+            true => stored_height.max(view.complete_height),
+            false => stored_height,
+        })
+    }
+
+    /// Returns the height up to which `search` has seen all payments.
+    pub fn search_contents(&self, search: &mut ContentSearch) -> Result<Height, OutboxError> {
+        self.query_payments(search, Record::search_contents, ContentSearch::add_payment)
+    }
+
+    /// Sets `payments` to the registrations. Returns the height up to which they are complete.
+    pub fn list_registrations(
+        &self,
+        payments: &mut Vec<PaymentReceipt>,
+    ) -> Result<Height, OutboxError> {
+        self.collect_payments(
+            payments,
+            Record::list_registrations,
+            PaymentReceipt::is_registration,
+        )
+    }
+
+    /// Sets `payments` to those from `min_height` for which `is_match` holds. Returns the height up to
+    /// which they are complete.
     pub fn list_payments(
         &self,
+        min_height: Height,
         is_match: impl Fn(&PaymentReceipt) -> bool,
-    ) -> Result<(Vec<PaymentReceipt>, Height), OutboxError> {
-        // The lock keeps payments from moving from the view to the record.
-        let (mut writer, matches) = (self.writer.lock(), RefCell::new(Vec::new()));
-        let start_height = self.view.lock().read_record(&[])?.progress.position.height;
-        writer.list_blocks(|payments| {
-            matches
-                .borrow_mut()
-                .extend(payments.into_iter().filter(&is_match));
-            Ok(())
+        payments: &mut Vec<PaymentReceipt>,
+    ) -> Result<Height, OutboxError> {
+        let is_match = |found: &PaymentReceipt| found.height() >= min_height && is_match(found);
+        self.collect_payments(
+            payments,
+            |record| record.list_payments(min_height, is_match),
+            is_match,
+        )
+    }
+
+    /// Sets `payments` to the result of `query` and the matches in memory, in the order of the chain.
+    fn collect_payments(
+        &self,
+        payments: &mut Vec<PaymentReceipt>,
+        query: impl FnOnce(&mut Record) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError>,
+        is_match: impl Fn(&PaymentReceipt) -> bool,
+    ) -> Result<Height, OutboxError> {
+        let query = |record: &mut Record, payments: &mut Vec<_>| {
+            let position;
+            (*payments, position) = query(record)?;
+            Ok(position)
+        };
+        let height = self.query_payments(payments, query, |payments, payment| {
+            payments.extend(Some(payment).filter(|payment| is_match(payment)));
         })?;
-        let (mut view, mut matches) = (self.view.lock(), matches.into_inner());
-        // Another process can have stored later payments after the scan began.
-        let complete_height = view.complete_height.max(start_height);
-        view.read_record(&[])?;
-        let recent_payments = view.blocks.values().flat_map(BTreeMap::values).copied();
-        matches.extend(recent_payments.filter(&is_match));
-        matches.sort_by_key(|found| (found.receipt.cursor, found.payment.reference));
-        matches.dedup();
-        Ok((matches, complete_height.min(view.complete_height)))
+        payments.sort_by_key(|found| (found.receipt.cursor, found.payment.reference));
+        payments.dedup();
+        Ok(height)
     }
 
     /// `payments` are verified, and `accepted_guard` is that of the batch in which they executed.
@@ -220,26 +262,32 @@ impl History {
         }
     }
 
-    /// Writes verified `payments` to the record, and leaves its position unchanged.
-    pub fn store_payments(&self, payments: &[PaymentReceipt]) -> Result<(), OutboxError> {
+    /// Writes verified `payments` to the record, and leaves its position unchanged. Returns whether it
+    /// lacked any.
+    pub fn store_payments(&self, payments: &[PaymentReceipt]) -> Result<bool, OutboxError> {
         if payments.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.add_payments(payments, |_, metadata| metadata.add_anchors(&anchors))
+        let added_count =
+            writer.add_payments(payments, |_, metadata| metadata.add_anchors(&anchors))?;
+        Ok(added_count > 0)
     }
 
-    /// Does nothing if the record was created again after the scan began, and so has another `salt`.
-    pub fn store_gap_scan(&self, scan: GapScan, salt: [u8; 32]) -> Result<(), OutboxError> {
-        let mut writer = self.writer.lock();
-        if writer.find_payments(&[])?.salt != salt {
-            return Ok(());
-        }
-        writer.add_payments(&[], |_, metadata| {
+    /// Replaces the scan of `validator`. Does nothing if the record was created again after the scan
+    /// began, and so has another `salt`.
+    pub fn store_gap_scan(
+        &self,
+        validator: ValidatorId,
+        scan: Option<GapScan>,
+        salt: [u8; 32],
+    ) -> Result<(), OutboxError> {
+        self.writer.lock().edit_root(salt, None, |_, metadata, _| {
             let scans = &mut metadata.gap_scans;
-            scans.retain(|other| other.validator != scan.validator);
-            scans.insert(scan);
-        })
+            scans.retain(|other| other.validator != validator);
+            scans.extend(scan);
+        })?;
+        Ok(())
     }
 
     /// Notes that every payment above `start_height` and up to `end_height` has been added.
@@ -267,20 +315,6 @@ impl History {
             view.complete_height = view.complete_height.max(end.height);
         }
         Ok(is_complete)
-    }
-
-    /// Counts the stored payments above the record's position, up to `end_height`. The feed no longer
-    /// has those in pruned blocks.
-    pub fn count_stored_payments(&self, end_height: Height) -> Result<(), OutboxError> {
-        let mut writer = self.writer.lock();
-        let start_height = self.view.lock().read_record(&[])?.progress.position.height;
-        writer.list_blocks(|mut payments| {
-            payments.retain(|payment| payment.height() > start_height);
-            self.add_payments(&payments, None);
-            Ok(())
-        })?;
-        self.complete_range(start_height, end_height);
-        Ok(())
     }
 
     /// Moves the payments of the complete range to the record, if it has at least `min_count`.
@@ -329,19 +363,38 @@ impl History {
         Ok(())
     }
 
-    /// Writes to the record directly. The history then continues at the record's position.
+    /// Writes to the record directly, if it still has `salt`. The history then continues at the
+    /// record's position.
     pub fn edit_record(
         &self,
+        salt: [u8; 32],
         log_start: Height,
         edit_progress: impl Fn(&mut Progress),
     ) -> Result<(), OutboxError> {
+        let edit_progress = |progress: &mut Progress, _| edit_progress(progress);
+        self.recount_payments(salt, log_start, None, edit_progress)
+            .map(drop)
+    }
+
+    /// Like [`Self::edit_record`]. `edit_progress` also gets the number of payments at `heights`, which
+    /// is the result.
+    pub fn recount_payments(
+        &self,
+        salt: [u8; 32],
+        log_start: Height,
+        heights: Option<RangeInclusive<Height>>,
+        edit_progress: impl Fn(&mut Progress, u64),
+    ) -> Result<u64, OutboxError> {
         self.flush_payments(0, log_start)?;
+        // The feed may no longer have the acknowledged payments above the complete range.
+        let payments = Vec::from_iter(self.view.lock().results.values().flatten().copied());
+        self.store_payments(&payments)?;
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
-        writer.add_payments(&[], |progress, metadata| {
+        let count = writer.edit_root(salt, heights, |progress, metadata, count| {
             metadata.add_anchors(&anchors);
-            edit_progress(progress);
+            edit_progress(progress, count);
         })?;
-        self.reset_view()
+        self.reset_view().map(|()| count)
     }
 
     fn reset_view(&self) -> Result<(), OutboxError> {
@@ -430,13 +483,16 @@ mod tests {
             path: directory.path().join("imports"),
             owner: (NetworkId(Digest([0; 32])), ParticipantId(0)),
         };
-        let (history, _) = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
+        let history = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
         let log_start = Height(1);
+        let salt = history.find_payments(&[], log_start).unwrap().salt;
         history
-            .edit_record(log_start, |progress| progress.position.height = Height(20))
+            .edit_record(salt, log_start, |progress| {
+                progress.position.height = Height(20)
+            })
             .unwrap();
         let payment = PaymentReceipt {
-            payment: crate::outbox::Payment {
+            payment: crate::outbox::payment::Payment {
                 reference: crate::parse_reference("INV-1"),
                 payer: saltmarsh_types::AccountId(0),
                 payee: saltmarsh_types::AccountId(1),

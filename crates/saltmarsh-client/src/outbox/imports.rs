@@ -10,8 +10,8 @@ use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{Decode, DecodeError, Encode, Reader};
 
-use super::OutboxError;
 use super::database::{DatabaseError, create_parent_directory, ignore_absence, sync_ancestors};
+use super::error::OutboxError;
 use super::record::Owner;
 
 #[derive(Clone)]

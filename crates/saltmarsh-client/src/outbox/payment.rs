@@ -1,13 +1,54 @@
-//! Payments, their results and the outbox's errors.
+//! Payments, the requests to make them, and their results.
 
-use saltmarsh_api::FeedEntry;
-use saltmarsh_api::files::FileError;
+use std::fmt;
+
+use saltmarsh_api::{Cursor, FeedEntry};
 use saltmarsh_types::{
-    AccountId, BatchKey, GUARD_WINDOW_BLOCKS, Height, Reference, Transfer, ValidatorId,
+    AccountId, BatchId, BatchKey, Decode, DecodeError, Encode, Height, Reader, Reference, Transfer,
     impl_struct_codec,
 };
 
-use crate::{ClientError, SubmitError, TransferReceipt, parse_reference};
+use crate::{TransferReceipt, parse_reference};
+
+/// The last bytes of a batch ID. Every receipt has that ID, so the tag tells who sent a payment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BatchTag(pub [u8; 6]);
+
+impl BatchTag {
+    pub fn from_id(id: BatchId) -> Self {
+        Self(std::array::from_fn(|index| id.as_bytes()[10 + index]))
+    }
+
+    /// The result keeps the time of `id`, and 26 of its random bits.
+    pub(super) fn tag_id(self, id: BatchId) -> BatchId {
+        let mut random_bytes = std::array::from_fn(|index| id.as_bytes()[6 + index]);
+        random_bytes[4..].copy_from_slice(&self.0);
+        BatchId::new(id.timestamp_ms(), random_bytes)
+    }
+}
+
+impl fmt::Display for BatchTag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = self.0.iter();
+        bytes.try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// A payment without its reference.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PaymentContent {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    pub amount: u64,
+}
+
+/// Selects the settled payments with `content`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ContentQuery {
+    pub content: PaymentContent,
+    /// Whether to select only those for which [`PaymentReceipt::is_derived`] holds.
+    pub is_derived_only: bool,
+}
 
 /// A transfer with the reference that identifies it among its signer's payments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +67,14 @@ impl_struct_codec!(Payment {
 });
 
 impl Payment {
+    pub fn content(&self) -> PaymentContent {
+        PaymentContent {
+            payer: self.payer,
+            payee: self.payee,
+            amount: self.amount,
+        }
+    }
+
     /// Returns `None` if `transfer` has no reference.
     pub fn from_transfer(transfer: Transfer) -> Option<Self> {
         Some(Self {
@@ -60,7 +109,34 @@ impl From<Payment> for Transfer {
     }
 }
 
-/// The final result of a payment. After a rejection, its reference can be used again.
+/// A payment, and the condition under which it is sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PaymentRequest {
+    pub payment: Payment,
+    /// The payment is sent if its reference has no result, or if the result is this batch's rejection.
+    pub rejected_batch_id: Option<BatchId>,
+    /// Whether to pay although a transfer of an earlier release can be the same payment.
+    pub allow_duplicate: bool,
+}
+
+impl PaymentRequest {
+    /// Whether the payment is sent although its reference has `result`.
+    pub(super) fn is_retry_of(&self, result: &PaymentReceipt) -> bool {
+        !result.is_settled() && self.rejected_batch_id == Some(result.batch_id())
+    }
+}
+
+impl From<Payment> for PaymentRequest {
+    fn from(payment: Payment) -> Self {
+        Self {
+            payment,
+            rejected_batch_id: None,
+            allow_duplicate: false,
+        }
+    }
+}
+
+/// One final attempt of a payment, which settled or was rejected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[must_use = "a final payment moved funds only if its outcome is `Settled`"]
 pub struct PaymentReceipt {
@@ -89,13 +165,45 @@ impl PaymentReceipt {
         })
     }
 
-    pub(super) fn height(&self) -> Height {
+    pub fn height(&self) -> Height {
         self.receipt.cursor.height
     }
 
-    /// Returns the first settled one of a reference's `results`, or else the last rejected one.
-    pub(super) fn select_result(results: impl IntoIterator<Item = Self>) -> Option<Self> {
-        results.into_iter().reduce(|left, right| {
+    pub fn timestamp_ms(&self) -> u64 {
+        self.receipt.timestamp_ms
+    }
+
+    pub fn batch_id(&self) -> BatchId {
+        self.receipt.batch_key.id
+    }
+
+    pub fn batch_tag(&self) -> BatchTag {
+        BatchTag::from_id(self.batch_id())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.receipt.outcome.is_settled()
+    }
+
+    /// Whether the reference starts with the batch's tag, as one does that a run has generated.
+    pub fn is_derived(&self) -> bool {
+        let bytes = self.payment.reference.0.as_bytes();
+        bytes.starts_with(&self.batch_tag().0)
+    }
+
+    /// Whether this registers a run of a payment file: a settled zero transfer from an account to
+    /// itself, whose reference has UUID version 8 and ends with three zero bytes.
+    pub fn is_registration(&self) -> bool {
+        let (payment, uuid) = (self.payment, self.payment.reference.0);
+        self.is_settled()
+            && (payment.amount, payment.payer) == (0, payment.payee)
+            && uuid.get_version_num() == 8
+            && uuid.as_bytes().ends_with(&[0; 3])
+    }
+
+    /// Returns the first settled one of a reference's `attempts`, or else the last rejected one.
+    pub fn select_result(attempts: impl IntoIterator<Item = Self>) -> Option<Self> {
+        attempts.into_iter().reduce(|left, right| {
             let (earlier, later) = match left.receipt.cursor < right.receipt.cursor {
                 true => (left, right),
                 false => (right, left),
@@ -109,98 +217,33 @@ impl PaymentReceipt {
     }
 }
 
-pub type PaymentResult = Result<PaymentReceipt, OutboxError>;
-
-/// The reason why a payment has no result. Repeating the payment is always safe.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum OutboxError {
-    /// Terminal: other content has settled under the reference, or is pending if `receipt` is `None`.
-    #[error(
-        "its reference {} {} minor units from account {} to account {}{}; another payment needs another reference",
-        if receipt.is_some() { "already paid" } else { "is being used to pay" },
-        existing.amount, existing.payer, existing.payee,
-        receipt.map(|receipt| format!(" in batch {}", receipt.batch_key.id)).unwrap_or_default()
-    )]
-    Conflict {
-        existing: Payment,
-        receipt: Option<TransferReceipt>,
-    },
-    /// Terminal: nothing was sent.
-    #[error("the nil and max UUIDs are placeholders; a payment needs a unique reference")]
-    NilReference,
-    /// Terminal: the payment was not sent, because its reference cannot be checked.
-    #[error(
-        "the validators have pruned earlier payments that the payment record lacks, so the reference may be paid already; restore a backup of the record, configure a validator that has the history, or accept the pruned history"
-    )]
-    HistoryPruned,
-    /// Nothing was sent. Unlike [`Self::HistoryPruned`], it leaves no gap in the record.
-    #[error(
-        "validator {validator} claims blocks that others have pruned and that can have earlier payments, but did not supply them; try again later, or omit its endpoint if that lasts: {cause}"
-    )]
-    HistoryUnavailable {
-        validator: ValidatorId,
-        cause: ClientError,
-    },
-    #[error("the chain counts other payments of this participant than the validators' feeds show")]
-    IncompleteFeed,
-    /// The validators' chain lacks a block that this client has verified. Nothing more is paid.
-    #[error(
-        "the network has reversed the final block at height {height}, as a restart with data loss does; create a new client and outbox, and repeat the payments since the restart block"
-    )]
-    ChainReplaced { height: Height },
-    /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
-    #[error("batch {} of an earlier release has this reference, and its outcome is unknown: {reason}", key.id)]
-    OldBatch { key: BatchKey, reason: String },
-    /// Terminal: the payment is not sent, because the record has its [alias](Payment::derive_alias).
-    #[error(
-        "batch {} of an earlier release's payment file has this payer, payee and amount, from a row with this reference in one of its columns; another payment needs another reference",
-        key.id
-    )]
-    ImportedAlias { key: BatchKey },
-    /// Terminal: the stored payment is not sent. Its rejection may have been reported elsewhere.
-    #[error(
-        "batch {} has a rejection of this payment, and a restart or a wrong clock hides whether that was before or after the payment was stored; repeat the payment if it is still due",
-        key.id
-    )]
-    UnorderedRejection { key: BatchKey },
-    /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
-    #[error(
-        "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"
-    )]
-    OutdatedBatches { batch_count: usize },
-    /// Occurs as the cause of [`Self::Pending`].
-    #[error(
-        "block time is constant at {timestamp_ms} ms, so a batch of an ended process can still make a resumed payment that equals an imported row; the outbox waits until that batch has executed or expired"
-    )]
-    ConstantBlockTime { timestamp_ms: u64 },
-    /// A durable outbox retains the payment, and keeps trying to pay it.
-    #[error("the payment is stored and will be retried: {0}")]
-    Pending(Box<Self>),
-    #[error(transparent)]
-    Submit(#[from] SubmitError),
-    #[error("batch {} may have executed or may still execute, and cannot be replaced: {cause}", key.id)]
-    UnsignedRetry {
-        key: BatchKey,
-        cause: Box<SubmitError>,
-    },
-    /// A local file failed. A durable outbox may have sent the payment nevertheless.
-    #[error("{0}")]
-    Record(String),
-    #[error("an outbox requires a client with verify_proofs")]
-    UnverifiedClient,
-    /// Also the result of a panic in one of the outbox's tasks.
-    #[error("the outbox was closed, and the payment may have executed or may still execute")]
-    Closed,
-}
-
-impl From<FileError> for OutboxError {
-    fn from(error: FileError) -> Self {
-        Self::Record(error.to_string())
+impl Encode for PaymentReceipt {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.payment.encode(output);
+        self.receipt.batch_key.encode(output);
+        self.receipt.index.encode(output);
+        self.receipt.cursor.height.encode(output);
+        self.receipt.cursor.index.encode(output);
+        self.receipt.timestamp_ms.encode(output);
+        self.receipt.outcome.encode(output);
     }
 }
 
-impl From<ClientError> for OutboxError {
-    fn from(error: ClientError) -> Self {
-        SubmitError::NotSent(error).into()
+impl Decode for PaymentReceipt {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            payment: reader.read()?,
+            receipt: TransferReceipt {
+                batch_key: reader.read()?,
+                index: reader.read()?,
+                cursor: Cursor {
+                    height: reader.read()?,
+                    index: reader.read()?,
+                },
+                timestamp_ms: reader.read()?,
+                outcome: reader.read()?,
+            },
+            is_repeated: true,
+        })
     }
 }

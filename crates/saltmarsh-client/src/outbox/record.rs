@@ -4,39 +4,45 @@
 //! holds the [`Progress`] and the description of the [`Index`]. A file that mixes pages of
 //! different times, as the backup of a running process can, fails a checksum and is discarded.
 
+mod contents;
 mod metadata;
 mod rollback;
+mod rows;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use rusqlite::{Connection, TransactionBehavior, params};
-use saltmarsh_api::Cursor;
+use rusqlite::{Connection, TransactionBehavior};
 use saltmarsh_crypto::{generate_seed, hash_parts};
 use saltmarsh_types::{
     Decode, DecodeError, Encode, Guard, Height, NetworkId, ParticipantId, Reader, Reference,
     impl_struct_codec,
 };
 
-use super::database::{Database, DatabaseError};
+use super::database::Database;
+use super::error::OutboxError;
 use super::index::{Entry, FINGERPRINT_BITS, FilterCache, Index};
-use super::{OutboxError, PaymentReceipt};
-use crate::TransferReceipt;
+use super::payment::PaymentReceipt;
+use contents::ContentIndex;
+pub(super) use contents::ContentSearch;
 pub(super) use metadata::{GapScan, Metadata};
 pub(super) use rollback::{PAYMENTS_PER_CHUNK, Rollback};
+use rows::{Result, read_payment, read_row, write_row};
 
 /// A power loss may undo the last transactions, which the chain then supplies again.
 const SCHEMA: &str = "
     PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS root (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS payments (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
-    CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;";
+    CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
+    CREATE TABLE IF NOT EXISTS summaries (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
+    CREATE TABLE IF NOT EXISTS registrations (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;";
 
 const ROOT_ROW_ID: u64 = 0;
 const METADATA_ROW_ID: u64 = 1;
-
-type Result<T, E = DatabaseError> = std::result::Result<T, E>;
+const CONTENTS_ROW_ID: u64 = 2;
 
 /// How much of the chain the record contains.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -57,37 +63,6 @@ impl_struct_codec!(Progress {
     gap_start,
     gap_end
 });
-
-impl Encode for PaymentReceipt {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.payment.encode(output);
-        self.receipt.batch_key.encode(output);
-        self.receipt.index.encode(output);
-        self.receipt.cursor.height.encode(output);
-        self.receipt.cursor.index.encode(output);
-        self.receipt.timestamp_ms.encode(output);
-        self.receipt.outcome.encode(output);
-    }
-}
-
-impl Decode for PaymentReceipt {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            payment: reader.read()?,
-            receipt: TransferReceipt {
-                batch_key: reader.read()?,
-                index: reader.read()?,
-                cursor: Cursor {
-                    height: reader.read()?,
-                    index: reader.read()?,
-                },
-                timestamp_ms: reader.read()?,
-                outcome: reader.read()?,
-            },
-            is_repeated: true,
-        })
-    }
-}
 
 /// The network and the signer whose payments a record has.
 pub(super) type Owner = (NetworkId, ParticipantId);
@@ -138,27 +113,91 @@ impl Record {
         )
     }
 
-    /// Adds those of `payments` that the record lacks, and edits the root, atomically.
+    /// Shows the payments that can improve its matches to `search`. Returns the record's position.
+    pub fn search_contents(&mut self, search: &mut ContentSearch) -> Result<Guard, OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            root.contents
+                .search_payments(connection, root.payment_count, search)?;
+            Ok(root.progress.position)
+        })
+    }
+
+    /// Also returns the record's position.
+    pub fn list_registrations(&mut self) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            let registrations = root
+                .contents
+                .list_registrations(connection, root.payment_count)?;
+            Ok((registrations, root.progress.position))
+        })
+    }
+
+    /// Returns the payments for which `is_match` holds, and the record's position. It skips most of
+    /// those below `min_height`.
+    pub fn list_payments(
+        &mut self,
+        min_height: Height,
+        is_match: impl Fn(&PaymentReceipt) -> bool,
+    ) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, root, _| {
+            let mut payments = Vec::new();
+            root.contents.visit_payments(
+                connection,
+                root.payment_count,
+                min_height,
+                |payment| {
+                    payments.extend(Some(payment).filter(&is_match));
+                },
+            )?;
+            Ok((payments, root.progress.position))
+        })
+    }
+
+    /// Adds those of `payments` that the record lacks, and edits the root, atomically. Returns the
+    /// number of added payments.
     pub fn add_payments(
         &mut self,
         payments: &[PaymentReceipt],
         edit_root: impl Fn(&mut Progress, &mut Metadata),
-    ) -> Result<(), OutboxError> {
+    ) -> Result<u64, OutboxError> {
         self.run_transaction(
             TransactionBehavior::Immediate,
             |connection, root, filters| {
+                let previous_count = root.payment_count;
                 root.insert_payments(connection, filters, payments)?;
                 edit_root(&mut root.progress, &mut root.metadata);
-                root.write_rows(connection)
+                root.write_rows(connection)?;
+                Ok(root.payment_count - previous_count)
             },
         )
+    }
+
+    /// Counts the payments at `heights`, and passes the count to `edit_root`, atomically. It edits
+    /// nothing if the record was created again, and so no longer has `salt`.
+    pub fn edit_root(
+        &mut self,
+        salt: [u8; 32],
+        heights: Option<RangeInclusive<Height>>,
+        edit_root: impl Fn(&mut Progress, &mut Metadata, u64),
+    ) -> Result<u64, OutboxError> {
+        self.run_transaction(TransactionBehavior::Immediate, |connection, root, _| {
+            let count = match &heights {
+                Some(heights) => root.count_payments(connection, heights)?,
+                None => 0,
+            };
+            if root.salt == salt {
+                edit_root(&mut root.progress, &mut root.metadata, count);
+                root.write_rows(connection)?;
+            }
+            Ok(count)
+        })
     }
 
     /// Starts again with an empty record if the file is corrupt or has another owner.
     fn run_transaction<T>(
         &mut self,
         behavior: TransactionBehavior,
-        run_queries: impl Fn(&Connection, &mut Root, &mut FilterCache) -> Result<T>,
+        mut run_queries: impl FnMut(&Connection, &mut Root, &mut FilterCache) -> Result<T>,
     ) -> Result<T, OutboxError> {
         let result = self.database.run_transaction(behavior, |connection| {
             let mut root = Root::read_rows(connection, self.owner)?;
@@ -178,6 +217,8 @@ struct Root {
     index: Index,
     /// It has a row of its own, because release 0.3.0 would discard a record with a longer root.
     metadata: Metadata,
+    /// It has a row of its own, which release 0.4.0 neither reads nor updates.
+    contents: ContentIndex,
 }
 
 impl Encode for Root {
@@ -200,6 +241,7 @@ impl Decode for Root {
             progress: reader.read()?,
             index: reader.read()?,
             metadata: Metadata::default(),
+            contents: ContentIndex::default(),
         })
     }
 }
@@ -216,25 +258,34 @@ impl Root {
                 is_anchored: true,
                 ..Metadata::default()
             },
+            contents: ContentIndex::default(),
         }
     }
 
     fn read_rows(connection: &Connection, owner: Owner) -> Result<Self> {
         let sql = "SELECT checksum, data FROM root WHERE id = ?1";
-        let mut statement = connection.prepare_cached("SELECT count(*) FROM root")?;
-        let row_count: u32 = statement.query_row([], |row| row.get(0))?;
-        if row_count == 0 {
+        let mut statement = connection.prepare_cached("SELECT id FROM root")?;
+        let row_ids = statement.query_map([], |row| row.get(0).map(i64::cast_unsigned))?;
+        let row_ids = row_ids.collect::<Result<Vec<_>, _>>()?;
+        if row_ids.is_empty() {
             return Ok(Self::generate(owner));
         }
         let mut root: Self = read_row(connection, sql, ROOT_ROW_ID)?;
         if root.owner != owner {
             return Err(DecodeError::invalid("owner", "it is another network or signer").into());
         }
-        if row_count > 1 {
+        let root_checksum = crc32fast::hash(&root.to_bytes());
+        if row_ids.contains(&METADATA_ROW_ID) {
             root.metadata = read_row(connection, sql, METADATA_ROW_ID)?;
-            if root.metadata.root_checksum != crc32fast::hash(&root.to_bytes()) {
+            if root.metadata.root_checksum != root_checksum {
                 root.metadata.is_anchored = false;
                 root.metadata.import_ids.clear();
+            }
+        }
+        if row_ids.contains(&CONTENTS_ROW_ID) {
+            let contents: ContentIndex = read_row(connection, sql, CONTENTS_ROW_ID)?;
+            if contents.root_checksum == root_checksum {
+                root.contents = contents;
             }
         }
         Ok(root)
@@ -243,8 +294,34 @@ impl Root {
     fn write_rows(&mut self, connection: &Connection) -> Result<()> {
         let sql = "REPLACE INTO root VALUES (?1, ?2, ?3)";
         self.metadata.root_checksum = crc32fast::hash(&self.to_bytes());
+        self.contents.root_checksum = self.metadata.root_checksum;
+        self.contents
+            .add_summaries(connection, self.payment_count)?;
         write_row(connection, sql, ROOT_ROW_ID, self)?;
+        write_row(connection, sql, CONTENTS_ROW_ID, &self.contents)?;
         write_row(connection, sql, METADATA_ROW_ID, &self.metadata)
+    }
+
+    /// An import can store a transfer under several references, so this counts their cursors.
+    fn count_payments(
+        &self,
+        connection: &Connection,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<u64> {
+        let mut cursors = Vec::new();
+        self.contents.visit_payments(
+            connection,
+            self.payment_count,
+            *heights.start(),
+            |payment| {
+                cursors.extend(
+                    Some(payment.receipt.cursor).filter(|cursor| heights.contains(&cursor.height)),
+                );
+            },
+        )?;
+        cursors.sort_unstable();
+        cursors.dedup();
+        Ok(cursors.len() as u64)
     }
 
     fn compute_fingerprint(&self, reference: &Reference) -> u64 {
@@ -305,29 +382,4 @@ impl Root {
         }
         self.index.insert_entries(connection, entries)
     }
-}
-
-fn read_payment(connection: &Connection, id: u64) -> Result<PaymentReceipt> {
-    read_row(
-        connection,
-        "SELECT checksum, data FROM payments WHERE id = ?1",
-        id,
-    )
-}
-
-fn read_row<T: Decode>(connection: &Connection, sql: &str, id: u64) -> Result<T> {
-    let mut statement = connection.prepare_cached(sql)?;
-    let (checksum, data): (u32, Vec<u8>) =
-        statement.query_row([id.cast_signed()], |row| row.try_into())?;
-    if crc32fast::hash(&data) != checksum {
-        return Err(DecodeError::invalid("checksum", "it differs from that of the data").into());
-    }
-    Ok(T::from_bytes(data)?)
-}
-
-fn write_row(connection: &Connection, sql: &str, id: u64, value: &impl Encode) -> Result<()> {
-    let data = value.to_bytes();
-    let parameters = params![id.cast_signed(), crc32fast::hash(&data), data];
-    connection.prepare_cached(sql)?.execute(parameters)?;
-    Ok(())
 }

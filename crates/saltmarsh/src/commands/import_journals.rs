@@ -21,7 +21,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let participant = arguments.connection.build_participant()?;
     // An import pays nothing, so it needs no complete history.
     let outbox_arguments = OutboxArguments {
-        accept_pruned_history: true,
+        accept_pruned_history: Some(participant.client().get_finalized_height().await?),
     };
     let outbox = outbox_arguments.open_outbox(&participant).await?;
     for directory in &arguments.directories {

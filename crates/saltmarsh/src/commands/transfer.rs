@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
-use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment};
+use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment, PaymentRequest};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, BatchKey, FileKind, Outcome, ParticipantId, Reference,
-    Transfer,
+    AccountId, BatchContent, BatchId, BatchKey, FileKind, Height, Outcome, ParticipantId,
+    Reference, Transfer,
 };
 use serde_json::json;
 
@@ -51,9 +51,6 @@ pub struct Arguments {
     /// Send nothing unless the participant with this name or number owns the payee account
     #[arg(long, value_name = "NAME_OR_NUMBER", conflicts_with = "file")]
     payee_institution: Option<String>,
-    /// Pay although an earlier transfer without a reference, or with another one, can be the same payment
-    #[arg(long)]
-    allow_duplicate: bool,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
@@ -65,11 +62,10 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         from,
         to,
         payee_institution,
-        allow_duplicate,
         payment,
         mut payment_file,
     } = arguments;
-    payment_file.allow_duplicate = allow_duplicate;
+    payment_file.allow_duplicate = payment.allow_duplicate;
     if let Some(path) = &payment_file.file {
         let participant = payment.connection.build_participant()?;
         return payment_file
@@ -83,7 +79,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
     payment
-        .send_transfer(payer, payee, payee_institution.as_deref(), allow_duplicate)
+        .send_transfer(payer, payee, payee_institution.as_deref())
         .await
 }
 
@@ -136,17 +132,15 @@ async fn check_earlier_attempt(
 
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct OutboxArguments {
-    /// Pay although references in pruned blocks cannot be checked, and could be paid again
-    #[arg(long)]
-    pub accept_pruned_history: bool,
+    /// Declare that the references, or the run ID, were unused up to this height. It permits paying although the validators have pruned payments up to there
+    #[arg(long, value_name = "HEIGHT")]
+    pub accept_pruned_history: Option<Height>,
 }
 
 impl OutboxArguments {
-    /// The outbox is not durable, so that a command pays only what it was asked to.
-    fn build_options(&self) -> OutboxOptions {
+    pub fn build_options(&self) -> OutboxOptions {
         OutboxOptions {
-            is_durable: false,
-            accept_pruned_history: self.accept_pruned_history,
+            accepted_pruned_height: self.accept_pruned_history,
             ..OutboxOptions::default()
         }
     }
@@ -165,6 +159,12 @@ pub struct PaymentArguments {
     /// A UUID or text that identifies the payment, such as an ISO 20022 UETR. It is paid once
     #[arg(long, value_parser = parse_reference_argument)]
     reference: Option<Reference>,
+    /// Make one more attempt of a payment whose latest attempt was rejected
+    #[arg(long)]
+    retry_rejected: bool,
+    /// Pay although an earlier transfer without a reference, or with another one, can be the same payment
+    #[arg(long)]
+    allow_duplicate: bool,
     /// The ID printed by an earlier attempt without --reference. Repeating a command with one ID never pays twice
     #[arg(long, value_name = "UUIDV7")]
     batch_id: Option<BatchId>,
@@ -185,7 +185,6 @@ impl PaymentArguments {
         payer: AccountId,
         payee: AccountId,
         payee_institution: Option<&str>,
-        allow_duplicate: bool,
     ) -> Result<ExitCode> {
         if let Some(path) = &self.proof {
             check_binary_output(path, FileKind::Proof)?;
@@ -203,6 +202,10 @@ impl PaymentArguments {
         };
         let started_at = Instant::now();
         let Some(payment) = Payment::from_transfer(transfer) else {
+            ensure!(
+                !self.retry_rejected,
+                "--retry-rejected requires --reference; without one, each command is a new transfer"
+            );
             let receipt = self.submit_transfer(&participant, transfer).await?;
             return self
                 .report_result(&participant, transfer, receipt, false, started_at)
@@ -221,13 +224,22 @@ impl PaymentArguments {
                 &outbox,
                 &participant,
                 payment,
-                allow_duplicate,
-                self.outbox.accept_pruned_history,
+                self.allow_duplicate,
+                self.outbox.accept_pruned_history.is_some(),
             )
             .await?;
         }
+        let request = PaymentRequest {
+            payment,
+            rejected_batch_id: match self.retry_rejected {
+                true => outbox.find_payments(&[payment.reference]).await?[0]
+                    .map(|found| found.batch_id()),
+                false => None,
+            },
+            allow_duplicate: self.allow_duplicate,
+        };
         print_diagnostic!("Submitting; to retry safely, repeat this command");
-        let result = match outbox.send_payment(payment).await {
+        let result = match outbox.send_payment(request).await {
             Ok(paid) => {
                 let result = self
                     .report_result(
@@ -280,6 +292,7 @@ impl PaymentArguments {
             "height": receipt.cursor.height,
             "timestamp_ms": receipt.timestamp_ms,
             "already_paid": is_already_paid,
+            "already_rejected": is_repeated && !is_already_paid,
             "latency_ms": latency_ms,
         });
         let write_outputs = async {
@@ -287,6 +300,9 @@ impl PaymentArguments {
                 print_field("outcome", format_outcome(outcome))?;
                 if is_already_paid {
                     print_field("already paid", "an earlier command paid this reference")?;
+                } else if is_repeated {
+                    let text = "this is an earlier attempt; add --retry-rejected to make another";
+                    print_field("not sent", text)?;
                 }
                 print_field(
                     "transfer",

@@ -164,9 +164,10 @@ async fn faulty_signer_sends_nothing_and_the_outbox_pays_after_it_recovers() {
     let payment = Payment::from_transfer(transfer).unwrap();
     assert!(matches!(
         outbox.send_payment(payment).await,
-        Err(OutboxError::Pending(_))
+        Err(OutboxError::Submit(SubmitError::Signer(_)))
     ));
     *signer.secret_key.lock() = Some(secret_key);
+    assert!(outbox.send_payment(payment).await.unwrap().is_settled());
     let mut feed = client.open_feed(FeedOptions::default());
     let entry = tokio::time::timeout(crate::support::TIMEOUT, feed.next_entry()).await;
     assert_eq!(entry.unwrap().unwrap().to_transfer(), transfer);

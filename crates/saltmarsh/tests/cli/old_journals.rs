@@ -702,6 +702,7 @@ async fn resume_payment_with_alias(network: &Network, should_deliver_batch: bool
 
 /// Resumes a payment with an alias while block time is constant, and checks that it is reported as
 /// pending and that its batch still pays it. Returns the result of a new payment during that wait.
+#[allow(dead_code)]
 pub async fn pay_during_alias_wait_at_constant_block_time() -> PaymentResult {
     let mut network = Network::generate(1, |spec| spec.protocol_version = ProtocolVersion::V2);
     start_with_constant_block_time(&mut network);

@@ -9,9 +9,10 @@ use tokio::time::Instant;
 
 use super::Follower;
 use crate::outbox::anchor::{Anchor, Comparison, MAX_ANCHORS_PER_PROOF, read_latest_height};
+use crate::outbox::error::OutboxError;
 use crate::outbox::history::Lookup;
+use crate::outbox::payment::PaymentReceipt;
 use crate::outbox::record::Rollback;
-use crate::outbox::{OutboxError, PaymentReceipt};
 use crate::{ClientError, FeedOptions, SubmitError};
 
 /// A result needs a proof of the anchors that is at most this much older than its lookup. No restart
@@ -43,6 +44,7 @@ impl Follower {
                 false => (known.proven_at, MAX_PROOF_AGE_FOR_RESULTS),
             };
             lookup.metadata.is_anchored
+                && known.unproven_height <= lookup.unproven_height
                 && known.contains_all(&lookup.metadata.tips)
                 && proven_at.is_some_and(|proven_at| requested_at - proven_at <= max_age)
         };
@@ -87,7 +89,7 @@ impl Follower {
         let mut known = self.history.anchors.lock();
         known.tips = &(&known.tips - &anchors) | &comparison.tips;
         (known.proven, known.proven_at) = (anchors, Some(requested_at));
-        Ok(true)
+        Ok(known.unproven_height <= lookup.unproven_height)
     }
 
     async fn compare_anchors(
@@ -98,8 +100,9 @@ impl Follower {
         match comparison.add_anchors(&self.client, anchors).await {
             // Only validators that have lost their archive lack a header.
             Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {
-                if !self.accepts_pruned_history {
-                    return Err(OutboxError::HistoryPruned);
+                if comparison.lost_height > self.accepted_height {
+                    let gap_end = comparison.lost_height;
+                    return Err(OutboxError::HistoryPruned { gap_end });
                 }
                 let mut known = self.history.anchors.lock();
                 known.unproven_height = known.unproven_height.max(comparison.lost_height);
@@ -116,9 +119,13 @@ impl Follower {
             return Ok(());
         }
         let listing = self.access_history(move |history, _| {
-            history.list_payments(|found| anchors.contains(&found.into()))
+            let (min_height, mut payments) =
+                (anchors.first().map(|anchor| anchor.height), Vec::new());
+            let is_match = |found: &PaymentReceipt| anchors.contains(&found.into());
+            history.list_payments(min_height.unwrap_or_default(), is_match, &mut payments)?;
+            Ok(payments)
         });
-        let (payments, mut pruned_anchors) = (listing.await?.0, Vec::new());
+        let (payments, mut pruned_anchors) = (listing.await?, Vec::new());
         for block in payments.chunk_by(|left, right| left.height() == right.height()) {
             match self.list_block_transfers(block[0].height()).await {
                 Ok(transfers) => {
@@ -178,29 +185,23 @@ impl Follower {
         Ok(transfers)
     }
 
-    /// Returns whether one of `payments`, which are from `lookup`, is settled in a block that may be
-    /// reversed, because the validators have lost its header.
-    pub async fn has_unproven_settlement(
+    /// Fails if one of `attempts`, which are from `lookup`, is settled in a block that may be reversed,
+    /// because the validators have lost its header.
+    pub async fn prove_settlements(
         &self,
         lookup: &Lookup,
-        payments: &[PaymentReceipt],
-    ) -> Result<bool, OutboxError> {
-        let known_height = self.history.anchors.lock().unproven_height;
-        let unproven_height = known_height.max(lookup.metadata.unproven_height);
-        for found in payments {
-            if found.receipt.outcome.is_settled()
-                && found.height() <= unproven_height
-                && !Box::pin(self.has_block(found.into())).await?
+        attempts: &[PaymentReceipt],
+    ) -> Result<(), OutboxError> {
+        for found in attempts {
+            let height = found.height();
+            if found.is_settled()
+                && height <= lookup.unproven_height
+                && !Box::pin(Anchor::from(found).is_on_chain(&self.client)).await?
             {
-                return Ok(true);
+                return Err(OutboxError::UncertainResult { height });
             }
         }
-        Ok(false)
-    }
-
-    /// Returns whether the validators prove that their chain has `anchor`.
-    pub async fn has_block(&self, anchor: Anchor) -> Result<bool, OutboxError> {
-        Ok(anchor.is_on_chain(&self.client).await?)
+        Ok(())
     }
 
     /// Fails unless the chain has every block in the history, or the record is then corrected.
@@ -238,7 +239,7 @@ impl Follower {
                 // A lost archive is unavailable for good. Each result then needs a proof of its own block.
                 Err(OutboxError::Submit(SubmitError::NotSent(cause)))
                     if !is_anchored
-                        && self.accepts_pruned_history
+                        && last_anchor.height <= self.accepted_height
                         && cause.is_history_unavailable() =>
                 {
                     self.compare_anchors(&mut comparison, vec![last_anchor])
@@ -254,17 +255,7 @@ impl Follower {
             common_height = checked.range(..lowest.height).next_back().copied();
         }
         if comparison.reversed.is_empty() {
-            // Without anchors, the position can be above the end of a shorter chain.
-            let latest_height = read_latest_height(&self.client, false).await?;
-            common_height = Some(latest_height);
-            // It can also be that of reversed blocks without payments, which only a count would reveal.
-            if !is_anchored && lookup.guard.height < self.get_log_start() {
-                let height = comparison
-                    .matched_height
-                    .max(checked.pop_last().unwrap_or_default());
-                self.read_retained_blocks(height, lookup.guard.height.min(latest_height))
-                    .await?;
-            }
+            common_height = Some(read_latest_height(&self.client, false).await?);
         }
         self.history.anchors.lock().tips.extend(comparison.tips);
         let rollback = Rollback {

@@ -9,18 +9,18 @@ use saltmarsh_types::{
 
 use crate::outbox::anchor::{Anchor, KnownAnchors};
 
-/// A completed read of a gap from one validator.
+/// A read of the gap from one validator that was not finished within its timeout.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::outbox) struct GapScan {
     pub validator: ValidatorId,
-    /// The validator's `first_available_height` before the read.
-    pub first_height: Height,
+    /// The height at which the read continues.
+    pub next_height: Height,
     pub gap_end: Height,
 }
 
 impl_struct_codec!(GapScan {
     validator,
-    first_height,
+    next_height,
     gap_end
 });
 
@@ -38,7 +38,7 @@ pub(in crate::outbox) struct Metadata {
     pub import_ids: BTreeSet<u64>,
     /// See [`KnownAnchors::unproven_height`].
     pub unproven_height: Height,
-    /// The last one of each validator.
+    /// At most one of each validator.
     pub gap_scans: BTreeSet<GapScan>,
 }
 

@@ -5,10 +5,13 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, TransactionBehavior};
 use saltmarsh_types::Height;
 
-use super::{Progress, Record, Result, Root, read_payment};
+use super::contents::ContentIndex;
+use super::rows::{Result, read_payment};
+use super::{Progress, Record, Root};
 use crate::outbox::anchor::{Anchor, KnownAnchors};
+use crate::outbox::error::OutboxError;
 use crate::outbox::index::Index;
-use crate::outbox::{OutboxError, PaymentReceipt};
+use crate::outbox::payment::PaymentReceipt;
 
 /// Bounds the memory of an operation on all payments.
 pub(in crate::outbox) const PAYMENTS_PER_CHUNK: usize = 1 << 18;
@@ -63,10 +66,14 @@ impl Record {
                 if root.metadata.is_anchored && root.metadata.tips.is_disjoint(&rollback.reversed) {
                     return Ok(());
                 }
-                root.rewind_progress(connection, rollback.height, log_start)?;
+                match root.metadata.is_anchored {
+                    true => root.rewind_progress(connection, rollback.height, log_start)?,
+                    // Its position and counts can be those of a reversed chain.
+                    false => root.progress = Progress::default(),
+                }
                 if !rollback.reversed.is_empty() {
                     connection.execute("DELETE FROM runs", [])?;
-                    root.index = Index::default();
+                    (root.index, root.contents) = (Index::default(), ContentIndex::default());
                     // A payment never gets a higher ID, so no unread one is overwritten.
                     for chunk in read_chunks(connection, std::mem::take(&mut root.payment_count)) {
                         let mut chunk = chunk?;
@@ -75,9 +82,6 @@ impl Record {
                     }
                     let sql = "DELETE FROM payments WHERE id >= ?1";
                     connection.execute(sql, [root.payment_count.cast_signed()])?;
-                    if !root.metadata.is_anchored && root.progress.gap_start.is_none() {
-                        root.recount_position(connection, log_start)?;
-                    }
                 }
                 let metadata = &mut root.metadata;
                 metadata.is_anchored = true;
@@ -92,32 +96,13 @@ impl Record {
 }
 
 impl Root {
-    /// Replaces the counts that release 0.3.0 can have made of two chains. No part of the log stays
-    /// confirmed, so a repair reads all of it if the chain has another count.
-    fn recount_position(&mut self, connection: &Connection, log_start: Height) -> Result<()> {
-        let Progress {
-            position,
-            confirmed,
-            ..
-        } = &mut self.progress;
-        position.reference_count = 0;
-        for chunk in read_chunks(connection, self.payment_count) {
-            let mut chunk = chunk?;
-            chunk.retain(|payment| (log_start..=position.height).contains(&payment.height()));
-            position.reference_count += chunk.len() as u64;
-        }
-        confirmed.height = confirmed.height.min(log_start.previous());
-        confirmed.reference_count = 0;
-        Ok(())
-    }
-
     fn rewind_progress(
         &mut self,
         connection: &Connection,
         height: Height,
         log_start: Height,
     ) -> Result<()> {
-        let progress = &mut self.progress;
+        let mut progress = self.progress;
         // A count from the end of a gap includes payments at unknown heights.
         if let Some(gap_start) = progress.gap_start.take_if(|_| height < progress.gap_end) {
             (progress.position, progress.confirmed) = (gap_start, gap_start);
@@ -128,13 +113,11 @@ impl Root {
                 continue;
             }
             let heights = height.next().max(log_start)..=guard.height;
-            for chunk in read_chunks(connection, self.payment_count) {
-                let mut chunk = chunk?;
-                chunk.retain(|payment| heights.contains(&payment.height()));
-                guard.reference_count = guard.reference_count.saturating_sub(chunk.len() as u64);
-            }
+            let count = self.count_payments(connection, &heights)?;
+            guard.reference_count = guard.reference_count.saturating_sub(count);
             guard.height = height;
         }
+        self.progress = progress;
         Ok(())
     }
 }

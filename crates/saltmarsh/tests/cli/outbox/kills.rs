@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use saltmarsh_client::outbox::{Outbox, OutboxError};
+use saltmarsh_client::outbox::Outbox;
 use saltmarsh_client::{Cursor, Outcome, Participant};
 use saltmarsh_types::ProtocolVersion;
 
@@ -34,18 +34,10 @@ fn run_host() {
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let participant = Participant::from_config_file("client.toml").unwrap();
-    let open_outbox = || {
-        runtime.block_on(Outbox::open(
-            participant.clone(),
-            build_options((&state_directory).into()),
-        ))
-    };
-    let outbox = match open_outbox() {
-        Err(OutboxError::Record(message)) if message.contains("unfinished payments are lost") => {
-            open_outbox()
-        }
-        result => result,
-    };
+    let outbox = runtime.block_on(Outbox::open(
+        participant,
+        build_options(state_directory.into()),
+    ));
     let (outbox, mut paid_count, mut checksum) = (&outbox.unwrap(), 0, 0);
     for line in std::io::stdin().lines() {
         let payment_count: u32 = line.unwrap().parse().unwrap();
@@ -116,8 +108,8 @@ impl Drop for Host {
     }
 }
 
-async fn pay_through_kills(protocol_version: ProtocolVersion, payment_count: u32, kill_count: u32) {
-    let network = start_network(4, protocol_version);
+async fn pay_through_kills(payment_count: u32, kill_count: u32) {
+    let network = start_network(4, ProtocolVersion::V3);
     let mut random = StdRng::seed_from_u64(1);
     let directories = ["first", "second"].map(|name| network.get_path(name));
     let mut hosts = Vec::from_iter(
@@ -178,21 +170,16 @@ async fn pay_through_kills(protocol_version: ProtocolVersion, payment_count: u32
     let mut feed = read_feed(&participant).await;
     feed.retain(|entry| entry.outcome == Outcome::DuplicateReference);
     println!("the chain rejected {} duplicates", feed.len());
-    assert_eq!(feed.is_empty(), protocol_version < ProtocolVersion::V3);
+    assert!(!feed.is_empty());
 }
 
 #[tokio::test]
 async fn two_hosts_pay_each_reference_once_through_kills() {
-    pay_through_kills(ProtocolVersion::V3, 6000, 24).await;
-}
-
-#[tokio::test]
-async fn two_hosts_pay_each_reference_once_through_kills_without_guards() {
-    pay_through_kills(ProtocolVersion::V2, 6000, 24).await;
+    pay_through_kills(6000, 24).await;
 }
 
 #[tokio::test]
 #[ignore = "it takes several minutes"]
 async fn two_hosts_pay_100_000_references_once_through_200_kills() {
-    pay_through_kills(ProtocolVersion::V3, 100_000, 200).await;
+    pay_through_kills(100_000, 200).await;
 }

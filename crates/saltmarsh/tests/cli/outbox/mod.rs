@@ -1,9 +1,11 @@
 //! The outbox against real validators. The feed decides what was paid.
 
+mod gaps;
 mod kills;
 mod old_records;
 pub mod omission;
 mod payments;
+mod queries;
 mod records;
 mod rejections;
 pub mod reversals;
@@ -27,7 +29,7 @@ use crate::support::{Network, wait_until};
 fn start_network(validator_count: usize, protocol_version: ProtocolVersion) -> Network {
     let mut network = Network::generate(validator_count, |spec| {
         spec.protocol_version = protocol_version;
-        // Without guards, batch IDs change with a period of the sum of these.
+        // The first payment after an upgrade to guards waits for the sum of these.
         spec.parameters.batch_ttl_ms = 6000;
         spec.parameters.max_clock_skew_ms = 1000;
     });
@@ -104,6 +106,25 @@ async fn pay_numbers(outbox: &Outbox, numbers: Range<u32>) -> Vec<PaymentReceipt
         .map(Result::unwrap)
         .collect()
         .await
+}
+
+/// Settles payment `number` without an outbox, which is the only way before protocol version 3.
+async fn pay_without_guard(network: &Network, number: u32) -> saltmarsh_client::TransferReceipt {
+    let participant = load_participant(network, 0);
+    let receipt = participant.send_transfer(build_payment(number).into());
+    receipt.await.unwrap()
+}
+
+/// Upgrades a network of one validator to protocol version 3.
+fn upgrade_to_guards(network: &Network) {
+    for arguments in [
+        "export validators",
+        "governance propose --protocol-version 3",
+        "governance approve proposal.json --administration-key administration/0.key",
+        "governance submit proposal.json approval-0.json",
+    ] {
+        network.run_command(arguments).assert_result(0, "");
+    }
 }
 
 /// Returns all transfers, the rejected ones included.
@@ -211,7 +232,7 @@ impl Damage {
                     }
                     fs::write(path, bytes).unwrap();
                 }
-                // A running outbox deletes some files itself, such as the locks of ended sessions.
+                // The last connection deletes the WAL itself.
                 _ => match fs::remove_file(path) {
                     Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                     result => result.unwrap(),

@@ -2,7 +2,6 @@
 
 use rusqlite::{Connection, params};
 use saltmarsh_client::Transfer;
-use saltmarsh_client::outbox::OutboxError;
 use saltmarsh_types::{Batch, BatchId};
 
 use super::*;
@@ -57,9 +56,11 @@ async fn does_not_repeat_a_pruned_payment_that_has_no_result_in_the_old_record()
         let output = network.run_command(&format!("batch {id} --json"));
         (output.stdout + &output.stderr).contains("history_pruned")
     });
+    upgrade_to_guards(&network);
     let run_transfer = |number| {
+        let height = &network.get_json("transfer --from 0 --to 0 --amount 0")["height"];
         network.run_command(&format!(
-            "{} --accept-pruned-history",
+            "{} --accept-pruned-history {height}",
             format_transfer(number)
         ))
     };
@@ -153,90 +154,4 @@ async fn a_zero_padded_number_has_one_reference_and_finds_the_payment_of_the_old
         assert_eq!(network.get_json(&arguments)["already_paid"], true, "{text}");
     }
     assert_paid_amount(&network, 2);
-}
-
-#[tokio::test]
-async fn does_not_resume_a_payment_whose_caller_got_a_terminal_error() {
-    let network = start_network(1, ProtocolVersion::V3);
-    let id = BatchId::new(
-        saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000,
-        [0; 10],
-    );
-    write_old_record(&network, id, 1);
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    // The second payment stays pending, and keeps the row of both in the queue.
-    let scheme = saltmarsh_client::Scheme::falcon512();
-    outbox.set_signer(saltmarsh_types::testing::derive_key(scheme, "unknown"));
-    let payments = [0, 1].map(build_payment);
-    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
-    let result = futures.remove(0).await;
-    assert!(
-        matches!(result, Err(OutboxError::OldBatch { .. })),
-        "{result:?}"
-    );
-    // A kill at this point would leave these files.
-    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
-    outbox.close().await.unwrap();
-    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    let resumed = outbox.take_resumed_payments();
-    assert_eq!(
-        Vec::from_iter(resumed.iter().map(|(payment, _)| *payment)),
-        payments[1..]
-    );
-}
-
-/// The restored files equal those after a kill before the error, from which the payment must be resumed.
-#[tokio::test]
-#[should_panic(expected = "a payment was resumed after its terminal error")]
-async fn does_not_resume_a_restored_payment_whose_caller_got_a_terminal_error() {
-    let mut network = start_network(1, ProtocolVersion::V3);
-    let timestamp_ms = saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000;
-    write_old_record(&network, BatchId::new(timestamp_ms, [0; 10]), 1);
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    network.cluster.pause_validator(0);
-    let payments = [build_payment(0)];
-    let mut futures = outbox.enqueue_payments(&payments).await.unwrap();
-    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
-    network.cluster.resume_validator(0);
-    let result = futures.remove(0).await;
-    assert!(
-        matches!(result, Err(OutboxError::OldBatch { .. })),
-        "{result:?}"
-    );
-    outbox.close().await.unwrap();
-    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    assert!(
-        outbox.take_resumed_payments().is_empty(),
-        "a payment was resumed after its terminal error"
-    );
-}
-
-#[tokio::test]
-async fn a_failed_write_of_the_queue_hides_no_terminal_error() {
-    let network = start_network(1, ProtocolVersion::V3);
-    let timestamp_ms = saltmarsh_client::generate_batch_id().timestamp_ms() + 86_400_000;
-    write_old_record(&network, BatchId::new(timestamp_ms, [0; 10]), 1);
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    pay_numbers(&outbox, 1..2).await;
-    outbox.enqueue_payments(&[]).await.unwrap();
-    let path = get_state_path(&network, "queue.sqlite");
-    fs::remove_file(&path).unwrap();
-    fs::create_dir(&path).unwrap();
-    let other_content = Payment {
-        amount: 99,
-        ..build_payment(1)
-    };
-    let result = outbox.send_payment(other_content).await;
-    assert!(
-        matches!(result, Err(OutboxError::Conflict { .. })),
-        "{result:?}"
-    );
-    // A row that remains could be paid later, so this error must not be a terminal one.
-    let result = outbox.send_payment(build_payment(0)).await;
-    assert!(
-        matches!(&result, Err(OutboxError::Record(text)) if text.contains("has a future time")),
-        "{result:?}"
-    );
 }

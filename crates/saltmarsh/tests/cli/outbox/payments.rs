@@ -1,4 +1,4 @@
-//! Repetitions, rejections, concurrent hosts, resumption, key rotation and the protocol upgrade.
+//! Repetitions, concurrent hosts, key rotation and the protocol upgrade.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use saltmarsh_client::{Outcome, Reference, Scheme, Transfer};
 use saltmarsh_types::testing::derive_key;
 
 use super::*;
-use crate::support::INITIAL_BALANCE;
 
 #[tokio::test]
 async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
@@ -24,13 +23,8 @@ async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
         reference: Reference::default(),
         ..existing
     };
-    let results = join_all(
-        outbox
-            .enqueue_payments(&[existing, existing, changed, nil])
-            .await
-            .unwrap(),
-    )
-    .await;
+    let results = outbox.send_payments([existing, existing, changed, nil]);
+    let results: Vec<_> = results.collect().await;
     let first = results[0].clone().unwrap();
     let repeated = PaymentReceipt {
         is_repeated: true,
@@ -66,21 +60,19 @@ async fn a_repeated_reference_returns_its_first_result_or_a_conflict() {
 
 #[tokio::test]
 async fn workers_with_shared_and_separate_directories_pay_each_reference_once() {
-    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
-        let network = &start_network(4, version);
-        let workers =
-            [("shared", 0), ("shared", 500), ("other", 250)].map(|(host_name, start)| async move {
-                (
-                    start,
-                    pay_numbers(&open_outbox(network, host_name).await, start..5000).await,
-                )
-            });
-        let results = join_all(workers).await;
-        let entries = assert_paid_once(network, 5000).await;
-        for (start, receipts) in results {
-            let cursors = receipts.iter().map(|paid| paid.receipt.cursor);
-            assert!(cursors.eq(entries[start as usize..].iter().map(|entry| entry.cursor)));
-        }
+    let network = &start_network(4, ProtocolVersion::V3);
+    let workers =
+        [("shared", 0), ("shared", 500), ("other", 250)].map(|(host_name, start)| async move {
+            (
+                start,
+                pay_numbers(&open_outbox(network, host_name).await, start..5000).await,
+            )
+        });
+    let results = join_all(workers).await;
+    let entries = assert_paid_once(network, 5000).await;
+    for (start, receipts) in results {
+        let cursors = receipts.iter().map(|paid| paid.receipt.cursor);
+        assert!(cursors.eq(entries[start as usize..].iter().map(|entry| entry.cursor)));
     }
 }
 
@@ -113,76 +105,6 @@ async fn two_workers_sign_expired_payments_again_and_pay_them_once() {
 }
 
 #[tokio::test]
-async fn close_stores_the_payments_that_still_wait_for_their_batch() {
-    let network = Network::generate(1, |_| {});
-    let outbox = open_outbox(&network, "host").await;
-    let payments = [0, 1, 2].map(build_payment);
-    for payment in payments {
-        assert_eq!(outbox.send_payment(payment).now_or_never(), None);
-    }
-    outbox.close().await.unwrap();
-    let resumed = open_outbox(&network, "host").await.take_resumed_payments();
-    assert!(resumed.iter().map(|(payment, _)| payment).eq(&payments));
-}
-
-#[tokio::test]
-async fn resumes_the_payments_of_an_ended_process_but_retries_no_rejected_one() {
-    let mut network = start_network(1, ProtocolVersion::V3);
-    let directory = network.get_path("host");
-    let excessive = Payment {
-        amount: 2 * INITIAL_BALANCE,
-        ..build_payment(1)
-    };
-    network.cluster.kill_validator(0);
-    let outbox = open_outbox(&network, "host").await;
-    let mut futures = outbox
-        .enqueue_payments(&[build_payment(0), excessive])
-        .await
-        .unwrap();
-    let neighbor = open_outbox(&network, "host").await;
-    assert!(neighbor.take_resumed_payments().is_empty());
-    neighbor.close().await.unwrap();
-    outbox.close().await.unwrap();
-    assert_eq!(futures.remove(0).await, Err(OutboxError::Closed));
-    let backup = create_backup(&directory);
-    network.start_validators();
-
-    for _ in 0..2 {
-        Damage::Restore.damage_directory(&directory, &backup);
-        let outbox = open_outbox(&network, "host").await;
-        let results = join_all(
-            outbox
-                .take_resumed_payments()
-                .into_iter()
-                .map(|(_, future)| future),
-        )
-        .await;
-        let outcomes = Vec::from_iter(
-            results
-                .into_iter()
-                .map(|result| result.unwrap().receipt.outcome),
-        );
-        assert_eq!(outcomes, [Outcome::Settled, Outcome::InsufficientFunds]);
-        outbox.close().await.unwrap();
-        network.get_json(&format!(
-            "issue --account 1 --amount {INITIAL_BALANCE} --config authority.toml"
-        ));
-    }
-    assert_paid_once(&network, 1).await;
-    let outbox = open_outbox(&network, "host").await;
-    assert!(outbox.take_resumed_payments().is_empty());
-    assert_eq!(
-        outbox
-            .send_payment(excessive)
-            .await
-            .unwrap()
-            .receipt
-            .outcome,
-        Outcome::Settled
-    );
-}
-
-#[tokio::test]
 async fn pays_through_key_rotations() {
     let network = start_network(4, ProtocolVersion::V3);
     let outbox = open_outbox(&network, "host").await;
@@ -200,7 +122,7 @@ async fn pays_through_key_rotations() {
         .await;
     assert!(rotation.unwrap().outcome.is_settled());
     let result = outbox.send_payment(build_payment(20_000)).await;
-    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}");
+    assert!(matches!(result, Err(OutboxError::Submit(_))), "{result:?}");
     outbox.set_signer(second_key);
     pay_numbers(&outbox, 20_000..20_001).await;
     assert_paid_once(&network, 20_001).await;
@@ -231,45 +153,46 @@ async fn sees_unguarded_payments_until_the_participant_forbids_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_hosts_pay_once_through_the_upgrade_to_guards() {
+async fn pays_only_after_the_upgrade_to_guards_and_finds_the_earlier_payments() {
     let network = start_network(1, ProtocolVersion::V2);
-    let client = load_participant(&network, 0).client().clone();
     let hosts = [
         open_outbox(&network, "first").await,
         open_outbox(&network, "second").await,
     ];
-    pay_numbers(&hosts[0], 0..10).await;
-    let load = tokio::spawn(async move {
-        let mut payment_count = 10;
-        loop {
-            payment_count += 10;
-            let (receipts, _) = tokio::join!(
-                pay_numbers(&hosts[0], payment_count - 5..payment_count),
-                pay_numbers(&hosts[1], 0..payment_count)
-            );
-            let block = client
-                .get_executed_block(receipts[0].receipt.cursor.height)
-                .await
-                .unwrap();
-            if block.batches[0].content().guard().is_some() {
-                return payment_count;
-            }
-        }
-    });
-    for arguments in [
-        "export validators",
-        "governance propose --protocol-version 3",
-        "governance approve proposal.json --administration-key administration/0.key",
-        "governance submit proposal.json approval-0.json",
-    ] {
-        network.run_command(arguments).assert_result(0, "");
-    }
-    let payment_count = tokio::time::timeout(crate::support::TIMEOUT, load)
-        .await
-        .unwrap()
-        .unwrap();
-    pay_numbers(&open_outbox(&network, "third").await, 0..payment_count + 1).await;
-    assert_paid_once(&network, payment_count + 1).await;
+    let unguarded = pay_without_guard(&network, 0).await;
+    assert_eq!(pay_numbers(&hosts[0], 0..1).await[0].receipt, unguarded);
+    let result = hosts[0].send_payment(build_payment(1)).await;
+    assert_eq!(result, Err(OutboxError::ProtocolTooOld));
+    network
+        .run_command(&format_transfer(1))
+        .assert_result(1, "requires protocol version 3");
+    let _ = pay_without_guard(&network, 1).await;
+    // Releases 0.3.0 and 0.4.0 give an unguarded batch an ID that is valid for one period.
+    let participant = load_participant(&network, 0);
+    let parameters = participant.client().genesis().parameters();
+    let period_ms = parameters.max_clock_skew_ms + parameters.batch_ttl_ms + 1;
+    let signed_at_ms = pay_without_guard(&network, 2).await.timestamp_ms;
+    upgrade_to_guards(&network);
+    let (receipts, _) = tokio::join!(pay_numbers(&hosts[0], 0..10), pay_numbers(&hosts[1], 0..10));
+    assert!(receipts[3].timestamp_ms() / period_ms > signed_at_ms / period_ms);
+    pay_numbers(&open_outbox(&network, "third").await, 0..11).await;
+    assert_paid_once(&network, 11).await;
+}
+
+#[tokio::test]
+async fn a_cancelled_or_closed_call_is_not_sent_later() {
+    let mut network = Network::generate(1, |_| {});
+    let closed_outbox = open_outbox(&network, "host").await;
+    let (result, _) = tokio::join!(
+        closed_outbox.send_payment(build_payment(1)),
+        closed_outbox.close()
+    );
+    assert_eq!(result, Err(OutboxError::Closed));
+    let outbox = open_outbox(&network, "host").await;
+    assert_eq!(outbox.send_payment(build_payment(2)).now_or_never(), None);
+    network.start_validators();
+    pay_numbers(&outbox, 0..1).await;
+    assert_paid_once(&network, 1).await;
 }
 
 #[tokio::test]

@@ -87,22 +87,20 @@ fn assert_already_paid(network: &Network, expected: &[bool]) {
 
 #[tokio::test]
 async fn pays_reversed_payments_again_and_finds_those_of_the_new_chain() {
-    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
-        let mut network = start_network(1, version);
-        assert_already_paid(&network, &[false]);
-        copy_directory(&mut network, DATA_DIRECTORY, "backup");
-        assert_already_paid(&network, &[true, false]);
-        let backup = create_backup(&network.get_path(STATE_DIRECTORY));
-        copy_directory(&mut network, "backup", DATA_DIRECTORY);
-        // Both chains then count two payments.
-        pay_numbers(&open_outbox(&network, "other").await, 2..3).await;
-        assert_already_paid(&network, &[true, false, true, false]);
-        Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
-        let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..5).await;
-        let entries = assert_paid_once(&network, 5).await;
-        let batch_ids = receipts.iter().map(|paid| paid.receipt.batch_key.id);
-        assert!(batch_ids.eq(entries.iter().map(|entry| entry.batch_id)));
-    }
+    let mut network = start_network(1, ProtocolVersion::V3);
+    assert_already_paid(&network, &[false]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    assert_already_paid(&network, &[true, false]);
+    let backup = create_backup(&network.get_path(STATE_DIRECTORY));
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    // Both chains then count two payments.
+    pay_numbers(&open_outbox(&network, "other").await, 2..3).await;
+    assert_already_paid(&network, &[true, false, true, false]);
+    Damage::Restore.damage_directory(&network.get_path(STATE_DIRECTORY), &backup);
+    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..5).await;
+    let entries = assert_paid_once(&network, 5).await;
+    let batch_ids = receipts.iter().map(|paid| paid.receipt.batch_key.id);
+    assert!(batch_ids.eq(entries.iter().map(|entry| entry.batch_id)));
 }
 
 #[test]
@@ -195,23 +193,21 @@ async fn removes_an_imported_payment_that_was_reversed_below_one_of_the_current_
 /// Release 0.3.0 continues its record on the new chain, and writes no anchors.
 #[tokio::test]
 async fn removes_a_reversed_payment_below_one_of_the_current_chain_from_a_record_without_anchors() {
-    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
-        let mut network = start_network(1, version);
-        assert_already_paid(&network, &[false]);
-        copy_directory(&mut network, DATA_DIRECTORY, "backup");
-        assert_already_paid(&network, &[true, false]);
-        let height = network.get_json(EMPTY_TRANSFER)["height"].clone();
-        copy_directory(&mut network, "backup", DATA_DIRECTORY);
-        wait_for_height(&network, height);
-        let receipts = pay_numbers(&open_outbox(&network, "other").await, 2..3).await;
-        let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-        outbox.import_payments(receipts).await.unwrap();
-        outbox.close().await.unwrap();
-        drop(outbox);
-        remove_anchors(&network);
-        assert_already_paid(&network, &[true, false, true, false]);
-        assert_paid_once(&network, 4).await;
-    }
+    let mut network = start_network(1, ProtocolVersion::V3);
+    assert_already_paid(&network, &[false]);
+    copy_directory(&mut network, DATA_DIRECTORY, "backup");
+    assert_already_paid(&network, &[true, false]);
+    let height = network.get_json(EMPTY_TRANSFER)["height"].clone();
+    copy_directory(&mut network, "backup", DATA_DIRECTORY);
+    wait_for_height(&network, height);
+    let receipts = pay_numbers(&open_outbox(&network, "other").await, 2..3).await;
+    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
+    outbox.import_payments(receipts).await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(&network);
+    assert_already_paid(&network, &[true, false, true, false]);
+    assert_paid_once(&network, 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -230,33 +226,6 @@ async fn an_outbox_that_outlives_a_reversal_lists_no_reversed_payment() {
         matches!(result, Err(OutboxError::ChainReplaced { .. })),
         "{result:?}"
     );
-}
-
-#[tokio::test]
-async fn does_not_resume_a_payment_in_pruned_blocks_below_the_height_of_a_reversed_record() {
-    let mut network = start_pruning_network(ProtocolVersion::V3);
-    copy_directory(&mut network, DATA_DIRECTORY, "backup");
-    // The gap of the new chain must end below this height.
-    add_blocks(&network, 50).await;
-    let outbox = open_outbox(&network, "host").await;
-    outbox.find_payments(&[]).await.unwrap();
-    outbox.close().await.unwrap();
-    network.cluster.stop_all();
-    let outbox = open_outbox(&network, "host").await;
-    outbox.enqueue_payments(&[build_payment(0)]).await.unwrap();
-    outbox.close().await.unwrap();
-    copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    wait_for_pruning(&network, &network.get_json(&format_transfer(0))["height"]);
-    let options = OutboxOptions {
-        accept_pruned_history: true,
-        ..build_options(network.get_path("host"))
-    };
-    let outbox = Outbox::open(load_participant(&network, 0), options)
-        .await
-        .unwrap();
-    let (_, result) = outbox.take_resumed_payments().remove(0);
-    assert_eq!(result.await, Err(OutboxError::HistoryPruned));
-    assert_paid_amount(&network, 1);
 }
 
 #[test]
@@ -294,46 +263,40 @@ fn remove_anchors(network: &Network) {
     }
 }
 
+/// Leaves a record without anchors, whose position is in reversed blocks without payments. The new
+/// chain has payment 1 below that position, and this returns its receipt.
+async fn reverse_position(network: &mut Network) -> saltmarsh_client::TransferReceipt {
+    let _ = pay_without_guard(network, 0).await;
+    copy_directory(network, DATA_DIRECTORY, "backup");
+    add_blocks(network, 30).await;
+    let outbox = open_outbox(network, STATE_DIRECTORY).await;
+    outbox.update_record().await.unwrap();
+    outbox.close().await.unwrap();
+    drop(outbox);
+    remove_anchors(network);
+    copy_directory(network, "backup", DATA_DIRECTORY);
+    pay_without_guard(network, 1).await
+}
+
 #[tokio::test]
 async fn finds_a_payment_below_the_reversed_position_of_a_record_without_anchors() {
     let mut network = start_network(1, ProtocolVersion::V2);
-    assert_already_paid(&network, &[false]);
-    copy_directory(&mut network, DATA_DIRECTORY, "backup");
-    add_blocks(&network, 30).await;
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    outbox.find_payments(&[]).await.unwrap();
-    outbox.close().await.unwrap();
-    drop(outbox);
-    remove_anchors(&network);
-    copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    pay_numbers(&open_outbox(&network, "other").await, 1..2).await;
-    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..3).await;
-    assert!(receipts[1].is_repeated);
-    assert_paid_once(&network, 3).await;
+    let expected = reverse_position(&mut network).await;
+    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 1..2).await;
+    assert_eq!(receipts[0].receipt, expected);
 }
 
 /// The record looks like an intact one whose last blocks without payments are pruned.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reference was paid twice")]
 async fn does_not_repeat_a_pruned_payment_below_the_reversed_position_of_a_record_without_anchors()
 {
     use super::omission::{serve_pruned_history, start_proxies};
 
     let mut network = start_network(1, ProtocolVersion::V2);
-    assert_already_paid(&network, &[false]);
-    copy_directory(&mut network, DATA_DIRECTORY, "backup");
-    add_blocks(&network, 30).await;
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    outbox.find_payments(&[]).await.unwrap();
-    outbox.close().await.unwrap();
-    drop(outbox);
-    remove_anchors(&network);
-    copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    let receipts = pay_numbers(&open_outbox(&network, "other").await, 1..2).await;
-    let first_height = receipts[0].receipt.cursor.height.next();
-    add_blocks(&network, 2).await;
+    let gap_end = reverse_position(&mut network).await.cursor.height;
+    upgrade_to_guards(&network);
     let config = start_proxies(&network, move |_, url, request| {
-        serve_pruned_history(url, request, first_height)
+        serve_pruned_history(url, request, gap_end.next())
     });
     let config_path = network.get_path("pruned.toml");
     fs::write(&config_path, config.await).unwrap();
@@ -341,35 +304,28 @@ async fn does_not_repeat_a_pruned_payment_below_the_reversed_position_of_a_recor
     let options = build_options(network.get_path(STATE_DIRECTORY));
     let outbox = Outbox::open(participant, options).await.unwrap();
     let result = outbox.send_payment(build_payment(1)).await;
-    assert!(
-        !result.is_ok_and(|receipt| !receipt.is_repeated),
-        "the reference was paid twice"
-    );
+    assert_eq!(result, Err(OutboxError::HistoryPruned { gap_end }));
 }
 
 /// Every payment of the record is on the current chain, so nothing reveals the reversal.
 #[tokio::test]
-#[should_panic(expected = "the reference was paid twice")]
 async fn finds_a_payment_below_the_last_one_of_a_record_without_anchors_after_a_reversal() {
     let mut network = start_network(1, ProtocolVersion::V2);
-    assert_already_paid(&network, &[false]);
-    copy_directory(&mut network, DATA_DIRECTORY, "backup");
-    add_blocks(&network, 30).await;
+    let expected = reverse_position(&mut network).await;
+    let later = PaymentReceipt {
+        payment: build_payment(2),
+        receipt: pay_without_guard(&network, 2).await,
+        is_repeated: true,
+    };
     let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    outbox.find_payments(&[]).await.unwrap();
-    outbox.close().await.unwrap();
-    drop(outbox);
-    copy_directory(&mut network, "backup", DATA_DIRECTORY);
-    let other_outbox = open_outbox(&network, "other").await;
-    pay_numbers(&other_outbox, 1..2).await;
-    let receipts = pay_numbers(&other_outbox, 2..3).await;
-    let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    outbox.import_payments(receipts).await.unwrap();
+    outbox.import_payments(vec![later]).await.unwrap();
     outbox.close().await.unwrap();
     drop(outbox);
     remove_anchors(&network);
-    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..3).await;
-    assert!(receipts[1].is_repeated, "the reference was paid twice");
+    upgrade_to_guards(&network);
+    let receipts = pay_numbers(&open_outbox(&network, STATE_DIRECTORY).await, 0..4).await;
+    assert_eq!(receipts[1].receipt, expected);
+    assert_paid_once(&network, 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -401,8 +357,9 @@ async fn pays_from_a_record_without_anchors_whose_first_header_is_unavailable() 
         .await
     });
     fs::write(network.get_path("lost.toml"), config.await).unwrap();
+    let height = network.get_json(EMPTY_TRANSFER)["height"].clone();
     for (number, is_paid) in [(2, false), (1, true)] {
-        let options = "--config lost.toml --accept-pruned-history";
+        let options = format!("--config lost.toml --accept-pruned-history {height}");
         let report = network.get_json(&format!("{} {options}", format_transfer(number)));
         assert_eq!(report["already_paid"], is_paid);
     }

@@ -1,6 +1,5 @@
 //! Payments that cannot be made at present are reported, and continue once they can.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,7 +13,6 @@ use tokio::time::timeout;
 
 use super::omission::{forward_request, start_proxy};
 use super::*;
-use crate::old_journals::pay_during_alias_wait_at_constant_block_time;
 use crate::support::TIMEOUT;
 
 /// Runs `hook` before each signature.
@@ -58,7 +56,7 @@ async fn open_outbox_with_url(
         .unwrap()
 }
 
-/// Repeats the call while the payment is pending for another cause than `expected_cause`.
+/// Repeats the call until it has a result, or fails with `expected_cause`.
 async fn repeat_payment(outbox: &Outbox, number: u32, expected_cause: Option<&str>) {
     let repeat_call = async {
         loop {
@@ -69,7 +67,13 @@ async fn repeat_payment(outbox: &Outbox, number: u32, expected_cause: Option<&st
                 (Ok(_), None) => return,
                 (Err(error), Some(cause)) if error.to_string().contains(cause) => return,
                 (result, _) => {
-                    assert!(matches!(result, Err(OutboxError::Pending(_))), "{result:?}")
+                    assert!(
+                        matches!(
+                            result,
+                            Err(OutboxError::Submit(_) | OutboxError::OutdatedBatches { .. })
+                        ),
+                        "{result:?}"
+                    )
                 }
             }
         }
@@ -158,27 +162,6 @@ async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_panic_in_a_task_closes_the_outbox_and_keeps_its_payments() {
-    for version in [ProtocolVersion::V3, ProtocolVersion::V2] {
-        let network = start_network(1, version);
-        let outbox = open_outbox(&network, "host").await;
-        let _ = pay_numbers(&outbox, 0..1).await;
-        outbox.set_batch_recorder(|_| panic!("injected failure"));
-        for number in [1, 2] {
-            let result = timeout(TIMEOUT, outbox.send_payment(build_payment(number))).await;
-            assert_eq!(result, Ok(Err(OutboxError::Closed)));
-        }
-        outbox.close().await.unwrap();
-        let outbox = open_outbox(&network, "host").await;
-        for (_, result) in outbox.take_resumed_payments() {
-            assert!(result.await.unwrap().receipt.outcome.is_settled());
-        }
-        assert!(pay_numbers(&outbox, 0..1).await[0].is_repeated);
-        assert_paid_once(&network, 2).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn reports_a_signer_that_is_slower_than_the_guard_window() {
     let (network, outbox, is_slow) = open_slow_outbox().await;
     repeat_payment(&outbox, 0, Some("outdated on arrival")).await;
@@ -204,14 +187,14 @@ async fn changes_to_the_key_of_a_rotation_that_executes_after_its_timeout() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reports_a_refusal_to_the_payments_that_wait_for_a_batch() {
-    for (version, payment_count) in [(ProtocolVersion::V3, 41_000), (ProtocolVersion::V2, 5000)] {
-        let network = start_network(1, version);
-        let outbox = open_outbox(&network, "host").await;
-        outbox.set_signer(derive_key(Scheme::falcon512(), "unknown"));
-        let results = outbox.send_payments((0..payment_count).map(build_payment));
-        let are_pending =
-            results.all(async |result| matches!(result, Err(OutboxError::Pending(_))));
-        assert!(timeout(TIMEOUT, are_pending).await.unwrap());
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_outbox(&network, "host").await;
+    outbox.set_signer(derive_key(Scheme::falcon512(), "unknown"));
+    let calls = (0..41_000).map(|number| outbox.send_payment(build_payment(number)));
+    let results = timeout(TIMEOUT, futures_util::future::join_all(calls)).await;
+    for result in results.unwrap() {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("invalid_signature"), "{message}");
     }
 }
 
@@ -231,46 +214,4 @@ fn an_outbox_whose_runtime_has_ended_is_closed() {
         create_runtime().block_on(payment),
         Ok(Err(OutboxError::Closed))
     );
-}
-
-#[tokio::test]
-async fn resumes_the_alternating_payments_of_two_outboxes_in_full_batches() {
-    for (version, expected_count) in [(ProtocolVersion::V3, 2), (ProtocolVersion::V2, 1)] {
-        let mut network = Network::generate(1, |spec| spec.protocol_version = version);
-        let outboxes = [
-            open_outbox(&network, "host").await,
-            open_outbox(&network, "host").await,
-        ];
-        for (number, outbox) in (0..10).zip(outboxes.iter().cycle()) {
-            outbox
-                .enqueue_payments(&[build_payment(number)])
-                .await
-                .unwrap();
-        }
-        for outbox in outboxes {
-            outbox.close().await.unwrap();
-        }
-        network.start_validators();
-        let receipts = pay_numbers(&open_outbox(&network, "host").await, 0..10).await;
-        let batch_ids = BTreeSet::from_iter(receipts.iter().map(|paid| paid.receipt.batch_key.id));
-        assert_eq!(batch_ids.len(), expected_count);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
-async fn reports_the_wait_for_an_alias_at_constant_block_time() {
-    let result = pay_during_alias_wait_at_constant_block_time().await;
-    assert!(
-        matches!(result, Ok(_) | Err(OutboxError::Pending(_))),
-        "{result:?}"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs libfaketime; .ci/run installs it and runs this test"]
-#[should_panic(expected = "the new payment waits for the resumed one")]
-async fn pays_a_new_reference_during_the_wait_for_an_alias_at_constant_block_time() {
-    let result = pay_during_alias_wait_at_constant_block_time().await;
-    assert!(result.is_ok(), "the new payment waits for the resumed one");
 }

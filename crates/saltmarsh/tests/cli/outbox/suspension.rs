@@ -29,16 +29,16 @@ async fn pays_each_reference_once_across_a_suspension() {
     };
     let suspension_height = run_operation("suspend");
     let (outbox, payment_count, error) = payments.await.unwrap();
-    let OutboxError::Pending(cause) = &error else {
-        panic!("expected a pending payment, got {error:?}");
-    };
     assert!(
-        matches!(&**cause, OutboxError::Submit(SubmitError::Refused { cause, .. })
+        matches!(&error, OutboxError::Submit(SubmitError::Refused { cause, .. })
             if cause.code() == Some(ErrorCode::ParticipantSuspended)),
         "{error:?}"
     );
     let suspended_heights = suspension_height + 1..=run_operation("resume");
-    pay_numbers(&outbox, 0..payment_count).await;
+    for paid in pay_numbers(&outbox, 0..payment_count).await {
+        let retry = outbox.retry_payment(paid.payment, paid.batch_id()).await;
+        assert!(retry.unwrap().is_settled());
+    }
     for entry in assert_paid_once(&network, payment_count).await {
         assert!(!suspended_heights.contains(&entry.cursor.height.0));
     }

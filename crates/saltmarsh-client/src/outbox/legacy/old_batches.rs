@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use saltmarsh_api::ErrorCode;
 use saltmarsh_types::{BatchId, BatchKey, Digest, Reference, impl_struct_codec};
 
-use super::database::{DatabaseError, ignore_absence};
-use super::follower::Follower;
-use super::imports::ImportDirectory;
-use super::{OutboxError, Payment, PaymentReceipt, run_blocking};
+use crate::outbox::database::{DatabaseError, ignore_absence, run_blocking};
+use crate::outbox::error::OutboxError;
+use crate::outbox::follower::Follower;
+use crate::outbox::imports::ImportDirectory;
+use crate::outbox::payment::{Payment, PaymentReceipt};
 use crate::{Client, SubmitError, TransferReceipt};
 
 /// Of a file in the [`ImportDirectory`] with the transfers of one batch.

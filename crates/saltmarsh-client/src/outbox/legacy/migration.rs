@@ -6,13 +6,14 @@ use rusqlite::Row;
 use saltmarsh_api::Cursor;
 use saltmarsh_types::{AccountId, BatchKey, Decode, Height, Outcome, ParticipantId, Reference};
 
-use super::database::{DatabaseError, DatabaseLock};
-use super::history::PAYMENTS_EXTENSION;
-use super::imports::ImportDirectory;
 use super::old_batches::{BATCH_EXTENSION, OldTransfer};
-use super::record::PAYMENTS_PER_CHUNK;
-use super::{OutboxError, Payment, PaymentReceipt};
 use crate::TransferReceipt;
+use crate::outbox::database::{DatabaseError, DatabaseLock};
+use crate::outbox::error::OutboxError;
+use crate::outbox::history::PAYMENTS_EXTENSION;
+use crate::outbox::imports::ImportDirectory;
+use crate::outbox::payment::{Payment, PaymentReceipt};
+use crate::outbox::record::PAYMENTS_PER_CHUNK;
 
 /// Release 0.2.0 refuses a record with this version, and so cannot repeat a newer payment. Release
 /// 0.3.0 set version 2 without converting the batches that had no result.

@@ -1,0 +1,133 @@
+//! The reasons why a call of the outbox has no result.
+
+use saltmarsh_api::files::FileError;
+use saltmarsh_types::{BatchKey, GUARD_WINDOW_BLOCKS, Height, ValidatorId};
+
+use super::payment::{Payment, PaymentReceipt};
+use crate::{ClientError, SubmitError, TransferReceipt};
+
+pub type PaymentResult = Result<PaymentReceipt, OutboxError>;
+
+/// The reason why a payment has no result. Repeating the payment is always safe.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OutboxError {
+    /// The reference's result has other content. If `receipt` is `None`, another call is paying that.
+    #[error("{}", describe_conflict(existing, *receipt))]
+    Conflict {
+        existing: Payment,
+        receipt: Option<TransferReceipt>,
+    },
+    #[error("the nil and max UUIDs are placeholders; a payment needs a unique reference")]
+    NilReference,
+    #[error("paying a reference requires protocol version 3; upgrade the network's protocol")]
+    ProtocolTooOld,
+    /// The record lacks payments up to `gap_end`, which `accepted_pruned_height` does not cover.
+    #[error(
+        "the validators have pruned earlier payments that the payment record lacks, up to height {gap_end}, so a reference may be paid already; restore a backup of the record, or configure a validator that has the history; if the references are newer than that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
+    )]
+    HistoryPruned { gap_end: Height },
+    /// Like [`Self::HistoryPruned`], but `validator` may supply the payments later.
+    #[error(
+        "the payment record lacks earlier payments up to height {gap_end}, and validator {validator} did not supply its blocks: {cause}; repeat the call to continue the search; if the references are newer than that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
+    )]
+    HistoryUnavailable {
+        gap_end: Height,
+        validator: ValidatorId,
+        cause: ClientError,
+    },
+    #[error(
+        "the accepted pruned height {accepted_height} is above the latest block, {latest_height}; omit it, and use the height that the error then names"
+    )]
+    FutureHeight {
+        accepted_height: Height,
+        latest_height: Height,
+    },
+    /// The reference was used in the accepted pruned history, which can have changed its result.
+    #[error(
+        "the reference was used at height {height}, and the validators have pruned the history that shows whether it is paid; configure a validator that has the history, or check the archive"
+    )]
+    UncertainResult { height: Height },
+    #[error("the chain counts other payments of this participant than the validators' feeds show")]
+    IncompleteFeed,
+    /// The validators' chain lacks a block that this client has verified. Nothing more is paid.
+    #[error(
+        "the network has reversed the final block at height {height}, as a restart with data loss does; create a new client and outbox, and repeat the payments since the restart block"
+    )]
+    ChainReplaced { height: Height },
+    /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
+    #[error("batch {} of an earlier release has this reference, and its outcome is unknown: {reason}", key.id)]
+    OldBatch { key: BatchKey, reason: String },
+    /// Terminal: the payment is not sent, because the record has its [alias](Payment::derive_alias).
+    #[error(
+        "batch {} of an earlier release's payment file has this payer, payee and amount, from a row with this reference in one of its columns; another payment needs another reference",
+        key.id
+    )]
+    ImportedAlias { key: BatchKey },
+    /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
+    #[error(
+        "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"
+    )]
+    OutdatedBatches { batch_count: usize },
+    /// The payment was waiting for a batch of other payments, which failed with this error.
+    #[error("the payment was not sent, because an earlier batch failed: {0}")]
+    Aborted(Box<Self>),
+    #[doc(hidden)]
+    #[error("{0}")]
+    Pending(Box<Self>),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error("batch {} may have executed or may still execute, and cannot be replaced: {cause}", key.id)]
+    UnsignedRetry { key: BatchKey, cause: Box<Self> },
+    /// A local file failed.
+    #[error("{0}")]
+    Record(String),
+    #[error("an outbox requires a client with verify_proofs")]
+    UnverifiedClient,
+    /// Also the result of a panic in one of the outbox's tasks.
+    #[error("the outbox was closed, and the payment may have executed or may still execute")]
+    Closed,
+}
+
+impl OutboxError {
+    /// Whether a batch with the call's payment may have executed, or may still execute. Otherwise this
+    /// call paid nothing, which says nothing about earlier calls.
+    pub fn may_have_executed(&self) -> bool {
+        matches!(
+            self,
+            Self::Submit(SubmitError::Unresolved { .. })
+                | Self::UnsignedRetry { .. }
+                | Self::OldBatch { .. }
+                | Self::Closed
+        )
+    }
+}
+
+fn describe_conflict(existing: &Payment, receipt: Option<TransferReceipt>) -> String {
+    let content = format!(
+        "{} minor units from account {} to account {}",
+        existing.amount, existing.payer, existing.payee
+    );
+    let (usage, remedy) = match receipt.map(|receipt| (receipt.outcome, receipt.batch_key.id)) {
+        None => (format!("is being used to pay {content}"), ""),
+        Some((outcome, id)) if outcome.is_settled() => {
+            (format!("already paid {content} in batch {id}"), "")
+        }
+        Some((outcome, id)) => (
+            format!("was rejected as {outcome} for {content} in batch {id}"),
+            ", and a correction needs --retry-rejected (retry_payment)",
+        ),
+    };
+    format!("its reference {usage}; another payment needs another reference{remedy}")
+}
+
+impl From<FileError> for OutboxError {
+    fn from(error: FileError) -> Self {
+        Self::Record(error.to_string())
+    }
+}
+
+impl From<ClientError> for OutboxError {
+    fn from(error: ClientError) -> Self {
+        SubmitError::NotSent(error).into()
+    }
+}
