@@ -1302,12 +1302,66 @@ def verify_pin(proof: Proof, anchor: TrustAnchor, pin: Pin, links: Sequence[Proo
         )
 
 
+@dataclass(frozen=True)
+class Restart:
+    """The block with which a coordinated restart has replaced the chain."""
+
+    epoch: int
+    view: int
+    block: Pin
+
+
+def decode_restarts(data: bytes) -> list[Restart]:
+    """Return the records of a restart history, oldest first. No signature is verified."""
+    reader = Reader(data)
+    reader.read_preamble(b"SALTRSTR")
+    restarts, incarnation = [], bytes(32)
+    for number in range(1, reader.read_varint(1024) + 1):
+        start = reader.offset
+        is_linked = (reader.read_integer(8), reader.read_digest()) == (number, incarnation)
+        require(is_linked, f"restart record {number} does not follow the previous record")
+        epoch = reader.read_integer(8)
+        height = reader.read_bounded(8, "restart height", 1, 2**64 - 1)
+        restarts.append(Restart(epoch, reader.read_integer(8), Pin(height, reader.read_digest())))
+        reader.read_kind("is_retroactive", 2)
+        incarnation = hash_parts(b"SM5:RREC", reader.get_bytes_since(start))
+    if restarts:
+        reader.read_bounded(8, "signer epoch", restarts[-1].epoch, 2**64 - 1)
+        signatures = reader.read_list(
+            lambda _: (reader.read_integer(2), reader.read_bytes(2420)), 1000
+        )
+        require(is_ascending([index for index, _ in signatures]), "the signers are not ascending")
+    reader.require_end()
+    return restarts
+
+
+def verify_restarts(
+    proof: Proof, anchor: TrustAnchor, restarts: Sequence[Restart], links: Sequence[Proof]
+) -> None:
+    """Require that the certified block of `proof` continues the latest restart at or below it."""
+    certified = proof.finalization.header
+    earlier = [restart for restart in restarts if restart.block.height <= certified.height]
+    if earlier:
+        restart = earlier[-1]
+        require(
+            certified.height == restart.block.height
+            or (certified.epoch, certified.view) > (restart.epoch, restart.view),
+            f"the restart at height {restart.block.height} has reversed block {certified.height}",
+        )
+        verify_pin(proof, anchor, restart.block, links)
+
+
 def verify_proof(
-    data: bytes, anchor: TrustAnchor, pin: Pin | None = None, links: Sequence[Proof] = ()
+    data: bytes,
+    anchor: TrustAnchor,
+    pin: Pin | None = None,
+    links: Sequence[Proof] = (),
+    restarts: Sequence[Restart] = (),
 ) -> JsonObject:
     """Verify the proof file `data` and return only authenticated values."""
     proof = decode_proof(data)
     anchor.verify_finalization(proof.finalization)
+    verify_restarts(proof, anchor, restarts, links)
     if pin:
         verify_pin(proof, anchor, pin, links)
     certified = proof.finalization.header
@@ -1421,13 +1475,14 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
     anchor.add_argument("--network-id", metavar="HASH", help="trusted genesis hash; needs --chain")
     parser.add_argument("--chain", type=Path, metavar="FILE", help="validator set transitions")
     parser.add_argument("--pin", metavar="HEIGHT:DIGEST", help="reject any other history")
+    parser.add_argument("--restarts", type=Path, metavar="FILE", help="reject reversed blocks")
     parser.add_argument(
         "--link",
         type=Path,
         metavar="FILE",
         action="append",
         default=[],
-        help="a proof of both the pinned and the certified block; repeatable",
+        help="a proof of both the pinned or restart block and the certified block; repeatable",
     )
     outcomes = parser.add_mutually_exclusive_group()
     outcomes.add_argument(
@@ -1462,8 +1517,8 @@ def parse_arguments(command_line: Sequence[str] | None) -> argparse.Namespace:
         parser.error("--network-id requires --chain")
     if arguments.validators and arguments.chain:
         parser.error("--chain requires --genesis or --network-id instead of --validators")
-    if arguments.link and arguments.pin is None:
-        parser.error("--link requires --pin")
+    if arguments.link and arguments.pin is None and not arguments.restarts:
+        parser.error("--link requires --pin or --restarts")
     return arguments
 
 
@@ -1499,11 +1554,12 @@ def verify_file(arguments: argparse.Namespace, anchor: TrustAnchor) -> JsonObjec
     max_size = arguments.max_proof_mib << 20
     pin = None if arguments.pin is None else parse_pin(arguments.pin)
     links = [load_file(path, decode_proof, max_size) for path in arguments.link]
+    restarts = load_file(arguments.restarts, decode_restarts) if arguments.restarts else []
 
     def verify_data(data: bytes) -> JsonObject:
         if data.startswith(b"SALTEVID"):
             return verify_evidence(data, anchor)
-        return verify_proof(data, anchor, pin, links)
+        return verify_proof(data, anchor, pin, links, restarts)
 
     return load_file(arguments.proof, verify_data, max_size)
 

@@ -1,11 +1,11 @@
-//! The files that an auditor reads: proofs, claims, transition chains and evidence.
+//! The files that an auditor reads: proofs, claims, transition chains, restart histories and evidence.
 
 use std::sync::LazyLock;
 
-use saltmarsh_types::testing::sign_vote;
+use saltmarsh_types::testing::{build_restart_record, certify_restart, sign_vote};
 use saltmarsh_types::{
-    Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, TransitionChain, TrustAnchor,
-    ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
+    Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, TransitionChain,
+    TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
 };
 
 use crate::{GENESIS, SAMPLE, decode_canonical};
@@ -14,6 +14,9 @@ static ANCHOR: LazyLock<TrustAnchor> = LazyLock::new(|| {
     TrustAnchor::from_chain(GENESIS.network_id(), SAMPLE.chain.transitions.clone())
         .expect("the chain starts at genesis")
 });
+
+/// The heights of the records that the seeds sign.
+const RESTART_HEIGHTS: [u64; 2] = [5, 3];
 
 pub fn check_input(input: &[u8]) {
     if let Some(Ok(verified)) =
@@ -33,6 +36,14 @@ pub fn check_input(input: &[u8]) {
                 .get_validator_set(validators.epoch().0)
                 .digest()
         );
+    }
+    if let Some(history) = decode_canonical::<RestartHistory>(input)
+        && history
+            .verify(&SAMPLE.chain.transitions, GENESIS.validator_set())
+            .is_ok()
+    {
+        let mut heights = history.records().iter().map(|record| record.height.0);
+        assert!(heights.all(|height| RESTART_HEIGHTS.contains(&height)));
     }
     if let Some(EvidenceFile(evidence)) = decode_canonical(input) {
         let _ = ANCHOR.verify_evidence(&evidence);
@@ -80,11 +91,21 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         Vote::finalize(Epoch(0), View(1), Digest::ZERO),
     ]
     .map(|vote| sign_vote(GENESIS.validator_set(), vote, ValidatorIndex(0)));
+    let mut histories = vec![RestartHistory::default()];
+    for (index, height) in RESTART_HEIGHTS.into_iter().enumerate() {
+        let record = build_restart_record(&histories[index], &chain.blocks[height as usize].header);
+        histories.push(certify_restart(
+            &histories[index],
+            record,
+            GENESIS.validator_set(),
+        ));
+    }
     let encoded_proofs = proofs
         .iter()
         .flat_map(|proof| [proof.to_bytes(), proof.claims.to_bytes()]);
     encoded_proofs
         .chain([0, 7, 9].map(|height| chain.fork_at(height).transitions.to_bytes()))
         .chain([EvidenceFile(Evidence { first, second }).to_bytes()])
+        .chain(histories.iter().map(Encode::to_bytes))
         .collect()
 }

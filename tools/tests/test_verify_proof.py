@@ -23,6 +23,9 @@ def load_vectors(prefix):
     vectors = json.loads((VECTOR_DIRECTORY / f"{prefix}manifest.json").read_text())["vectors"]
     for vector in vectors:
         vector["file"] = prefix + vector["file"]
+        if "restarts" in vector:
+            vector["restarts"] = prefix + vector["restarts"]
+        vector["links"] = [prefix + link for link in vector.get("links", [])]
         for name in vector["anchor"].keys() - {"network_id"}:
             vector["anchor"][name] = prefix + vector["anchor"][name]
     return vectors
@@ -30,7 +33,7 @@ def load_vectors(prefix):
 
 VECTORS = [
     vector
-    for prefix in ("", "version-2/", "version-3/", "falcon-1024/", "authority/")
+    for prefix in ("", "version-2/", "version-3/", "falcon-1024/", "authority/", "restarts/")
     for vector in load_vectors(prefix)
 ]
 
@@ -42,13 +45,15 @@ ERROR_PATTERNS = {
     "invalid_signature": "signature of",
     "invalid_transition": r"transition \d",
     "malformed_claim": "claim|certified_height|receipt indexes",
-    "malformed_file": "truncated|trailing|outside|varint|bitmap|start with|chain has version",
+    "malformed_file": "truncated|trailing|outside|varint|bitmap|start with|chain has version"
+    "|does not follow",
     "malformed_json": "has the hash",
     "missing_link": "no link",
     "outside_epoch": "outside epoch",
     "pin_conflict": "conflicts with the pin",
     "receipts_mismatch": "receipt",
     "retired_signers": "do not descend",
+    "reversed": "has reversed",
     "state_mismatch": "account",
     "unknown_epoch": "no validator set for epoch",
     "unknown_signer": "signer index .* not below",
@@ -68,7 +73,9 @@ def build_arguments(vector):
         arguments += ["--network-id", value] if is_hash else [f"--{name}", VECTOR_DIRECTORY / value]
     if "pin" in vector:
         arguments += ["--pin", vector["pin"]]
-    for link in vector.get("links", []):
+    if "restarts" in vector:
+        arguments += ["--restarts", VECTOR_DIRECTORY / vector["restarts"]]
+    for link in vector["links"]:
         arguments += ["--link", VECTOR_DIRECTORY / link]
     return [str(argument) for argument in arguments]
 

@@ -47,6 +47,8 @@ pub const VALIDATORS: &str = "/v1/validators";
 pub const TRANSITIONS: &str = "/v1/transitions";
 /// Returns the encoded `Transition` that ends `epoch`.
 pub const TRANSITION: &str = "/v1/transitions/{epoch}";
+/// Returns the restart history file. It needs no access token.
+pub const RESTARTS: &str = "/v1/restarts";
 /// Returns the encoded `Finalization` with the lowest retained height at or above `height`, which
 /// is a `BlockSelector`.
 pub const FINALIZATION: &str = "/v1/finalizations/{height}";

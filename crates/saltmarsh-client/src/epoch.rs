@@ -28,7 +28,7 @@ use crate::{Client, ClientError, Request};
 /// How long the result of a poll is used. An epoch's limit of faults must hold this long after its end.
 const POLL_LIFETIME: Duration = Duration::from_secs(1);
 /// How long a poll waits for the other validators if the answers are plausible but not conclusive.
-const GRACE_PERIOD: Duration = Duration::from_secs(2);
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct EpochTracker {

@@ -22,7 +22,7 @@ const MAX_CACHED_FINALIZATIONS: usize = 256;
 /// Holds a finalization of 1,000 ML-DSA-44 validators.
 const MAX_FINALIZATION_BYTES: usize = 2 << 20;
 /// Holds that finalization and the validator set.
-const MAX_TRANSITION_BYTES: usize = 8 << 20;
+pub(crate) const MAX_TRANSITION_BYTES: usize = 8 << 20;
 
 pub(crate) struct Finality {
     chain: RwLock<TransitionChain>,
@@ -41,6 +41,10 @@ impl Finality {
             session_id: create_generator().random(),
             highest: Mutex::default(),
         }
+    }
+
+    pub fn get_chain(&self) -> TransitionChain {
+        self.chain.read().clone()
     }
 
     pub fn get_validator_set(&self) -> ValidatorSet {
@@ -138,7 +142,7 @@ impl Client {
         if self.pinned_validator.is_none() {
             self.poll_validators().await;
         }
-        Ok(self.shared.finality.chain.read().clone())
+        Ok(self.shared.finality.get_chain())
     }
 
     /// Follows the transition of the verified `header`, if that ends its epoch.

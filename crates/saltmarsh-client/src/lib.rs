@@ -34,6 +34,7 @@ mod pool;
 mod proofs;
 mod reads;
 mod reference;
+mod restarts;
 mod retry;
 mod search;
 mod signer_runner;

@@ -12,5 +12,6 @@ mod moves;
 mod outages;
 mod overload;
 mod reads;
+mod restarts;
 mod signers;
 mod support;

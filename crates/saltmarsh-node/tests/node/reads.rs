@@ -187,6 +187,7 @@ async fn height_zero_is_answered_before_the_first_finalization() {
         paths::RECENT_BLOCKS,
         paths::PARTICIPATION,
         paths::TRANSITIONS,
+        paths::RESTARTS,
         "/v1/blocks/0",
         "/v1/headers?from_height=0",
         "/v1/proofs/blocks/0?certified_height=0",

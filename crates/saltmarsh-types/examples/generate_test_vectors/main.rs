@@ -10,6 +10,7 @@ mod certificates;
 mod claims;
 mod falcon_1024;
 mod manifest;
+mod restarts;
 mod version_2;
 mod version_3;
 mod writer;
@@ -33,9 +34,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         [version, directory] if version == "3" => (version_3::write_vectors, directory),
         [name, directory] if name == "falcon-1024" => (falcon_1024::write_vectors, directory),
         [name, directory] if name == "authority" => (authority::write_vectors, directory),
+        [name, directory] if name == "restarts" => (restarts::write_vectors, directory),
         _ => {
             return Err(
-                "usage: generate_test_vectors 1|2|3|falcon-1024|authority OUTPUT_DIRECTORY".into(),
+                "usage: generate_test_vectors 1|2|3|falcon-1024|authority|restarts OUTPUT_DIRECTORY".into(),
             );
         }
     };

@@ -24,6 +24,8 @@ pub struct Vector {
     pub anchor: Anchor,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pin: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarts: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<String>,
     #[serde(flatten)]
@@ -115,6 +117,7 @@ impl From<ProofError> for ErrorClass {
             ProofError::PinConflict { .. } => "pin_conflict",
             ProofError::MissingLink { .. } => "missing_link",
             ProofError::RetiredSigners { .. } => "retired_signers",
+            ProofError::Reversed { .. } => "reversed",
         })
     }
 }
@@ -153,13 +156,13 @@ impl Vector {
                 TrustAnchor::from_chain(network_id, read_binary(directory, chain)?)?
             }
         };
+        let links = self.links.iter().map(|link| read_binary(directory, link));
+        let links = links.collect::<Result<Vec<_>, _>>()?;
         if let Some(pin) = &self.pin {
-            let links: Result<Vec<_>, _> = self
-                .links
-                .iter()
-                .map(|link| read_binary(directory, link))
-                .collect();
-            anchor = anchor.with_pin(pin.parse()?, &links?)?;
+            anchor = anchor.with_pin(pin.parse()?, &links)?;
+        }
+        if let Some(restarts) = &self.restarts {
+            anchor = anchor.with_restarts(read_binary(directory, restarts)?, &links)?;
         }
         let bytes = read_file(directory, &self.file);
         if FileKind::detect(&bytes) == Some(FileKind::Evidence) {

@@ -94,7 +94,7 @@ impl Writer {
         });
     }
 
-    fn write_vector(&self, name: &str, bytes: &[u8], anchor: &Anchor, error: &str) -> Vector {
+    pub fn write_vector(&self, name: &str, bytes: &[u8], anchor: &Anchor, error: &str) -> Vector {
         let subdirectory = if error == VALID { "valid" } else { "invalid" };
         let extension = if FileKind::detect(bytes) == Some(FileKind::Evidence) {
             "evidence"
@@ -106,12 +106,13 @@ impl Writer {
             file: self.write_file(&format!("{subdirectory}/{name}.{extension}"), bytes),
             anchor: anchor.clone(),
             pin: None,
+            restarts: None,
             links: Vec::new(),
             verdict: Verdict::Error(error.to_owned()),
         }
     }
 
-    fn record_vector(&mut self, vector: Vector) {
+    pub fn record_vector(&mut self, vector: Vector) {
         let verdict = vector.compute_verdict(&self.output_directory);
         let error = match &verdict {
             Verdict::Expected(_) => VALID,

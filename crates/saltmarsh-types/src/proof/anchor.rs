@@ -12,7 +12,7 @@ use saltmarsh_crypto::Digest;
 use super::verify::verify_blocks;
 use crate::{
     DecodeError, Epoch, Evidence, Genesis, Header, Height, NetworkId, Proof, ProofError,
-    TransitionChain, Validator, ValidatorSet, VerifiedBlock, VerifiedProof,
+    RestartHistory, TransitionChain, Validator, ValidatorSet, VerifiedBlock, VerifiedProof,
 };
 
 /// Any block that the auditor recorded independently. The text form is `HEIGHT:DIGEST`.
@@ -83,20 +83,28 @@ enum ValidatorSource {
     Chain(Box<TransitionChain>),
 }
 
-/// A validator set or a transition chain, optionally with a pinned checkpoint.
+/// A validator set or a transition chain, optionally with a pinned checkpoint and restart records.
 #[derive(Debug, Clone)]
 pub struct TrustAnchor {
     source: ValidatorSource,
-    pin: Option<(PinnedCheckpoint, Vec<LinkedHeaders>)>,
+    pin: Option<PinnedCheckpoint>,
+    restarts: RestartHistory,
+    links: Vec<LinkedHeaders>,
 }
 
 impl TrustAnchor {
+    fn new(source: ValidatorSource) -> Self {
+        Self {
+            source,
+            pin: None,
+            restarts: RestartHistory::default(),
+            links: Vec::new(),
+        }
+    }
+
     /// Trusts `validators` for proofs certified in its epoch, whose last height is unknown.
     pub fn from_validator_set(validators: ValidatorSet) -> Self {
-        Self {
-            source: ValidatorSource::Set(validators),
-            pin: None,
-        }
+        Self::new(ValidatorSource::Set(validators))
     }
 
     /// Trusts `genesis` for proofs certified in epoch 0.
@@ -113,10 +121,7 @@ impl TrustAnchor {
                 expected: *network_id,
             });
         }
-        Ok(Self {
-            source: ValidatorSource::Chain(Box::new(chain)),
-            pin: None,
-        })
+        Ok(Self::new(ValidatorSource::Chain(Box::new(chain))))
     }
 
     /// Accepts only proofs that hashes link to `pin`, which replaces any earlier pin.
@@ -124,15 +129,35 @@ impl TrustAnchor {
     /// A proof is linked if it, or one of `links`, has the full headers of both the pinned block
     /// and the proof's certified block. `links` are untrusted, and their certificates are ignored.
     pub fn with_pin(mut self, pin: PinnedCheckpoint, links: &[Proof]) -> Result<Self, ProofError> {
-        let mut linked_headers = Vec::new();
+        self.add_links(links)?;
+        for headers in &self.links {
+            headers.find_header(pin.height, pin.digest)?;
+        }
+        self.pin = Some(pin);
+        Ok(self)
+    }
+
+    /// Rejects the proofs that `restarts` reverse. The latest restart block at or below a proof's
+    /// certified height acts as a pin, with `links` as in [`Self::with_pin`].
+    ///
+    /// A record can only cause rejections, so its signatures are not verified.
+    pub fn with_restarts(
+        mut self,
+        restarts: RestartHistory,
+        links: &[Proof],
+    ) -> Result<Self, ProofError> {
+        self.add_links(links)?;
+        self.restarts = restarts;
+        Ok(self)
+    }
+
+    fn add_links(&mut self, links: &[Proof]) -> Result<(), ProofError> {
         for link in links {
             let certified = &link.finalization.header;
-            let headers = LinkedHeaders::new(certified, &verify_blocks(certified, &link.claims)?);
-            headers.find_header(pin.height, pin.digest)?;
-            linked_headers.push(headers);
+            let blocks = verify_blocks(certified, &link.claims)?;
+            self.links.push(LinkedHeaders::new(certified, &blocks));
         }
-        self.pin = Some((pin, linked_headers));
-        Ok(self)
+        Ok(())
     }
 
     pub fn get_validator_set(&self, epoch: Epoch) -> Result<&ValidatorSet, ProofError> {
@@ -149,8 +174,20 @@ impl TrustAnchor {
         if let ValidatorSource::Chain(chain) = &self.source {
             chain.check_epoch_range(certified)?;
         }
-        if let Some((pin, links)) = &self.pin {
-            self.check_pin(pin, links, &verified)?;
+        if let Some(record) = self.restarts.find_record_at(certified.height) {
+            // Views increase along a chain, so no link could exist.
+            if certified.height > record.height
+                && (certified.epoch, certified.view) <= (record.epoch, record.view)
+            {
+                return Err(ProofError::Reversed {
+                    certified_height: certified.height,
+                    restart_height: record.height,
+                });
+            }
+            self.check_pin(&record.get_pin(), &verified)?;
+        }
+        if let Some(pin) = &self.pin {
+            self.check_pin(pin, &verified)?;
         }
         Ok(verified)
     }
@@ -163,7 +200,6 @@ impl TrustAnchor {
     fn check_pin(
         &self,
         pin: &PinnedCheckpoint,
-        links: &[LinkedHeaders],
         verified: &VerifiedProof,
     ) -> Result<(), ProofError> {
         let certified = verified.finalization().header();
@@ -172,7 +208,7 @@ impl TrustAnchor {
             certified_height: certified.height,
             pinned_height: pin.height,
         };
-        for headers in [&own_headers].into_iter().chain(links) {
+        for headers in [&own_headers].into_iter().chain(&self.links) {
             let pinned = headers.find_header(pin.height, pin.digest)?;
             let Some((pinned, linked)) = pinned.zip(headers.0.get(&certified.height)) else {
                 continue;

@@ -68,4 +68,12 @@ pub enum ProofError {
         "the validator set of epoch {epoch} cannot certify blocks after pinned block {pinned_height}: it was retired or is not a successor of the pinned set"
     )]
     RetiredSigners { epoch: Epoch, pinned_height: Height },
+    #[error(
+        "the restart at height {restart_height} has reversed certified block {certified_height}; request a new proof \
+         of any claim below that height"
+    )]
+    Reversed {
+        certified_height: Height,
+        restart_height: Height,
+    },
 }

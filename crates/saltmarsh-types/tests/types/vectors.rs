@@ -41,6 +41,7 @@ fn every_vector_has_its_recorded_verdict() {
     check_verdicts("version-3", (8, 1));
     check_verdicts("authority", (9, 1));
     check_verdicts("falcon-1024", (6, 4));
+    check_verdicts("restarts", (14, 8));
 }
 
 #[test]

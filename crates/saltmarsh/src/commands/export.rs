@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use saltmarsh_client::Client;
-use saltmarsh_types::{Decode, Epoch, EvidenceFile, TrustAnchor};
+use saltmarsh_types::{Decode, Encode, Epoch, EvidenceFile, RestartHistory, TrustAnchor};
 
 use crate::connection::ConnectionArguments;
-use crate::files::{create_directory, write_file};
+use crate::files::{create_directory, read_restarts, write_file};
 use crate::output_file::{write_chain_output, write_json_output};
 
 #[derive(clap::Args)]
@@ -31,6 +31,11 @@ enum Subject {
     /// The genesis and every validator set transition, for `verify --chain`
     Chain {
         #[arg(long, short, default_value = "chain.bin", value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// The record of every coordinated restart, for `verify --restarts` and `audit --restarts`
+    Restarts {
+        #[arg(long, short, default_value = "restarts.bin", value_name = "FILE")]
         output: PathBuf,
     },
     /// The evidence of equivocation that a validator holds, one file per case
@@ -68,6 +73,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 output.display()
             )
         }
+        Subject::Restarts { output } => export_restarts(&client, &output).await,
         Subject::Evidence { output_directory } => {
             export_evidence(
                 &client,
@@ -77,6 +83,22 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .await
         }
     }
+}
+
+/// An existing `output` is only extended, so outdated validators cannot remove a record from it.
+async fn export_restarts(client: &Client, output: &Path) -> Result<()> {
+    let known = match output.is_file() {
+        true => read_restarts(output)?,
+        false => RestartHistory::default(),
+    };
+    let trusted = client.genesis().validator_set();
+    let history = client.fetch_restart_history(&known, trusted).await?;
+    write_file(output, &history.to_bytes())?;
+    for record in history.records() {
+        print_line!("Restart {} at block {}", record.number, record.get_pin())?;
+    }
+    let record_count = history.records().len();
+    print_line!("Wrote {}: {record_count} restart records", output.display())
 }
 
 async fn export_evidence(

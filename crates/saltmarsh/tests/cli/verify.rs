@@ -34,6 +34,7 @@ fn gives_the_expected_verdict_on_every_test_vector() {
     check_test_vectors("test-vectors/version-3", 8);
     check_test_vectors("test-vectors/authority", 9);
     check_test_vectors("test-vectors/falcon-1024", 6);
+    check_test_vectors("test-vectors/restarts", 14);
 }
 
 fn check_test_vectors(path: &str, vector_count: usize) {
@@ -58,10 +59,12 @@ fn check_test_vectors(path: &str, vector_count: usize) {
             "verify {} --allow-rejected",
             vector["file"].as_str().unwrap()
         );
-        for (name, value) in anchor
-            .chain(links)
-            .chain(vector.get("pin").map(|pin| ("pin", pin)))
-        {
+        for (name, value) in anchor.chain(links).chain(
+            ["pin", "restarts"]
+                .map(|name| Some((name, vector.get(name)?)))
+                .into_iter()
+                .flatten(),
+        ) {
             arguments += &format!(" --{} {}", name.replace('_', "-"), value.as_str().unwrap());
         }
         let expected = vector.get("expected");

@@ -107,6 +107,8 @@ pub struct MockValidator {
     behavior: Mutex<Behavior>,
     round_trip: Duration,
     url: String,
+    /// `None` if the validator lacks that route, as release 0.4.0 does.
+    pub restart_history: Mutex<Option<saltmarsh_types::RestartHistory>>,
     /// The distinct `Authorization` headers received.
     pub authorizations: Mutex<std::collections::BTreeSet<String>>,
 }
@@ -178,6 +180,7 @@ impl MockNetwork {
                 behavior: Mutex::new(Behavior::Honest),
                 round_trip,
                 url,
+                restart_history: Mutex::default(),
                 authorizations: Mutex::default(),
             });
             let router = routes::build_router(validator.clone());

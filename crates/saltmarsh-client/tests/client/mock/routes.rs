@@ -43,6 +43,7 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::FEED, get(get_feed))
         .route(paths::FINALIZATION, get(get_finalization))
         .route(paths::TRANSITION, get(get_transition))
+        .route(paths::RESTARTS, get(get_restart_history))
         .route(paths::TRANSFER_PROOF, get(prove_transfer))
         .route(paths::BATCH_PROOF, get(prove_batch))
         .route(paths::BUNDLE_PROOF, post(prove_bundle))
@@ -600,6 +601,16 @@ async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>
 
 async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Vec<u8> {
     validator.ledger.state().chain.transitions.transitions()[epoch].to_bytes()
+}
+
+async fn get_restart_history(validator: Validator) -> Response {
+    match validator.restart_history.lock().as_ref() {
+        Some(history) => history.to_bytes().into_response(),
+        None => {
+            let body = ErrorResponse::new(ErrorCode::NotFound, "mock");
+            (StatusCode::NOT_FOUND, Json(body)).into_response()
+        }
+    }
 }
 
 async fn prove_transfer(

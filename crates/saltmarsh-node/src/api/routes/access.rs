@@ -17,11 +17,12 @@ use crate::api::state::authenticator::Credential;
 use crate::api::state::owner::Owner;
 use crate::config::ApiConfig;
 
-const PUBLIC_PATHS: [&str; 4] = [
+const PUBLIC_PATHS: [&str; 5] = [
     paths::LIVENESS,
     paths::READINESS,
     paths::IDENTITY,
     paths::OPENAPI,
+    paths::RESTARTS,
 ];
 /// These show no payment data. Every other route is assumed to.
 const MONITORING_PATHS: [&str; 4] = [

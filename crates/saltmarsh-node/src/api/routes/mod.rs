@@ -11,6 +11,7 @@ mod middleware;
 mod network;
 mod openapi;
 mod proofs;
+mod restarts;
 mod statement;
 mod status;
 mod status_page;
@@ -64,6 +65,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(network::get_validators))
         .routes(routes!(network::get_transition_chain))
         .routes(routes!(network::get_transition))
+        .routes(routes!(restarts::get_restart_history))
         .routes(routes!(network::list_evidence))
         .routes(routes!(proofs::get_transfer_proof))
         .routes(routes!(proofs::get_batch_proof))

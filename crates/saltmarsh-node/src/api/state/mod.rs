@@ -14,7 +14,9 @@ pub mod worker_pool;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use saltmarsh_storage::BlockStore;
+use saltmarsh_types::Encode;
 
 use self::archive::WorkerArchive;
 use self::authenticator::Authenticator;
@@ -72,6 +74,8 @@ pub struct ApiState {
     pub scan_pool: Arc<WorkerPool>,
     pub scans: Arc<Capacity>,
     pub requests: Arc<Capacity>,
+    /// The encoding, which all responses share. It is constant while the block store is open.
+    pub restart_history: Bytes,
     pub waiters: Arc<Capacity>,
     pub submission_jobs: Arc<Capacity>,
     pub read_jobs: Arc<Capacity>,
@@ -92,6 +96,7 @@ impl ApiState {
                 None => node.history.clone(),
             },
             archive,
+            restart_history: node.history.restart_history().to_bytes().into(),
             authenticator: Authenticator::new(config),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),

@@ -19,7 +19,7 @@ use saltmarsh_types::{
 use serde_json::json;
 
 use crate::exit;
-use crate::files::{decode_contents, read_file};
+use crate::files::{decode_contents, read_file, read_restarts};
 use crate::output::{OutputArguments, print_json};
 use report::{EvidenceReport, Verdict, print_proof};
 use requirements::Requirements;
@@ -31,6 +31,7 @@ const MAX_CHAIN_BYTES: usize = 256 << 20;
 #[derive(clap::Args, Default)]
 #[command(group = ArgGroup::new("anchor").args(["validators", "genesis", "chain"]).required(true).multiple(true))]
 #[command(group = ArgGroup::new("origin").args(["genesis", "network_id"]).multiple(true))]
+#[command(group = ArgGroup::new("pins").args(["pin", "restarts"]).multiple(true))]
 pub struct Arguments {
     /// A proof or evidence file
     file: PathBuf,
@@ -49,8 +50,11 @@ pub struct Arguments {
     /// Reject any history that does not contain this independently recorded block
     #[arg(long, value_name = "HEIGHT:DIGEST")]
     pin: Option<PinnedCheckpoint>,
-    /// A block proof of both the pinned height and the file's certified height (repeatable)
-    #[arg(long, value_name = "FILE", requires = "pin")]
+    /// Reject a proof that these restart records have reversed. `saltmarsh export restarts` writes them
+    #[arg(long, value_name = "FILE")]
+    restarts: Option<PathBuf>,
+    /// A block proof of both the pinned or restart height and the file's certified height (repeatable)
+    #[arg(long, value_name = "FILE", requires = "pins")]
     link: Vec<PathBuf>,
     /// Refuse a larger proof or link. Only a bundle of many whole batches needs more
     #[arg(long, default_value_t = DEFAULT_MAX_PROOF_MIB, value_name = "MIB", value_parser = clap::value_parser!(u16).range(1..=MAX_PROOF_FILE_BYTES as i64 >> 20))]
@@ -93,8 +97,12 @@ impl Arguments {
             .iter()
             .map(|path| decode_contents(path, self.read_proof_file(path)?))
             .collect::<Result<Vec<_>>>()?;
-        Ok(match self.pin {
+        let anchor = match self.pin {
             Some(pin) => anchor.with_pin(pin, &links)?,
+            None => anchor,
+        };
+        Ok(match &self.restarts {
+            Some(path) => anchor.with_restarts(read_restarts(path)?, &links)?,
             None => anchor,
         })
     }
