@@ -148,9 +148,20 @@ class Client:
         """Raise `PayeeError` unless `institution` is the name or number of the account's owner."""
         self._native.confirm_payee(account, str(institution))
 
+    def find_payment(self, signer: int, reference: UUID | str) -> FoundTransfers:
+        """Return the final transfers that participant `signer` has signed with `reference`."""
+        return self._search_ledger(reference, signer)
+
     def find_transfers(self, reference: UUID | str) -> FoundTransfers:
-        """Return the final transfers with a UUID or text `reference` that the token may see."""
-        entries, fields, from_height, to_height = self._native.find_transfers(reference)
+        """Return the final transfers with a UUID or text `reference` that the token may see.
+
+        A result with one signer's settled transfer can lack another's. Only `find_payment` shows
+        that a payment is unpaid.
+        """
+        return self._search_ledger(reference, None)
+
+    def _search_ledger(self, reference: UUID | str, signer: int | None) -> FoundTransfers:
+        entries, fields, from_height, to_height = self._native.find_transfers(reference, signer)
         proof = Proof(fields[0], decode_json(ProofContents, fields[1])) if fields else None
         return FoundTransfers(entries, proof, from_height, to_height)
 

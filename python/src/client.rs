@@ -227,11 +227,18 @@ impl Client {
         )
     }
 
-    fn find_transfers<'py>(&self, reference: &Bound<'py, PyAny>) -> PyResult<FoundFields<'py>> {
-        let request = self
-            .inner
-            .find_transfers(extract_reference(reference, "reference")?);
-        let found = self.executor.block_on(reference.py(), request)?;
+    fn find_transfers<'py>(
+        &self,
+        reference: &Bound<'py, PyAny>,
+        signer: Option<u32>,
+    ) -> PyResult<FoundFields<'py>> {
+        let parsed_reference = extract_reference(reference, "reference")?;
+        let found = self.executor.block_on(reference.py(), async {
+            match signer.map(ParticipantId) {
+                Some(signer) => self.inner.find_payment(signer, parsed_reference).await,
+                None => self.inner.find_transfers(parsed_reference).await,
+            }
+        })?;
         Ok((
             convert_entries(reference.py(), &found.entries)?,
             found.proof.map(convert_proof),

@@ -34,6 +34,8 @@ def test_payee_finds_and_proves_a_payment_by_its_reference(bank, devnet):
     assert pickle.dumps(found.entries[1].reference) == pickle.dumps(reference)
     contents = verify_proof(found.proof.encoding, genesis_file=devnet / "genesis.json")
     assert contents.receipts[1].transfer == Transfer(60, 660, 5, reference)
+    assert payee.find_payment(0, reference).entries == found.entries
+    assert payee.find_payment(1, reference).entries == []
     assert next(payee.open_feed(reference=reference)) == found.entries[1]
 
 

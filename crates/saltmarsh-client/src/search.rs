@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::{
     ClaimRequest, Cursor, ErrorCode, FeedEntry, MAX_BUNDLE_CLAIMS, StatusResponse, paths,
 };
-use saltmarsh_types::{Height, Reference, ValidatorId};
+use saltmarsh_types::{Height, ParticipantId, Reference, ValidatorId};
 
 use crate::confirmation::{Confirmation, Demand};
 use crate::reads::SCAN_SERVICE_TIME;
@@ -29,27 +29,53 @@ pub struct FoundTransfers {
 }
 
 impl FoundTransfers {
+    /// Tells whether a payment has settled only for a result of [`Client::find_payment`]. After
+    /// [`Client::find_transfers`], the settled entry can be any participant's.
     pub fn has_settled_entry(&self) -> bool {
         self.entries.iter().any(|entry| entry.outcome.is_settled())
     }
 }
 
+/// Selects the transfers of a search. Only a selected transfer that has settled ends it early.
+#[derive(Clone, Copy)]
+struct SearchKey {
+    reference: Reference,
+    signer: Option<ParticipantId>,
+}
+
 impl Client {
-    /// Returns the final transfers with `reference`, and their proof.
+    /// Returns the final attempts of one payment, which are the transfers that `signer` has signed
+    /// with `reference`, and their proof.
     ///
     /// A result without a settled transfer covers the whole ledger, and `confirmation_count`
     /// validators agree with it, unless the client is pinned. A pending transfer can still settle.
     ///
     /// # Errors
     /// Fails with `history_pruned` if a settled transfer could be in pruned blocks only.
+    pub async fn find_payment(
+        &self,
+        signer: ParticipantId,
+        reference: Reference,
+    ) -> Result<FoundTransfers, ClientError> {
+        let signer = Some(signer);
+        self.search_ledger(SearchKey { reference, signer }).await
+    }
+
+    /// Like [`Self::find_payment`], for all signers together. A result with one signer's settled
+    /// transfer can lack another's, so it does not show that a payment is unpaid.
     pub async fn find_transfers(
         &self,
         reference: Reference,
     ) -> Result<FoundTransfers, ClientError> {
+        let signer = None;
+        self.search_ledger(SearchKey { reference, signer }).await
+    }
+
+    async fn search_ledger(&self, key: SearchKey) -> Result<FoundTransfers, ClientError> {
         let to_height = self.confirm_finalized_height().await?;
-        let mut found = match self.search_blocks(reference, Height(0), to_height).await {
+        let mut found = match self.search_blocks(key, Height(0), to_height).await {
             Err(error) if is_pruned(&error) => {
-                let search = self.search_retained_blocks(reference, to_height);
+                let search = self.search_retained_blocks(key, to_height);
                 Box::pin(search).await?.ok_or(error)?
             }
             result => result?,
@@ -87,14 +113,14 @@ impl Client {
     /// or else from the longer history of a single one.
     async fn search_retained_blocks(
         &self,
-        reference: Reference,
+        key: SearchKey,
         to_height: Height,
     ) -> Result<Option<FoundTransfers>, ClientError> {
         let mut starts = self.list_history_starts().await?;
         let required_count = self.get_required_count(Confirmation::Configured);
         let shared_starts = starts.iter().skip(required_count.min(starts.len()) - 1);
         for from_height in BTreeSet::from_iter(shared_starts.map(|&(height, _)| height)) {
-            match self.search_blocks(reference, from_height, to_height).await {
+            match self.search_blocks(key, from_height, to_height).await {
                 Ok(found) if found.has_settled_entry() => return Ok(Some(found)),
                 Ok(_) | Err(ClientError::Unconfirmed { .. }) => {
                     starts.retain(|&(height, _)| height < from_height);
@@ -108,7 +134,7 @@ impl Client {
         for (from_height, validator) in starts {
             let client = self.pin_validator(validator);
             searches.push(async move {
-                let search = client.search_blocks(reference, from_height, to_height);
+                let search = client.search_blocks(key, from_height, to_height);
                 tokio::time::timeout(client.shared.options.read_timeout, search).await
             });
         }
@@ -129,39 +155,42 @@ impl Client {
     /// A validator that hid a settled transfer could cause a second payment.
     async fn search_blocks(
         &self,
-        reference: Reference,
+        key: SearchKey,
         from_height: Height,
         to_height: Height,
     ) -> Result<FoundTransfers, ClientError> {
         let heights = from_height..=to_height;
-        let (found, is_confirmed) = self.collect_entries(reference, &heights, false).await?;
+        let (found, is_confirmed) = self.collect_entries(key, &heights, false).await?;
         let is_confirmed = is_confirmed && self.shared.options.verify_proofs;
         if found.has_settled_entry() || is_confirmed || self.pinned_validator.is_some() {
             return Ok(found);
         }
-        Ok(self.collect_entries(reference, &heights, true).await?.0)
+        Ok(self.collect_entries(key, &heights, true).await?.0)
     }
 
     /// Also returns whether `confirmation_count` validators supplied every page.
     async fn collect_entries(
         &self,
-        reference: Reference,
+        key: SearchKey,
         heights: &RangeInclusive<Height>,
         confirm_completeness: bool,
     ) -> Result<(FoundTransfers, bool), ClientError> {
         let (&from_height, &to_height) = (heights.start(), heights.end());
         let mut feed = self.open_feed(FeedOptions {
             cursor: Cursor::from_height(from_height),
-            reference: Some(reference),
+            reference: Some(key.reference),
             include_rejected: true,
             confirm_completeness,
             ..FeedOptions::default()
         });
         let mut entries = Vec::new();
         while feed.cursor().height <= to_height {
-            entries.extend(feed.next_page(false).await?);
+            let page = feed.next_page(false).await?.into_iter();
+            entries.extend(
+                page.filter(|entry| key.signer.is_none_or(|signer| entry.participant == signer)),
+            );
             if entries.len() > MAX_BUNDLE_CLAIMS {
-                return Err(ClientError::TooManyMatches(reference));
+                return Err(ClientError::TooManyMatches(key.reference));
             }
         }
         let found = FoundTransfers {

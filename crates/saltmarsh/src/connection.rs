@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_client::{Client, ClientOptions, EndpointOptions, Participant, read_genesis};
-use saltmarsh_types::{Height, ParticipantId, Validator, ValidatorId};
+use saltmarsh_types::{Genesis, Height, ParticipantId, Validator, ValidatorId};
 
 const DEFAULT_CONFIG_FILES: [&str; 2] = ["client.toml", "devnet/client.toml"];
 
@@ -40,29 +40,23 @@ pub struct ConnectionArguments {
 
 impl ConnectionArguments {
     pub fn build_client(&self) -> Result<Client> {
-        let file = ClientFile::read(self.find_config_file()?)?;
-        let mut options = ClientOptions::from_file(&file)?;
-        if let Some(timeout_s) = self.timeout_s {
-            options.read_timeout = Duration::from_secs(timeout_s.into());
-            options.submit_timeout = options.read_timeout;
-        }
-        let client = Client::new(read_genesis(&file.genesis_file)?, options)?;
+        let (genesis, options) = self.read_options()?;
+        let client = Client::new(genesis, options)?;
         client.raise_min_height(self.min_height.unwrap_or_default());
         Ok(self
             .validator
             .map_or(client.clone(), |validator| client.pin_validator(validator)))
     }
 
-    /// Returns a client without a token for `validator`, which is not a member yet.
+    /// Returns a client without a token for `validator`, at its own API URL.
     pub fn build_candidate_client(&self, validator: &Validator) -> Result<Client> {
-        let file = ClientFile::read(self.find_config_file()?)?;
-        let mut options = ClientOptions::from_file(&file)?;
+        let (genesis, mut options) = self.read_options()?;
         options.endpoints = vec![EndpointOptions {
             validator: validator.id,
             url: Some(validator.api_url.clone()),
             token: None,
         }];
-        Ok(Client::new(read_genesis(&file.genesis_file)?, options)?.pin_validator(validator.id))
+        Ok(Client::new(genesis, options)?.pin_validator(validator.id))
     }
 
     pub fn build_participant(&self) -> Result<Participant> {
@@ -74,11 +68,26 @@ impl ConnectionArguments {
     }
 
     /// Returns the configured participant, or the authority for a key without a participant.
-    pub fn get_signer(&self) -> Result<ParticipantId> {
+    pub fn find_signer(&self) -> Result<Option<ParticipantId>> {
         let file = ClientFile::read(self.find_config_file()?)?;
-        file.participant
-            .or(file.get_key_location().map(|_| ParticipantId::AUTHORITY))
+        Ok(file
+            .participant
+            .or(file.get_key_location().map(|_| ParticipantId::AUTHORITY)))
+    }
+
+    pub fn get_signer(&self) -> Result<ParticipantId> {
+        self.find_signer()?
             .context("the configuration names no participant; pass --participant")
+    }
+
+    fn read_options(&self) -> Result<(Genesis, ClientOptions)> {
+        let file = ClientFile::read(self.find_config_file()?)?;
+        let mut options = ClientOptions::from_file(&file)?;
+        if let Some(timeout_s) = self.timeout_s {
+            options.read_timeout = Duration::from_secs(timeout_s.into());
+            options.submit_timeout = options.read_timeout;
+        }
+        Ok((read_genesis(&file.genesis_file)?, options))
     }
 
     fn find_config_file(&self) -> Result<&Path> {

@@ -293,6 +293,30 @@ async fn reports_pruned_history_although_one_validator_is_silent() {
 }
 
 #[tokio::test]
+async fn settled_transfer_of_another_signer_ends_no_search_for_a_payment() {
+    for is_pruned in [false, true] {
+        let fixture = Fixture::start_with(&[0; 4], |options| {
+            options.endpoints.truncate(if is_pruned { 4 } else { 1 });
+        })
+        .await;
+        let (reference, client) = (pay_reference(&fixture).await, &fixture.client);
+        if is_pruned {
+            fixture.network.set_behavior(0..4, Behavior::PruneBelow(1));
+        }
+        let found = client.find_payment(ParticipantId(0), reference).await;
+        assert!(found.unwrap().has_settled_entry());
+        let error = client
+            .find_payment(ParticipantId(1), reference)
+            .await
+            .unwrap_err();
+        match is_pruned {
+            true => assert_eq!(error.code(), Some(ErrorCode::HistoryPruned)),
+            false => assert!(matches!(error, ClientError::Unconfirmed { .. }), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn finds_a_transfer_that_only_distant_validators_retain() {
     for pruning_count in [2, 3] {
         let fixture = Fixture::start_with(&[0, 0, 80, 80], |_| {}).await;

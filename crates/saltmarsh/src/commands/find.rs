@@ -1,10 +1,14 @@
 //! `saltmarsh find`: the transfers with a reference, and their proof.
+//!
+//! Any participant can use any reference, so the exit code describes the payment of one signer.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use saltmarsh_types::Reference;
+use anyhow::{Result, ensure};
+use saltmarsh_client::{Client, FoundTransfers};
+use saltmarsh_types::{ParticipantId, Reference};
 use serde_json::json;
 
 use super::feed::format_entry;
@@ -13,12 +17,16 @@ use crate::connection::ConnectionArguments;
 use crate::exit;
 use crate::output::{OutputArguments, format_outcome, format_signer};
 use crate::output_file::write_proof_output;
+use crate::parsers::parse_signer;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A UETR or other UUID, or the text reference of a payment file's row
     #[arg(value_parser = parse_reference_argument)]
     reference: Reference,
+    /// The payment's signer, which a payee must name: a number or `authority` [default: the configured one]
+    #[arg(long, value_parser = parse_signer)]
+    participant: Option<ParticipantId>,
     /// Write a proof of the transfers found
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
@@ -31,7 +39,10 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.connection.build_client()?;
     let reference = arguments.reference;
-    let found = client.find_transfers(reference).await?;
+    let signer = arguments
+        .participant
+        .or(arguments.connection.find_signer()?);
+    let found = search_ledger(&client, &arguments, signer).await?;
     let proof_file = arguments.proof.as_ref().zip(found.proof.as_ref());
     if let Some((path, proof)) = proof_file {
         write_proof_output(path, &proof.file)?;
@@ -62,9 +73,32 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         )?;
         proof_file.map_or(Ok(()), |(path, _)| print_line!("Wrote {}", path.display()))
     })?;
+    let signers = BTreeSet::from_iter(found.entries.iter().map(|entry| entry.participant));
+    let expected_signer = signer.or(signers.first().copied());
+    ensure!(
+        signers.iter().all(|&other| Some(other) == expected_signer),
+        "the reference is used by {}; pass --participant with the signer of the payment that you expect",
+        Vec::from_iter(signers.into_iter().map(format_signer)).join(" and ")
+    );
     Ok(ExitCode::from(match found.entries[..] {
         [] => exit::NOT_FOUND,
         _ if found.has_settled_entry() => 0,
         _ => exit::REJECTED,
     }))
+}
+
+/// Returns the transfers of `signer`. If it is only the default and has none, returns those of all
+/// signers, because the user may be their payee.
+async fn search_ledger(
+    client: &Client,
+    arguments: &Arguments,
+    signer: Option<ParticipantId>,
+) -> Result<FoundTransfers> {
+    if let Some(signer) = signer {
+        let found = client.find_payment(signer, arguments.reference).await?;
+        if arguments.participant.is_some() || !found.entries.is_empty() {
+            return Ok(found);
+        }
+    }
+    Ok(client.find_transfers(arguments.reference).await?)
 }

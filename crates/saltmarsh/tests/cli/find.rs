@@ -59,6 +59,34 @@ fn finds_and_proves_settled_and_rejected_transfers() {
 }
 
 #[test]
+fn exit_code_describes_the_payment_of_one_signer() {
+    let network = Network::start(1);
+    let check_result = |arguments: &str, expected_code, expected_text| {
+        let output = network.run_command(&format!("find {UETR} {arguments}"));
+        output.assert_result(expected_code, expected_text);
+    };
+    let other_config = "--config participants/1.toml";
+    network.get_json(&format!(
+        "transfer --from 300 --to 0 --amount 1 --reference {UETR} {other_config}"
+    ));
+    check_result("", 1, "used by participant 1; pass --participant");
+    check_result("--participant 0", 7, ": 0");
+    check_result("--participant 1", 0, "to account 0");
+
+    pay_reference(&network, UETR, u64::MAX, 3);
+    check_result("", 3, "signed by participant 0");
+    check_result(other_config, 0, "signed by participant 1");
+
+    let config = std::fs::read_to_string(network.get_path("client.toml")).unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    config.retain(|key, _| !["participant", "key_file"].contains(&key));
+    std::fs::write(network.get_path("reader.toml"), config.to_string()).unwrap();
+    check_result("--config reader.toml", 1, "participant 0 and participant 1");
+    pay_reference(&network, OTHER_UETR, 1, 0);
+    network.get_json(&format!("find {OTHER_UETR} --config reader.toml"));
+}
+
+#[test]
 fn never_reports_a_pruned_transfer_as_absent() {
     let mut network = Network::generate(1, |spec| {
         spec.parameters.batch_ttl_ms = 6000;
