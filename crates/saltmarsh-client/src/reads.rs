@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use saltmarsh_api::{
     AccountResponse, AuthorityQuery, AuthorityResponse, BINARY_CONTENT_TYPE, BatchQuery,
-    BatchResponse, EvidenceResponse, IdentityResponse, MAX_WAIT_MS, NetworkResponse,
-    ParticipantResponse, ParticipationResponse, ReadQuery, RecentBlocksResponse,
+    BatchResponse, EvidenceResponse, HealthResponse, IdentityResponse, MAX_WAIT_MS,
+    NetworkResponse, ParticipantResponse, ParticipationResponse, ReadQuery, RecentBlocksResponse,
     ReferenceLogResponse, StatusResponse, SubmitQuery, SupplyResponse, paths,
 };
 use saltmarsh_types::{
@@ -163,7 +163,19 @@ impl Client {
 
     /// Returns what one validator is configured as. It answers before it is a member.
     pub async fn get_identity(&self) -> Result<IdentityResponse, ClientError> {
-        let request = Request::new(paths::IDENTITY, &[], ());
+        self.read_public_json(paths::IDENTITY).await
+    }
+
+    /// Returns the readiness of one validator. It needs no access token.
+    pub async fn get_health(&self) -> Result<HealthResponse, ClientError> {
+        self.read_public_json(paths::LIVENESS).await
+    }
+
+    async fn read_public_json<T: DeserializeOwned>(
+        &self,
+        path: &'static str,
+    ) -> Result<T, ClientError> {
+        let request = Request::new(path, &[], ());
         let parse_body = |response: Response| async move { response.parse_json() };
         self.execute_read(&request, ReadPolicy::default(), parse_body)
             .await

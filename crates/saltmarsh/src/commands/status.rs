@@ -1,10 +1,11 @@
 //! `saltmarsh status`: what one validator, or each of them, reports about itself.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use saltmarsh_api::{ParticipationResponse, Readiness, StatusResponse};
 use saltmarsh_client::Client;
-use serde_json::json;
-use tokio::task::JoinSet;
+use saltmarsh_types::{Epoch, NetworkId, Validator, ValidatorId};
+use serde_json::{Value, json};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{OutputArguments, format_timestamp, print_field};
@@ -14,7 +15,7 @@ const MAX_PRINTED_FAILED_TERMS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Show one line per validator, and fail unless all are ready
+    /// Show one line per member of the validator set, and fail unless all are ready
     #[arg(long, conflicts_with_all = ["validator", "min_height"])]
     all: bool,
     #[command(flatten)]
@@ -26,7 +27,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.build_client()?;
     if arguments.all {
-        return print_all_validators(&client, arguments.output).await;
+        return print_all_validators(&client, &arguments).await;
     }
     let first_status = client.get_status().await?;
     let (status, participation) = match add_participation(&client, first_status).await {
@@ -133,54 +134,101 @@ fn format_readiness(status: &StatusResponse) -> String {
     format!("{}, {voting}{reason}", status.readiness)
 }
 
-async fn print_all_validators(client: &Client, output: OutputArguments) -> Result<()> {
-    if let Err(error) = client.sync_transitions().await {
-        print_diagnostic!("warning: the validator set may be outdated: {error}");
+/// What one member reports about itself.
+struct MemberReport {
+    readiness: Readiness,
+    epoch: Option<Epoch>,
+    summary: String,
+    json: Value,
+}
+
+/// Reads the status of `member`, or only its public readiness if `client` has no endpoint for it.
+async fn check_member(
+    client: &Client,
+    connection: &ConnectionArguments,
+    member: &Validator,
+) -> Result<MemberReport> {
+    let check_identity = |network_id: NetworkId, validator: ValidatorId| {
+        ensure!(
+            (&network_id, validator) == (client.genesis().network_id(), member.id),
+            "its URL answers as validator {validator} of network {network_id}"
+        );
+        Ok(())
+    };
+    if !client.list_validators().contains(&member.id) {
+        let client = connection.build_candidate_client(member)?;
+        let (identity, health) = tokio::try_join!(client.get_identity(), client.get_health())
+            .with_context(|| format!("no endpoint is configured, and {} failed", member.api_url))?;
+        check_identity(identity.network_id, identity.validator)?;
+        let mut json = json!(health);
+        json["validator"] = json!(member.id);
+        let reason = health.reason.map(|reason| format!(": {reason}"));
+        return Ok(MemberReport {
+            readiness: health.readiness,
+            epoch: None,
+            summary: format!(
+                "{}{} (no endpoint is configured for details)",
+                health.readiness,
+                reason.unwrap_or_default()
+            ),
+            json,
+        });
     }
-    let mut tasks = JoinSet::new();
-    for validator in client.list_validators() {
-        let client = client.pin_validator(validator);
-        tasks.spawn(async move { (validator, client.get_status().await) });
-    }
-    let mut results = tasks.join_all().await;
+    let status = client.pin_validator(member.id).get_status().await?;
+    check_identity(status.network_id, status.validator)?;
+    let leader = status.leader.map(|leader| format!("leader {leader}, "));
+    Ok(MemberReport {
+        readiness: status.readiness,
+        epoch: Some(status.epoch),
+        summary: format!(
+            "height {}, view {}, {}{} peers, {}",
+            status.finalized_height,
+            status.view,
+            leader.unwrap_or_default(),
+            status.connected_peers.len(),
+            format_readiness(&status)
+        ),
+        json: json!(status),
+    })
+}
+
+/// Succeeds only if every member of the current set has answered that it is ready.
+async fn print_all_validators(client: &Client, arguments: &Arguments) -> Result<()> {
+    let sync_result = client.sync_transitions().await;
+    let validator_set = client.validator_set();
+    let checks = validator_set.members().iter().map(async |member| {
+        (
+            member.id,
+            check_member(client, &arguments.connection, member).await,
+        )
+    });
+    let mut results = join_all(checks).await;
     results.sort_by_key(|(validator, _)| *validator);
-    let reports: Vec<_> = results
-        .iter()
-        .map(|(validator, result)| match result {
-            Ok(status) => json!(status),
-            Err(error) => json!({ "validator": validator, "error": error.to_string() }),
-        })
-        .collect();
-    output.print_result(&reports, || {
+    let reports = Vec::from_iter(results.iter().map(|(validator, result)| match result {
+        Ok(report) => report.json.clone(),
+        Err(error) => json!({ "validator": validator, "error": format!("{error:#}") }),
+    }));
+    arguments.output.print_result(&reports, || {
         results.iter().try_for_each(|(validator, result)| {
             let summary = match result {
-                Ok(status) => format!(
-                    "height {}, view {}, {}{} peers, {}",
-                    status.finalized_height,
-                    status.view,
-                    status
-                        .leader
-                        .map_or(String::new(), |leader| format!("leader {leader}, ")),
-                    status.connected_peers.len(),
-                    format_readiness(status)
-                ),
-                Err(error) => format!("no status ({error})"),
+                Ok(report) => report.summary.clone(),
+                Err(error) => format!("no status ({error:#})"),
             };
             print_field(&format!("validator {validator}"), summary)
         })
     })?;
-    let ready_count = results
+    let reports = results
         .iter()
-        .filter(|(_, result)| {
-            result
-                .as_ref()
-                .is_ok_and(|status| status.readiness == Readiness::Ready)
-        })
+        .filter_map(|(_, result)| result.as_ref().ok());
+    let max_epoch = reports.clone().filter_map(|report| report.epoch).max();
+    let ready_count = reports
+        .filter(|report| report.readiness == Readiness::Ready)
         .count();
-    ensure!(
-        ready_count == results.len(),
-        "{ready_count} of {} validators are ready",
-        results.len()
-    );
+    let summary = format!("{ready_count} of {} validators are ready", results.len());
+    // A token with the scope `metrics` cannot read transitions, but a status names its epoch.
+    if max_epoch != Some(validator_set.epoch()) {
+        sync_result.with_context(|| format!("{summary}, and the validator set may be outdated"))?;
+    }
+    ensure!(ready_count == results.len(), summary);
     Ok(())
 }

@@ -30,6 +30,7 @@ mod repeated_files;
 mod retried_files;
 mod runs;
 mod sdk;
+mod status;
 mod streams;
 mod support;
 mod truncated_files;

@@ -1,0 +1,40 @@
+//! `saltmarsh status --all`.
+
+use crate::support::{Network, wait_until};
+
+/// Each of `endpoints` has a validator's ID, and the index of the member whose URL it gets. They
+/// have no token, and so the scope `metrics`.
+fn write_config(network: &Network, name: &str, endpoints: &[(usize, usize)]) {
+    let members = network.generated.genesis.validator_set().members();
+    let mut config = String::from("genesis_file = 'genesis.json'\n");
+    for &(validator, url_index) in endpoints {
+        let url = &members[url_index].api_url;
+        config += &format!("[[endpoint]]\nvalidator = {validator}\nurl = '{url}'\n");
+    }
+    std::fs::write(network.get_path(name), config).unwrap();
+}
+
+#[test]
+fn checks_every_member_whatever_the_endpoints_are() {
+    let mut network = Network::start(4);
+    write_config(&network, "one.toml", &[(0, 0)]);
+    write_config(
+        &network,
+        "misrouted.toml",
+        &[(0, 0), (1, 1), (2, 2), (3, 0)],
+    );
+    wait_until(|| {
+        network
+            .run_command("status --all --config one.toml")
+            .exit_code
+            == 0
+    });
+    network.cluster.kill_validator(3);
+    for name in ["one.toml", "misrouted.toml"] {
+        let output = network.run_command(&format!(
+            "status --all --json --timeout-s 3 --config {name}"
+        ));
+        output.assert_result(1, "of 4 validators are ready");
+        assert!(output.parse_json(1)[3]["error"].is_string());
+    }
+}
