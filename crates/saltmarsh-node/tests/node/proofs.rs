@@ -129,6 +129,28 @@ async fn proves_a_balance_at_a_certified_checkpoint() {
 }
 
 #[tokio::test]
+async fn balance_under_a_replaced_snapshot_is_pruned() {
+    let cluster = TestCluster::start(1, configure_frequent_checkpoints).await;
+    let endpoint = cluster.get_endpoint(0);
+    let build_request = || endpoint.build_get(paths::BALANCE_PROOF, &[&10]);
+    wait_until("a checkpoint is certified", async || {
+        build_request().send().await.unwrap().status().is_success()
+    })
+    .await;
+    let batch = cluster.sign_batch(&[(0, 10, 5)]);
+    let query = [(
+        "certified_height",
+        endpoint.finalize_batch(&batch).await.height,
+    )];
+    wait_until("the snapshot is replaced", async || {
+        let response = build_request().query(&query).send().await.unwrap();
+        !response.status().is_success()
+    })
+    .await;
+    expect_error(build_request().query(&query), ErrorCode::HistoryPruned).await;
+}
+
+#[tokio::test]
 async fn damaged_snapshot_does_not_make_a_new_account_absent() {
     const INTERVAL_BLOCKS: u64 = 64;
     let mut cluster = TestCluster::start(2, |spec| {
@@ -170,7 +192,7 @@ async fn damaged_snapshot_does_not_make_a_new_account_absent() {
             }
         }
         let response = build_request().send().await.unwrap();
-        assert_ne!(response.status(), 404);
+        assert!(![404, 410].contains(&response.status().as_u16()));
         response.text().await.unwrap().contains("has no snapshot")
     })
     .await;

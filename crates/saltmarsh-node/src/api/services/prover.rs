@@ -178,10 +178,7 @@ impl<'a> Prover<'a> {
             chunk_index.map_err(|error| match snapshot.height() == checkpoint_height {
                 true => ApiError::new(ErrorCode::CheckpointNotFound, error),
                 // The account may have been opened since that snapshot.
-                false => ApiError::new(
-                    ErrorCode::HistoryUnavailable,
-                    format!("this validator has no snapshot of checkpoint {checkpoint_height}"),
-                ),
+                false => self.build_missing_snapshot_error(),
             })?;
         let chunk = self.read_chunk(&snapshot, chunk_index)?;
         let inclusion = manifest
@@ -247,12 +244,28 @@ impl<'a> Prover<'a> {
         heights
             .filter(|&height| height <= checkpoint_height)
             .find_map(|height| snapshots.pin_snapshot(height))
-            .ok_or_else(|| {
-                let message = format!(
-                    "this validator has no snapshot at or below checkpoint {checkpoint_height}"
-                );
-                ApiError::new(ErrorCode::HistoryUnavailable, message)
-            })
+            .ok_or_else(|| self.build_missing_snapshot_error())
+    }
+
+    /// Snapshots are written in order, so one that precedes a stored one does not appear later. For
+    /// the latest certified checkpoint, a repeated request can still succeed with the next one.
+    fn build_missing_snapshot_error(&self) -> ApiError {
+        let checkpoint_height = self.certified.checkpoint_height;
+        let latest_header = match self.reader.get_header(self.reader.height()) {
+            Ok(header) => header,
+            Err(error) => return error,
+        };
+        let heights = self.reader.context.node().services.snapshots.list_heights();
+        let message = format!("this validator has no snapshot of checkpoint {checkpoint_height}");
+        if checkpoint_height < latest_header.checkpoint_height
+            && heights.last() > Some(&checkpoint_height)
+        {
+            let message = format!(
+                "{message}, which later ones have replaced; pass a later certified_height, or none"
+            );
+            return ApiError::new(ErrorCode::HistoryPruned, message);
+        }
+        ApiError::new(ErrorCode::HistoryUnavailable, message)
     }
 
     async fn require_batch(&mut self, key: BatchKey) -> ApiResult<Arc<FoundBatch>> {
