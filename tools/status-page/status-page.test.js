@@ -77,6 +77,19 @@ async function submitToken(token) {
   await page.getByRole("button", { name: "Sign in" }).click();
 }
 
+function runTransfer(...options) {
+  const command = "transfer --from 0 --to 300 --json".split(" ");
+  const env = { ...process.env, SALTMARSH_STATE_DIRECTORY: join(directory, "state") };
+  return JSON.parse(
+    execFileSync(process.env.SALTMARSH, [...command, ...options], { cwd: directory, env }),
+  );
+}
+
+async function submitLookup(text) {
+  await page.getByLabel("Find a payment").fill(text);
+  await page.keyboard.press("Enter");
+}
+
 function renameValidators(getName) {
   return page.route("**/v1/status/validators*", async (route) => {
     const response = await route.fetch();
@@ -165,22 +178,20 @@ test("shows live blocks, latency, votes, traffic and disk use", async () => {
 
 test("looks up a reference, a batch and a block within the token's scope", async () => {
   const reference = "8a562c67-ca16-48ba-b074-65581be6f001";
-  const command = `transfer --from 0 --to 300 --amount 123405 --reference ${reference} --json`;
-  const env = { ...process.env, SALTMARSH_STATE_DIRECTORY: join(directory, "state") };
-  const { batch_id: batchId, height } = JSON.parse(
-    execFileSync(process.env.SALTMARSH, command.split(" "), { cwd: directory, env }),
-  );
+  const { batch_id: batchId, height } = runTransfer("--amount", "123405", "--reference", reference);
   const cases = {
     participant: [
       [` ${reference.toUpperCase()} `, "1,234.05 EUR"],
       [`0:${batchId}`, "1 settled"],
       [`${height}`, `Block ${height} is final`],
       ["1,000,000", "above the finalized height"],
-      ["../status", "Enter a UUID"],
+      ["../status", "may see: 0."],
+      [batchId, "1 settled"],
     ],
     payee: [
       [`0:${batchId}`, "another participant"],
       [reference, "from 0 to 300"],
+      [batchId, "batches with this ID that your token may see: 0."],
     ],
     other: [[reference, "may see: 0."]],
   };
@@ -188,13 +199,60 @@ test("looks up a reference, a batch and a block within the token's scope", async
   for (const [token, lookups] of Object.entries(cases)) {
     await submitToken(token);
     for (const [text, expected] of lookups) {
-      await page.getByLabel("Find a payment").fill(text);
-      await page.keyboard.press("Enter");
+      await submitLookup(text);
       await waitForText("#lookup-result", expected);
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
     }
     await page.getByRole("button", { name: "Sign out" }).click();
   }
+});
+
+test("finds text references, and a number as both a reference and a height", async () => {
+  await submitToken("operator");
+  const references = [
+    ["1", "001.0"],
+    ["INV-17/a&b", "INV-17/a&b"],
+    ["Mu\u0308ller \uff11", "M\u00fcller 1"],
+    ["1,000,000", "1,000,000"],
+    ["0".repeat(31).concat("7"), "0".repeat(31).concat("7")],
+    ["8a562c67ca1648bab07465581be6f002", "{8A562C67-CA16-48BA-B074-65581BE6F002}"],
+  ];
+  for (const [index, [reference, query]] of references.entries()) {
+    runTransfer("--amount", `70${index}`, "--reference", reference);
+    await submitLookup(query);
+    await waitForText("#lookup-result", `7.0${index} EUR`);
+  }
+  await submitLookup("1");
+  await waitForText("#lookup-result", "Block 1 is final");
+  await waitForText("#lookup-result", "7.00 EUR");
+});
+
+test("shows the sign-in on a phone's screen, and then repeats the query", async () => {
+  runTransfer("--amount", "801", "--reference", "INV-18");
+  // Without a token, a validator on loopback grants the scope `metrics`.
+  await page.route("**/v1/status**", (route) =>
+    route.continue({ headers: { authorization: "Bearer operator" } }),
+  );
+  await page.setViewportSize({ width: 375, height: 500 });
+  await page.reload();
+  await page.locator("#validators tr").first().waitFor();
+  await page.locator("#lookup").evaluate((form) => form.scrollIntoView());
+  await submitLookup("INV-18");
+  await waitForText("#lookup-result", "Sign in");
+  const { y, height } = await page.locator("#sign-in").boundingBox();
+  assert.ok(y >= 0 && y + height <= 500, `the form is at ${y}`);
+  await submitToken("participant");
+  await waitForText("#lookup-result", "8.01 EUR");
+});
+
+test("counts the transfers, and marks its own validator", async () => {
+  await submitToken("operator");
+  await waitForText("#height-detail", /transfers in total: \d+$/);
+  const count = Number((await page.locator("#height-detail").textContent()).split(" ").at(-1));
+  runTransfer("--amount", "1");
+  await waitForText("#height-detail", new RegExp(`transfers in total: ${count + 1}$`));
+  await waitForText("#validators td", /^validator-0 \(this validator\)$/);
+  assert.equal(await page.locator("#validators td", { hasText: "this validator" }).count(), 1);
 });
 
 test("shows markup in a validator's name as text", async () => {
@@ -228,7 +286,7 @@ test("counts the failed terms of 40 s at 20 blocks per second", async () => {
   assert.equal(await page.locator("#receipt-chart rect.after-failure").count(), 1);
 });
 
-test("states who failed, when and why, and who leads now", async () => {
+test("states who failed, when and why, and separately who leads now", async () => {
   await submitToken("operator");
   // The page is that of validator 0, which cannot show its own failure before it has restarted.
   let leader, term;
@@ -259,8 +317,9 @@ test("states who failed, when and why, and who leads now", async () => {
     startValidators(leader);
   }
   const failure = `validator-${leader} lost term ${term} because it was disconnected, silent or behind`;
-  const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\. validator-[^${leader}] leads now\\.$`;
+  const sentences = `^[\\d-]+ [\\d:]+ UTC: ${failure}\\.$`;
   await waitForText("#failures li:first-child", new RegExp(sentences));
+  await waitForText("#leader", new RegExp(`^validator-[^${leader}]$`));
 });
 
 test("shows whole names and addresses on a phone, and keeps a selection", async () => {

@@ -92,6 +92,9 @@ pub struct StatusResponse {
     pub validator_count: u32,
     pub connected_peers: Vec<ValidatorId>,
     pub pending_transfer_count: u64,
+    /// The transfers of any outcome up to `finalized_height`. Absent up to release 0.4.0.
+    #[serde(default)]
+    pub total_transfer_count: Option<u64>,
     /// The SHA-256 digest of each voting and transport public key whose secret key the validator has.
     #[serde(default)]
     pub key_digests: Option<Vec<Digest>>,

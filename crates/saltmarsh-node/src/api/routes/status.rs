@@ -59,6 +59,7 @@ pub(super) async fn get_status(
         connected_peers: node.services.get_peer_positions().into_keys().collect(),
         key_digests: Some(KeyDirectory::new(&node.config.key_directory).list_key_digests()),
         pending_transfer_count: (mempool.ingress + mempool.forwarded).transfer_count as u64,
+        total_transfer_count: Some(state.header().total_transfer_count),
     }))
 }
 

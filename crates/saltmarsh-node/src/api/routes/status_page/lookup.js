@@ -1,7 +1,9 @@
-// Looks up a reference, a batch or a block. The API limits each result to the token's scope.
+// Looks up every reading of a query: `1042` can be a height and a reference, and a UUID can be a
+// reference and a batch ID. The API limits each result to the token's scope.
 
 import { fetchJson, HttpError } from "./api.js";
 import { createElement, formatNumber, getElement } from "./dom.js";
+import { parseReference, parseUuid, UUID_PATTERN } from "./reference.js";
 
 /**
  * @typedef {{summary: string, records: Record<string, string | number>[]}} LookupResult
@@ -10,10 +12,11 @@ import { createElement, formatNumber, getElement } from "./dom.js";
  */
 
 const MAX_ENTRY_COUNT = 50;
-const UUID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32}";
-const USAGE =
-  "Enter a UUID reference, PARTICIPANT:BATCH_ID or a block height. " +
-  "For a text reference, use the command saltmarsh find.";
+/** A bare batch ID takes one request for each possible signer. */
+const MAX_SIGNER_COUNT = 1000;
+const MAX_CONCURRENT_REQUESTS = 8;
+const AUTHORITY = 2 ** 32 - 1;
+const QUERY_KEY = "saltmarsh-lookup-text";
 let lookupCount = 0;
 
 /** @param {number} timestampMs */
@@ -31,13 +34,19 @@ function formatAmount(minorUnits, { currency, currency_scale: scale }) {
   return `${majorUnits.toLocaleString("en-US")}${fraction} ${currency}`;
 }
 
+/** @param {number} signer */
+function formatSigner(signer) {
+  return signer === AUTHORITY ? "the authority" : `participant ${signer}`;
+}
+
 /** @param {string} outcome */
 function formatOutcome(outcome) {
   return outcome === "settled" ? outcome : `rejected (${outcome.replaceAll("_", " ")})`;
 }
 
-/** @param {string} reference @param {() => boolean} isCurrent @returns {Promise<LookupResult>} */
-async function findReference(reference, isCurrent) {
+/** @param {string} text @param {() => boolean} isCurrent @returns {Promise<LookupResult>} */
+async function findReference(text, isCurrent) {
+  const reference = await parseReference(text);
   const [status, network] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/network")]);
   /** @type {Entry[]} */
   const entries = [];
@@ -58,6 +67,7 @@ async function findReference(reference, isCurrent) {
     summary: `Final transfers with this reference that your token may see: ${count}.${pruneNotice}`,
     records: entries.slice(0, MAX_ENTRY_COUNT).map((entry) => ({
       Outcome: formatOutcome(entry.outcome),
+      Signer: formatSigner(entry.participant),
       Amount: formatAmount(entry.amount, network),
       Accounts: `from ${entry.payer} to ${entry.payee}`,
       Block: `${Number.parseInt(entry.cursor, 10)} at ${formatTimestamp(entry.timestamp_ms)}`,
@@ -67,23 +77,61 @@ async function findReference(reference, isCurrent) {
   };
 }
 
-/** @param {string} key @returns {Promise<LookupResult>} */
-async function findBatch(key) {
-  const batch = await fetchJson(`v1/batches/${key.replace(":", "/")}`);
-  const summary = `Status of the batch: ${batch.status.replaceAll("_", " ")}.`;
+/**
+ * @param {number} signer @param {string} id
+ * @returns {Promise<{status: string, record: Record<string, string>}>}
+ */
+async function fetchBatch(signer, id) {
+  const batch = await fetchJson(`v1/batches/${signer}/${id}`);
+  const record = { Status: batch.status.replaceAll("_", " "), Signer: formatSigner(signer) };
   /** @type {string[] | undefined} */
   const outcomes = batch.outcomes;
-  if (!outcomes) return { summary, records: [] };
+  if (!outcomes) return { status: batch.status, record };
   const counts = [...new Set(outcomes)].map((outcome) => {
     const count = outcomes.filter((other) => other === outcome).length;
     return `${formatNumber(count)} ${formatOutcome(outcome)}`;
   });
-  const record = {
+  const execution = {
     Outcomes: counts.join(", "),
     Block: `${batch.height} at ${formatTimestamp(batch.timestamp_ms)}`,
     Digest: batch.digest,
   };
-  return { summary, records: [record] };
+  return { status: batch.status, record: { ...record, ...execution } };
+}
+
+/** @param {number} signer @param {string} id @returns {Promise<LookupResult>} */
+async function findBatch(signer, id) {
+  return { summary: "Batch with this ID:", records: [(await fetchBatch(signer, id)).record] };
+}
+
+/** @param {string} id @param {() => boolean} isCurrent @returns {Promise<LookupResult>} */
+async function findBatchOfAnySigner(id, isCurrent) {
+  const { participant_count: participantCount } = await fetchJson("v1/supply");
+  const signers = [...Array(Math.min(participantCount, MAX_SIGNER_COUNT)).keys(), AUTHORITY];
+  /** @param {unknown} error */
+  const ignoreForbidden = (error) => {
+    if (!(error instanceof HttpError && error.status === 403)) throw error;
+    return [];
+  };
+  const batches = [];
+  while (signers.length > 0 && isCurrent()) {
+    const requests = signers
+      .splice(0, MAX_CONCURRENT_REQUESTS)
+      .map((signer) => fetchBatch(signer, id).catch(ignoreForbidden));
+    batches.push(...(await Promise.all(requests)).flat());
+  }
+  const found = batches.filter(({ status }) => ["final", "pending"].includes(status));
+  const sentences = [
+    `Final or pending batches with this ID that your token may see: ${found.length}.`,
+    batches.some(({ status }) => status.startsWith("history_")) &&
+      "This validator lacks blocks that can contain one.",
+    participantCount > MAX_SIGNER_COUNT &&
+      `Participants from ${MAX_SIGNER_COUNT} on were not searched; enter PARTICIPANT:BATCH_ID.`,
+  ];
+  return {
+    summary: sentences.filter(Boolean).join(" "),
+    records: found.map(({ record }) => record),
+  };
 }
 
 /** @param {string} height @returns {Promise<LookupResult>} */
@@ -93,49 +141,95 @@ async function findBlock(height) {
     Time: formatTimestamp(header.timestamp_ms),
     Epoch: header.epoch,
     Receipts: formatNumber(header.receipt_count),
+    "Transfers so far": formatNumber(header.total_transfer_count),
     Digest: digest,
   };
   return { summary: `Block ${formatNumber(header.height)} is final.`, records: [record] };
 }
 
-/** @param {string} text @param {() => boolean} isCurrent @returns {Promise<LookupResult>} */
-async function runLookup(text, isCurrent) {
-  try {
-    if (new RegExp(`^(${UUID_PATTERN})$`, "i").test(text)) {
-      return await findReference(text, isCurrent);
-    }
-    if (new RegExp(`^\\d+:(${UUID_PATTERN})$`, "i").test(text)) return await findBatch(text);
-    if (/^\d+(,\d{3})*$/.test(text)) return await findBlock(text.replaceAll(",", ""));
-    return { summary: USAGE, records: [] };
-  } catch (error) {
-    if (error instanceof HttpError && error.status === 401) {
-      getElement("sign-in").hidden = false;
-      return { summary: "Sign in with an access token to look up payments.", records: [] };
-    }
-    const reason = error instanceof HttpError ? error.message : "the validator does not answer";
-    return { summary: `The lookup failed: ${reason}`, records: [] };
+/**
+ * Starts one search for each reading of `text`, and returns them by its name.
+ * @param {string} text @param {() => boolean} isCurrent
+ */
+function startSearches(text, isCurrent) {
+  const searches = new Map([["reference", findReference(text, isCurrent)]]);
+  const [, signer, id] = text.match(new RegExp(`^(\\d+):(${UUID_PATTERN})$`, "i")) ?? [];
+  if (id) searches.set("batch", findBatch(Number(signer), id));
+  const uuid = parseUuid(text);
+  // A batch ID is a UUID of version 7.
+  if (uuid?.match(/^.{12}7.{3}[89ab]/)) {
+    searches.set("batch", findBatchOfAnySigner(uuid, isCurrent));
   }
+  if (!uuid && /^\d+(,\d{3})*$/.test(text)) {
+    searches.set("block", findBlock(text.replaceAll(",", "")));
+  }
+  return searches;
 }
 
-/** @param {LookupResult} result */
-function renderLookup({ summary, records }) {
-  const lists = records.map((record) => {
+/** @param {string} reading @param {unknown} error @returns {LookupResult} */
+function describeFailure(reading, error) {
+  if (error instanceof HttpError && error.status === 401) {
+    getElement("sign-in").hidden = false;
+    getElement("token").focus();
+    getElement("sign-in").scrollIntoView({ block: "center" });
+    return { summary: `Sign in with an access token to look up a ${reading}.`, records: [] };
+  }
+  const hasReason = error instanceof HttpError || error instanceof RangeError;
+  const reason = hasReason ? error.message : "the validator does not answer";
+  return { summary: `The lookup as a ${reading} failed: ${reason}`, records: [] };
+}
+
+/**
+ * Shows the results with records first.
+ * @param {LookupResult[]} results
+ */
+function renderLookup(results) {
+  /** @param {LookupResult["records"][number]} record */
+  const createList = (record) => {
     const items = Object.entries(record).flatMap(([name, value]) => [
       createElement("dt", name),
       createElement("dd", String(value)),
     ]);
     return createElement("dl", ...items);
-  });
-  getElement("lookup-result").replaceChildren(createElement("p", summary), ...lists);
+  };
+  const elements = [...results]
+    .sort((left, right) => right.records.length - left.records.length)
+    .flatMap(({ summary, records }) => [createElement("p", summary), ...records.map(createList)]);
+  getElement("lookup-result").replaceChildren(...elements);
 }
 
-/** @param {Event} event */
-export async function submitLookup(event) {
-  event.preventDefault();
+function getLookupInput() {
+  return /** @type {HTMLInputElement} */ (getElement("lookup-text"));
+}
+
+/** Shows the result of each reading when it arrives, because a long history delays only one. */
+export function runLookup() {
   const lookupNumber = ++lookupCount;
   const isCurrent = () => lookupNumber === lookupCount;
-  renderLookup({ summary: "Searching…", records: [] });
-  const input = /** @type {HTMLInputElement} */ (getElement("lookup-text"));
-  const result = await runLookup(input.value.trim(), isCurrent);
-  if (isCurrent()) renderLookup(result);
+  const searches = [...startSearches(getLookupInput().value.trim(), isCurrent)];
+  /** @type {LookupResult[]} */
+  const results = searches.map(([reading]) => ({
+    summary: `Searching for a ${reading}…`,
+    records: [],
+  }));
+  renderLookup(results);
+  searches.forEach(async ([reading, search], index) => {
+    results[index] = await search.catch((error) => describeFailure(reading, error));
+    if (isCurrent()) renderLookup(results);
+  });
+}
+
+/** Keeps the query across the reload that follows a sign-in. */
+export function saveLookup() {
+  sessionStorage.setItem(QUERY_KEY, getLookupInput().value);
+}
+
+/** Repeats the query of `saveLookup`, if there is one. */
+export function restoreLookup() {
+  const text = sessionStorage.getItem(QUERY_KEY);
+  sessionStorage.removeItem(QUERY_KEY);
+  if (!text) return;
+  getLookupInput().value = text;
+  getElement("lookup").scrollIntoView();
+  runLookup();
 }

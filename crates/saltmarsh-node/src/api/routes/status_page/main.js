@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchText, HttpError, REQUEST_TIMEOUT_MS, TOKEN_KEY } from "./api.js";
 import { formatDuration, getElement } from "./dom.js";
-import { submitLookup } from "./lookup.js";
+import { restoreLookup, runLookup, saveLookup } from "./lookup.js";
 import {
   renderBlocks,
   renderReadiness,
@@ -159,11 +159,15 @@ function renderAges() {
   renderStaleness("blocks", describeStaleness("blocks") ?? stallReason);
 }
 
-getElement("lookup").addEventListener("submit", submitLookup);
+getElement("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  runLookup();
+});
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
   sessionStorage.setItem(TOKEN_KEY, input.value.trim());
+  saveLookup();
   location.reload();
 });
 getElement("sign-out").hidden = !sessionStorage.getItem(TOKEN_KEY);
@@ -174,6 +178,7 @@ getElement("sign-out").addEventListener("click", () => {
 
 setInterval(renderAges, POLL_INTERVAL_MS);
 await pollSource("status", refreshStatus, POLL_INTERVAL_MS);
+restoreLookup();
 pollSource("validators", refreshValidators, POLL_INTERVAL_MS);
 pollSource("blocks", refreshBlocks, POLL_INTERVAL_MS);
 pollSource("metrics", refreshResources, METRICS_INTERVAL_MS);

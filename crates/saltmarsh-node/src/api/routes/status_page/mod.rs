@@ -9,7 +9,7 @@ use axum::routing::get;
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 /// The path, content type and contents of each file.
 #[rustfmt::skip]
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/assets/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/assets/icon.svg", "image/svg+xml", include_str!("icon.svg")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 9] = [
     ("/assets/dom.js", SCRIPT_TYPE, include_str!("dom.js")),
     ("/assets/lookup.js", SCRIPT_TYPE, include_str!("lookup.js")),
     ("/assets/main.js", SCRIPT_TYPE, include_str!("main.js")),
+    ("/assets/reference.js", SCRIPT_TYPE, include_str!("reference.js")),
     ("/assets/render.js", SCRIPT_TYPE, include_str!("render.js")),
     ("/assets/validators.js", SCRIPT_TYPE, include_str!("validators.js")),
 ];

@@ -14,7 +14,7 @@ import {
  * @typedef {{height: number, term: number, failed_term_count: number, timestamp_ms: number,
  *   finalized_at_ms: number, is_catch_up: boolean, receipt_count: number, payload_size: number}} Block
  * @typedef {{validator: number, network_id: string, software_version: string, epoch: number,
- *   finalized_height: number, pending_transfer_count: number,
+ *   finalized_height: number, total_transfer_count: number, pending_transfer_count: number,
  *   readiness: string, reason: string | null, finalization_age_ms: number}} Status
  * @typedef {{timeMs: number, sentBytes: number, receivedBytes: number, usedBytes: number,
  *   freeBytes: number}} Resources
@@ -190,7 +190,9 @@ export function renderStatus(status) {
     getElement("network"),
     `Saltmarsh ${status.software_version} · network ${status.network_id.slice(0, 16)}`,
   );
-  renderTile("height", formatNumber(status.finalized_height), `epoch ${status.epoch}`);
+  const transferCount = formatNumber(status.total_transfer_count);
+  const detail = `epoch ${status.epoch}, transfers in total: ${transferCount}`;
+  renderTile("height", formatNumber(status.finalized_height), detail);
   renderTile("pending", formatNumber(status.pending_transfer_count), "in this validator's mempool");
 }
 

@@ -21,7 +21,10 @@ const MAX_LISTED_FAILURES = 5;
 
 /** @type {Column[]} */
 const COLUMNS = [
-  { title: "Name", format: (validator) => validator.name },
+  {
+    title: "Name",
+    format: ({ id, name }, { validator }) => (id === validator ? `${name} (this validator)` : name),
+  },
   { title: "ID", format: (validator) => String(validator.id) },
   { title: "State", format: getState },
   { title: "Role", format: (validator, { leader }) => (validator.id === leader ? "leader" : "") },
@@ -89,31 +92,27 @@ function renderRows(validators, participation) {
 }
 
 /** @param {Participation} participation */
-function describeLeader({ leader: id, quorum, validators }) {
+function renderLeader({ term, leader: id, protocol_version: version, quorum, validators }) {
   const leader = validators.find((validator) => validator.id === id);
-  if (!leader) return "The next leader is not known yet.";
-  if (!leader.is_voting) return `${leader.name} leads now, but is ${getState(leader)}.`;
   const hasQuorum = validators.filter((validator) => validator.is_voting).length >= quorum;
-  return `${leader.name} leads now${hasQuorum ? "" : ", but lacks a quorum"}.`;
-}
-
-/** @param {Participation} participation */
-function renderLeader({ term, leader: id, protocol_version: version, validators }) {
-  const leader = validators.find((validator) => validator.id === id);
   const details = [
     leader && !leader.is_voting && getState(leader),
+    leader?.is_voting && !hasQuorum && "lacks a quorum",
     term != null && `term ${formatNumber(term)}`,
     `protocol version ${version}`,
   ];
   renderTile("leader", leader?.name ?? NO_VALUE, details.filter(Boolean).join(", "));
 }
 
-/** @param {Participation} participation */
+/**
+ * Names no successor: a term also ends without a failure, so the current leader need not be one.
+ * @param {Participation} participation
+ */
 function renderFailedTerms(participation) {
   const failures = participation.failed_terms.slice(0, MAX_LISTED_FAILURES);
-  const sentences = failures.map(({ ended_at_ms: endedAtMs, description }, index) => {
+  const sentences = failures.map(({ ended_at_ms: endedAtMs, description }) => {
     const time = new Date(endedAtMs).toISOString().slice(0, 19).replace("T", " ");
-    return `${time} UTC: ${description}${index === 0 ? ` ${describeLeader(participation)}` : ""}`;
+    return `${time} UTC: ${description}`;
   });
   if (participation.finalized_height == null) sentences.push("Not available during recovery.");
   if (sentences.length === 0) sentences.push("None since this validator started.");
