@@ -18,11 +18,7 @@ fn write_config(network: &Network, name: &str, endpoints: &[(usize, usize)]) {
 fn checks_every_member_whatever_the_endpoints_are() {
     let mut network = Network::start(4);
     write_config(&network, "one.toml", &[(0, 0)]);
-    write_config(
-        &network,
-        "misrouted.toml",
-        &[(0, 0), (1, 1), (2, 2), (3, 0)],
-    );
+    write_config(&network, "misrouted.toml", &[(1, 1), (2, 2), (3, 0)]);
     wait_until(|| {
         network
             .run_command("status --all --config one.toml")
