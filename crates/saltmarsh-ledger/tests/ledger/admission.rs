@@ -126,6 +126,14 @@ fn only_governance_raises_the_account_limit() {
 }
 
 #[test]
+fn version_1_block_can_open_accounts_beyond_max_accounts() {
+    let mut fixture = Fixture::new(&build_version_1_config());
+    let account_count = Parameters::default().max_accounts as u32 - 19;
+    let opening = sign_opening(&fixture, 0, 20, account_count);
+    assert_eq!(fixture.finalize_batches(&[opening]), [Outcome::Settled]);
+}
+
+#[test]
 fn account_limit_also_bounds_the_ranges_of_owners() {
     let mut config: TestConfig = build_config();
     config.parameters.max_accounts = 100_000;

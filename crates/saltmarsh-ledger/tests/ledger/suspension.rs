@@ -6,7 +6,7 @@ use saltmarsh_types::Outcome::{
     NotAuthorized, ParticipantSuspended, Settled, SuspensionMismatch, UnknownParticipant,
 };
 use saltmarsh_types::testing::{TestConfig, derive_key};
-use saltmarsh_types::{Batch, BatchKey, Height, Operation, ParticipantId};
+use saltmarsh_types::{Batch, BatchKey, Height, Operation, ParticipantId, ProtocolVersion};
 
 use crate::fixture::*;
 use crate::hash_scheme::register_hash_scheme;
@@ -177,27 +177,34 @@ fn resumption_ends_only_the_suspension_that_it_names() {
 }
 
 #[test]
-fn replaced_key_cannot_overwrite_its_replacement_in_the_same_block() {
-    let mut fixture = Fixture::default();
+fn replaced_key_cannot_overwrite_its_replacement_in_the_same_block_since_version_3() {
     let public_key = derive_named_key("replacement").public_key().clone();
-    let replacement = Operation::RotateParticipantKey {
-        participant: PARTICIPANT,
-        public_key: public_key.clone(),
-        possession_proof: None,
-    };
-    let batches = [
-        fixture.sign_operation(AUTHORITY, replacement),
-        fixture.sign_key_rotation(0, 0),
-    ];
-    assert_eq!(fixture.finalize_batches(&batches), [Settled, NotAuthorized]);
-    assert_eq!(
-        fixture
-            .ledger
-            .get_reader()
-            .get_state()
-            .get_public_key(PARTICIPANT),
-        Some(&public_key)
-    );
+    let own_key = derive_rotated_key().public_key().clone();
+    for (protocol_version, expected_outcome, expected_key) in [
+        (ProtocolVersion::V2, Settled, &own_key),
+        (ProtocolVersion::V3, NotAuthorized, &public_key),
+        (ProtocolVersion::LATEST, NotAuthorized, &public_key),
+    ] {
+        let mut fixture = Fixture::new(&TestConfig {
+            protocol_version,
+            ..build_config()
+        });
+        let replacement = Operation::RotateParticipantKey {
+            participant: PARTICIPANT,
+            public_key: public_key.clone(),
+            possession_proof: None,
+        };
+        let batches = [
+            fixture.sign_operation(AUTHORITY, replacement),
+            fixture.sign_key_rotation(0, 0),
+        ];
+        assert_eq!(
+            fixture.finalize_batches(&batches),
+            [Settled, expected_outcome]
+        );
+        let state = fixture.ledger.get_reader().get_state();
+        assert_eq!(state.get_public_key(PARTICIPANT), Some(expected_key));
+    }
 }
 
 #[test]
