@@ -35,7 +35,7 @@ for program in archive/saltmarsh cargo/bin/saltmarsh; do
     "$program" demo --output-directory "demo-$payee"
     python3 archive/tools/verify_proof.py "demo-$payee/proof.bin" --validators "demo-$payee/validators.json"
     printf 'payer,payee,amount\n0,%s,12.50\n' "$payee" >"$payee.csv"
-    "$program" transfer --file "$payee.csv"
+    "$program" transfer --file "$payee.csv" --run-id "release-$payee" --expect-total 12.50
     "$program" balance "$payee" | grep -F '1000012.50 EUR'
 done
 awk '/^```python$/ { is_code = 1; next } is_code && /^```$/ { exit } is_code' archive/python/README.md |

@@ -1,3 +1,23 @@
 //! Payment files: CSV exports whose rows are each paid once.
+//!
+//! The user names a file's payments with a [`RunId`], and the chain binds that name to them. [`input`]
+//! parses the file, and a [`Run`] checks, registers and sends it. See `docs/payment-files.md`.
 
+mod duplicates;
+mod error;
+mod identity;
 pub mod input;
+mod registration;
+mod results;
+mod row_state;
+mod rows;
+mod run;
+#[cfg(test)]
+mod testing;
+
+pub use duplicates::DEFAULT_DUPLICATE_WINDOW_HOURS;
+pub use error::RunError;
+pub use identity::{RunId, RunIdentity};
+pub use results::{format_timestamp, get_results_path};
+pub use row_state::RowCounts;
+pub use run::{Run, RunOptions};

@@ -17,8 +17,10 @@ pub const OUTPUT_INCOMPLETE: u8 = 5;
 pub const EXPIRED: u8 = 6;
 /// No final transfer has the reference.
 pub const NOT_FOUND: u8 = 7;
-/// Rows of a file were not paid, because earlier payments, possibly other ones, have their references.
-pub const UNCONFIRMED: u8 = 8;
+/// Rows of a file were not paid by their run, because other payments have their references.
+pub const USED_REFERENCES: u8 = 8;
+/// Every row of a file was paid before the command, so its run ID may have been reused by mistake.
+pub const ALREADY_PAID: u8 = 9;
 /// What a shell reports for a process that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 141;
 
@@ -33,7 +35,8 @@ Exit codes:
   5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
   7  `saltmarsh find`: no final transfer has the reference
-  8  `saltmarsh transfer --file`: earlier payments have the text references of some rows";
+  8  `saltmarsh transfer --file`: other payments have the references of some rows
+  9  `saltmarsh transfer --file`: every row was paid before this command";
 
 /// The context of a failed read, before which a proposal of the authority may have executed.
 #[derive(Debug)]

@@ -14,7 +14,6 @@ mod files;
 mod keys;
 mod local_network;
 mod parsers;
-mod payment_file;
 
 use std::process::ExitCode;
 

@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use saltmarsh_api::{Execution, OperationJson};
+pub use saltmarsh_payment_file::format_timestamp;
+use saltmarsh_payment_file::input::AmountFormat;
 use saltmarsh_types::{AccountId, Genesis, Outcome, ParticipantId, Transfer};
 use serde::Serialize;
 
@@ -107,24 +109,7 @@ impl std::fmt::Display for OutputIncomplete {
 
 /// Formats minor units in the currency of `genesis`, such as `12.50 EUR`.
 pub fn format_amount(genesis: &Genesis, amount: impl Into<u128>) -> String {
-    let (amount, fields) = (amount.into(), genesis.fields());
-    let (scale, currency) = (usize::from(fields.currency_scale), &fields.currency);
-    let unit = 10u128.pow(fields.currency_scale.into());
-    match scale {
-        0 => format!("{amount} {currency}"),
-        _ => format!("{}.{:0scale$} {currency}", amount / unit, amount % unit),
-    }
-}
-
-/// Formats a Unix time as RFC 3339 in UTC.
-pub fn format_timestamp(timestamp_ms: u64) -> String {
-    i64::try_from(timestamp_ms)
-        .ok()
-        .and_then(|timestamp_ms| jiff::Timestamp::from_millisecond(timestamp_ms).ok())
-        .map_or_else(
-            || format!("{timestamp_ms} ms"),
-            |timestamp| format!("{timestamp:.3}"),
-        )
+    AmountFormat::new(genesis).format_amount(amount.into())
 }
 
 /// Formats the height and timestamp of the block in which a batch executed.

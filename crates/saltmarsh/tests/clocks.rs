@@ -100,7 +100,9 @@ impl ClockCluster {
         let first = wait_for_report(self.spawn_client(offset_s, SINGLE_TRANSFER));
         let previous_balance = read_balance(&first["height"]);
         for offset_s in [offset_s, 0] {
-            let arguments = format!("transfer --file {payer}.csv");
+            let arguments = format!(
+                "transfer --file {payer}.csv --run-id payer-{payer} --expect-total 0.01 --accept-already-paid"
+            );
             let report = wait_for_report(self.spawn_client(offset_s, &arguments));
             assert_eq!(report["rows"]["settled_count"], 1);
         }

@@ -45,7 +45,8 @@ use imports::ImportDirectory;
 use legacy::Legacy;
 pub use options::{OutboxOptions, STATE_DIRECTORY_VARIABLE, find_state_directory};
 pub use payment::{
-    BatchTag, ContentQuery, Payment, PaymentContent, PaymentReceipt, PaymentRequest,
+    BatchTag, ContentQuery, DERIVED_REFERENCE_MARKER, Payment, PaymentContent, PaymentReceipt,
+    PaymentRequest,
 };
 use pending::PendingSet;
 use sender::Sender;

@@ -10,6 +10,10 @@ use saltmarsh_types::{
 
 use crate::{TransferReceipt, parse_reference};
 
+/// Bytes 9 to 12 of each reference that a run of a payment file derives. Such a reference names a row of
+/// that run and no invoice, also after it was copied into another file.
+pub const DERIVED_REFERENCE_MARKER: [u8; 4] = *b"RUN5";
+
 /// The last bytes of a batch ID. Every receipt has that ID, so the tag tells who sent a payment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchTag(pub [u8; 6]);
@@ -67,6 +71,12 @@ impl_struct_codec!(Payment {
 });
 
 impl Payment {
+    /// Whether the reference has UUID version 8 and the [`DERIVED_REFERENCE_MARKER`].
+    pub fn has_derived_reference(&self) -> bool {
+        let uuid = self.reference.0;
+        uuid.get_version_num() == 8 && uuid.as_bytes()[9..13] == DERIVED_REFERENCE_MARKER
+    }
+
     pub fn content(&self) -> PaymentContent {
         PaymentContent {
             payer: self.payer,
@@ -185,19 +195,18 @@ impl PaymentReceipt {
         self.receipt.outcome.is_settled()
     }
 
-    /// Whether the reference starts with the batch's tag, as one does that a run has generated.
+    /// Whether a run of a payment file has derived the reference.
     pub fn is_derived(&self) -> bool {
-        let bytes = self.payment.reference.0.as_bytes();
-        bytes.starts_with(&self.batch_tag().0)
+        self.payment.has_derived_reference()
     }
 
     /// Whether this registers a run of a payment file: a settled zero transfer from an account to
-    /// itself, whose reference has UUID version 8 and ends with three zero bytes.
+    /// itself, whose reference is derived and ends with three zero bytes.
     pub fn is_registration(&self) -> bool {
         let (payment, uuid) = (self.payment, self.payment.reference.0);
         self.is_settled()
             && (payment.amount, payment.payer) == (0, payment.payee)
-            && uuid.get_version_num() == 8
+            && self.is_derived()
             && uuid.as_bytes().ends_with(&[0; 3])
     }
 

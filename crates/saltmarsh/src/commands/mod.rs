@@ -13,7 +13,6 @@ mod feed;
 mod find;
 mod genesis;
 mod governance;
-mod import_journals;
 mod issuance;
 mod key;
 mod node;
@@ -24,6 +23,7 @@ mod statement;
 mod status;
 mod supply;
 mod transfer;
+mod transfer_file;
 mod validator;
 mod verify;
 
@@ -45,8 +45,6 @@ pub enum Command {
     Node(node::Arguments),
     /// Sign and submit a transfer, and wait until it is final
     Transfer(transfer::Arguments),
-    /// Record the references of payment files that an older release or another machine paid
-    ImportJournals(import_journals::Arguments),
     /// Show an account's balance
     Balance(balance::Arguments),
     /// Show the institution that owns an account
@@ -100,7 +98,6 @@ impl Command {
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
             Self::Node(arguments) => Ok(node::run_command(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
-            Self::ImportJournals(arguments) => run_async(import_journals::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Owner(arguments) => run_async(owner::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),

@@ -8,12 +8,15 @@ use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
 use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment, PaymentRequest};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
+use saltmarsh_payment_file::input::{
+    PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference,
+};
 use saltmarsh_types::{
-    AccountId, BatchContent, BatchId, BatchKey, FileKind, Height, Outcome, ParticipantId,
-    Reference, Transfer,
+    AccountId, BatchContent, BatchId, BatchKey, FileKind, Height, Outcome, Reference, Transfer,
 };
 use serde_json::json;
 
+use super::transfer_file::{FileArguments, FileCommand, SharedOptions};
 use crate::connection::ConnectionArguments;
 use crate::exit;
 use crate::output::{
@@ -21,15 +24,11 @@ use crate::output::{
 };
 use crate::output_file::{check_binary_output, write_proof_output};
 use crate::parsers::parse_amount;
-use crate::payment_file::{
-    FileArguments, PART_SEPARATOR, check_imported_aliases, check_old_transfer, check_reference,
-    is_absent_reference, normalize_reference, update_old_transfers,
-};
 
 #[derive(clap::Args)]
 #[command(
     mut_arg("amount", |amount| amount.required(false).required_unless_present("file")),
-    override_usage = "saltmarsh transfer [OPTIONS] --from <ACCOUNT> --to <ACCOUNT> --amount <MINOR_UNITS>\n       saltmarsh transfer [OPTIONS] --file <FILE>"
+    override_usage = "saltmarsh transfer [OPTIONS] --from <ACCOUNT> --to <ACCOUNT> --amount <MINOR_UNITS>\n       saltmarsh transfer [OPTIONS] --file <FILE> --run-id <ID> --expect-total <AMOUNT>"
 )]
 pub struct Arguments {
     /// The payer account, which the configured participant must own
@@ -63,19 +62,20 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         to,
         payee_institution,
         payment,
-        mut payment_file,
+        payment_file,
     } = arguments;
-    payment_file.allow_duplicate = payment.allow_duplicate;
     if let Some(path) = &payment_file.file {
-        let participant = payment.connection.build_participant()?;
-        return payment_file
-            .pay_file(
-                path,
-                &participant,
-                payment.outbox.build_options(),
-                payment.output,
-            )
-            .await;
+        let command = FileCommand {
+            arguments: &payment_file,
+            shared_options: SharedOptions {
+                retry_rejected: payment.retry_rejected,
+                allow_duplicate: payment.allow_duplicate,
+            },
+            outbox_options: payment.outbox.build_options(),
+            output: payment.output,
+            participant: &payment.connection.build_participant()?,
+        };
+        return command.pay_file(path).await;
     }
     let (payer, payee) = from.zip(to).context("--from and --to are required")?;
     payment
@@ -213,21 +213,8 @@ impl PaymentArguments {
         };
         check_reference(payment.reference)?;
         let outbox = self.outbox.open_outbox(&participant).await?;
-        check_imported_aliases(&outbox, &participant, payment).await?;
         if let Some(batch_id) = self.batch_id {
             check_earlier_attempt(&participant, &outbox, batch_id, payment.reference).await?;
-        }
-        // The authority has no payment files.
-        let has_files = participant.id() != ParticipantId::AUTHORITY;
-        if has_files {
-            check_old_transfer(
-                &outbox,
-                &participant,
-                payment,
-                self.allow_duplicate,
-                self.outbox.accept_pruned_history.is_some(),
-            )
-            .await?;
         }
         let request = PaymentRequest {
             payment,
@@ -241,19 +228,14 @@ impl PaymentArguments {
         print_diagnostic!("Submitting; to retry safely, repeat this command");
         let result = match outbox.send_payment(request).await {
             Ok(paid) => {
-                let result = self
-                    .report_result(
-                        &participant,
-                        transfer,
-                        paid.receipt,
-                        paid.is_repeated,
-                        started_at,
-                    )
-                    .await;
-                if has_files && !paid.is_repeated {
-                    update_old_transfers(&participant).await;
-                }
-                result
+                self.report_result(
+                    &participant,
+                    transfer,
+                    paid.receipt,
+                    paid.is_repeated,
+                    started_at,
+                )
+                .await
             }
             // The batch of an earlier command can pay the reference, whatever becomes of this one.
             Err(OutboxError::Submit(SubmitError::Unresolved { key, cause })) => {

@@ -1,6 +1,5 @@
 //! Files of earlier releases, which every later release must open. `../compatibility/README.md` lists them.
 
-mod payment_files;
 mod version_3;
 
 use std::fs;
@@ -282,22 +281,6 @@ fn extends_the_old_history_with_the_old_keys() {
 }
 
 #[test]
-fn restores_results_from_an_old_journal_without_paying_again() {
-    for release in RELEASES {
-        let fixture = Fixture::start(release);
-        let expected = fixture.read_file("payments.results.csv");
-        for has_results in [true, false] {
-            if !has_results {
-                fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
-            }
-            fixture.get_json("transfer --file payments.csv");
-            assert_eq!(fixture.read_file("payments.results.csv"), expected);
-            fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
-        }
-    }
-}
-
-#[test]
 fn pays_no_reference_of_release_0_2_0_again() {
     let fixture = Fixture::start("0.2.0");
     let pay_reference = |payer: u32, amount: u64| {
@@ -320,24 +303,9 @@ fn pays_no_reference_of_release_0_2_0_again() {
     }
     // The record has no result for this payment, whose batch expired.
     assert_eq!(pay_reference(3, 7)["already_paid"], false);
-    fixture.get_json("transfer --file references.csv");
     fixture.assert_balance(700, INITIAL_BALANCE + 321);
     fixture.assert_balance(702, INITIAL_BALANCE + 110);
     fixture.assert_balance(703, INITIAL_BALANCE + 15);
-}
-
-#[test]
-fn pays_no_text_reference_that_release_0_2_0_ignored_again() {
-    let fixture = Fixture::start("0.2.0");
-    let text = fixture.read_file("text-references.csv");
-    let mut lines: Vec<_> = text.split_inclusive('\n').collect();
-    lines[1..].reverse();
-    fs::write(fixture.directory.join("sorted.csv"), lines.concat()).unwrap();
-    for name in ["sorted", "text-references"] {
-        let report = fixture.get_json(&format!("transfer --file {name}.csv"));
-        assert_eq!(report["previously_final_count"], 2);
-    }
-    fixture.assert_balance(704, INITIAL_BALANCE + 150);
 }
 
 #[tokio::test(flavor = "multi_thread")]

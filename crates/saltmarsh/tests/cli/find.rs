@@ -39,7 +39,7 @@ fn finds_and_proves_settled_and_rejected_transfers() {
     let rows = "payer,payee,amount,EndToEndId\n0,301,7.00,E2E-0001\n";
     std::fs::write(network.get_path("rows.csv"), rows).unwrap();
     network
-        .run_command("transfer --file rows.csv")
+        .run_command("transfer --file rows.csv --run-id rows --expect-total 7.00")
         .assert_result(0, "");
     for command in [
         "find E2E-0001 --proof text.bin",

@@ -220,7 +220,7 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
     run_command("issue --config authority.toml --account 0 --amount 7").assert_result(0, "SETTLED");
     let rows = format!("payer,payee,amount\n{}", "0,300,0.01\n".repeat(5000));
     fs::write(network.get_path("rows.csv"), rows).unwrap();
-    run_command("transfer --file rows.csv").assert_result(0, "");
+    run_command("transfer --file rows.csv --run-id rows --expect-total 50.00").assert_result(0, "");
     assert_eq!(network.get_balance(0), INITIAL_BALANCE + 7 - 5000);
     for arguments in [
         "authority propose issue --account 0 --amount 5000 -o issue.json --config authority.toml",

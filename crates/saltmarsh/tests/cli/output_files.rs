@@ -27,7 +27,7 @@ fn an_output_replaces_only_an_empty_file_or_an_output_of_its_kind() {
         "payer,payee,amount\n1,701,0.01\n",
     )
     .unwrap();
-    network.get_json("transfer --file payments.csv");
+    network.get_json("transfer --file payments.csv --run-id first --expect-total 0.01");
     let assert_preserved = |command: &str, name: &str| {
         let contents = fs::read(network.get_path(name)).unwrap();
         let output = network.run_command(&format!("{command} {name}"));
@@ -48,7 +48,7 @@ fn an_output_replaces_only_an_empty_file_or_an_output_of_its_kind() {
             "client.toml",
             "genesis.json",
             "payments.csv",
-            "payments.csv.journal",
+            "payments.results.csv",
         ] {
             assert_preserved(command, name);
         }

@@ -46,7 +46,7 @@ fn refuses_a_payee_of_another_institution_before_sending() {
             "payer,payee,amount,Payee Institution\n0,1001,1.00,nordbank\n0,700,1.00,\n{rows}"
         );
         std::fs::write(network.get_path("rows.csv"), text).unwrap();
-        run_command("transfer --file rows.csv")
+        run_command("transfer --file rows.csv --run-id rows --no-control-total")
     };
     pay_file("0,1011,1.00,Nordbank\n")
         .assert_result(1, "line 4: account 1011 belongs to participant 1");

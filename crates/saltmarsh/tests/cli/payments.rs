@@ -146,18 +146,13 @@ fn only_the_owner_can_read_outputs_with_payment_data() {
         std::fs::write(&path, contents).unwrap();
         std::fs::set_permissions(path, PermissionsExt::from_mode(0o644)).unwrap();
     }
-    network.get_json("transfer --file payments.csv");
+    network.get_json("transfer --file payments.csv --run-id first --expect-total 0.01");
     let report = network.get_json("transfer --from 0 --to 1 --amount 1 --proof new.bin");
     let batch_id = report["batch_id"].as_str().unwrap();
     network
         .run_command(&format!("proof batch {batch_id} --output replaced.bin"))
         .assert_result(0, "Wrote");
-    for name in [
-        "payments.results.csv",
-        "payments.csv.journal",
-        "new.bin",
-        "replaced.bin",
-    ] {
+    for name in ["payments.results.csv", "new.bin", "replaced.bin"] {
         let mode = network.get_path(name).metadata().unwrap().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }

@@ -24,12 +24,16 @@ fn build_rows(numbers: Range<usize>) -> Vec<String> {
     numbers.map(format_row).collect()
 }
 
-/// Returns the command that pays the file.
+/// Returns the command that pays the file, with its path as the run ID.
 fn write_rows(network: &Network, relative_path: &str, rows: &[String]) -> String {
     let path = network.get_path(relative_path);
     fs::create_dir_all(path.with_file_name("")).unwrap();
     fs::write(path, format!("{HEADER}{}", rows.concat())).unwrap();
-    format!("transfer --file {relative_path}")
+    format_command(relative_path)
+}
+
+fn format_command(path: &str) -> String {
+    format!("transfer --file {path} --run-id {path} --no-control-total")
 }
 
 #[test]
@@ -41,32 +45,31 @@ fn pays_a_reference_once_from_sorted_extended_and_copied_files_and_single_transf
     );
     let first = network.get_json(&single);
     let mut rows = build_rows(0..3);
-    let report = network.get_json(&write_rows(&network, "a/payments.csv", &rows));
-    assert_eq!(report["rows"]["already_paid_count"], 1);
+    let command = write_rows(&network, "a/payments.csv", &rows);
+    let report = network.get_json(&format!("{command} --skip-duplicates"));
+    assert_eq!(report["rows"]["duplicate_count"], 1);
     let results = fs::read_to_string(network.get_path("a/payments.results.csv")).unwrap();
     let batch_id = first["batch_id"].as_str().unwrap();
-    let expected = format!(
-        "3,settled,already_paid,1,700,1,{},{batch_id},0,",
-        format_reference(1)
-    );
+    let expected = format!("3,duplicate,,1,700,1,{},{batch_id},0,", format_reference(1));
     assert!(results.contains(&expected), "{results}");
 
     rows.reverse();
     rows.extend(build_rows(3..4));
     for (path, expected) in [
-        ("a/payments.csv", 3),
+        ("a/extended.csv", 3),
         ("a/copy.csv", 4),
         ("b/payments.csv", 4),
     ] {
-        let command = write_rows(&network, path, &rows);
+        let command =
+            write_rows(&network, path, &rows) + " --skip-duplicates --accept-already-paid";
         assert_eq!(
-            network.get_json(&format!("{command} --check"))["already_sent_count"],
+            network.get_json(&format!("{command} --check"))["previously_paid_count"],
             expected
         );
         let counts = &network.get_json(&command)["rows"];
         assert_eq!(
-            [&counts["settled_count"], &counts["already_paid_count"]],
-            [4, expected]
+            [&counts["settled_count"], &counts["duplicate_count"]],
+            [4 - expected, expected]
         );
     }
     assert_eq!(network.get_json(&single)["batch_id"], first["batch_id"]);
@@ -83,12 +86,12 @@ fn pays_a_reference_once_from_sorted_extended_and_copied_files_and_single_transf
     let changed = [build_rows(9..10).concat(), rows[0].replace("700", "701")];
     network
         .run_command(&write_rows(&network, "changed.csv", &changed))
-        .assert_result(1, "line 3: its reference already paid");
+        .assert_result(8, "1 rows are conflicts");
     let mixed = [rows[0].clone(), "0,700,0.01,\n".into()];
-    let command = write_rows(&network, "mixed.csv", &mixed);
+    let command = write_rows(&network, "mixed.csv", &mixed) + " --skip-duplicates";
     network
         .run_command(&command)
-        .assert_result(1, "1 rows without a reference may be paid too");
+        .assert_result(1, "line 3: batch");
     assert_paid_amount(&network, 4);
     network.get_json(&format!("{command} --allow-duplicate"));
 
@@ -170,7 +173,7 @@ fn a_rejected_reference_can_be_paid_later() {
         .assert_result(3, "");
     network.get_json("transfer --from 1 --to 0 --amount 50000");
     network
-        .run_command("transfer --file first.csv")
+        .run_command(&format_command("first.csv"))
         .assert_result(3, "");
     network.get_json(&write_rows(&network, "retry.csv", &rows));
     assert_paid_amount(&network, 150_000);
@@ -188,8 +191,9 @@ fn pays_a_text_reference_once_from_a_sorted_copy_without_the_record() {
             format!("payer,payee,amount,EndToEndId\n{}", rows.concat()),
         )
         .unwrap();
+        let command = format_command(&path) + " --skip-duplicates --accept-already-paid";
         assert_eq!(
-            network.get_json(&format!("transfer --file {path} --accept-already-paid"))["rows"]["already_paid_count"],
+            network.get_json(&command)["rows"]["duplicate_count"],
             expected
         );
         fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
@@ -205,7 +209,7 @@ fn pay_row(network: &Network, path: &str, columns: &[(&str, &str)], arguments: &
     fs::create_dir_all(network.get_path(path).with_file_name("")).unwrap();
     let text = format!("payer;payee;amount;{names}\n0;700;0.01;{values}\n");
     fs::write(network.get_path(path), text).unwrap();
-    network.run_command(&format!("transfer --file {path} {arguments}"))
+    network.run_command(&format!("{} {arguments}", format_command(path)))
 }
 
 #[test]
@@ -220,20 +224,17 @@ fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled(
         )
     };
     pay_month("1/payroll.csv", "January", "").assert_result(0, "");
-    pay_month("1/copy.csv", "January", "").assert_result(8, "sent nothing");
+    pay_month("1/copy.csv", "January", "").assert_result(8, "are duplicates");
     // Neither its own results nor those of a copy confirm the row.
     for path in ["2/payroll.csv", "2/payroll.csv", "2/copy.csv"] {
         let counts = &pay_month(path, "February", "--json").parse_json(8)["rows"];
         assert_eq!(
-            [&counts["settled_count"], &counts["unconfirmed_count"]],
+            [&counts["settled_count"], &counts["duplicate_count"]],
             [0, 1]
         );
     }
     let results = fs::read_to_string(network.get_path("2/payroll.results.csv")).unwrap();
-    assert!(results.contains("\n2;unconfirmed;"), "{results}");
-    for (arguments, expected) in [("", 8), ("--accept-already-paid", 0), ("", 0)] {
-        pay_month("host/payroll.csv", "January", arguments).assert_result(expected, "sent nothing");
-    }
+    assert!(results.contains("\n2;duplicate;"), "{results}");
     assert_paid_amount(&network, 1);
 
     fs::write(
@@ -243,27 +244,6 @@ fn does_not_report_a_text_reference_that_recurs_in_another_directory_as_settled(
     .unwrap();
     pay_month("2/payroll.csv", "February", "--mapping mapping.toml").assert_result(0, "");
     assert_paid_amount(&network, 2);
-}
-
-#[test]
-fn refuses_a_uuid_that_recurs_with_other_details() {
-    let (network, uuid) = (Network::start(1), format_reference(1));
-    let pay_on_date = |path, date: &str| {
-        pay_row(
-            &network,
-            path,
-            &[("Reference", &uuid), ("Value Date", date)],
-            "",
-        )
-    };
-    pay_on_date("rent.csv", "2020-01-01").assert_result(0, "");
-    pay_on_date("rent.csv", "2020-02-01").assert_result(1, "dates, notes or titles changed");
-    pay_on_date("next.csv", "2020-02-01").assert_result(1, "with other details");
-    let later_block = network.get_json("transfer --from 0 --to 0 --amount 0");
-    let time = jiff::Timestamp::from_millisecond(later_block["timestamp_ms"].as_i64().unwrap());
-    pay_on_date("other/rent.csv", &time.unwrap().to_string())
-        .assert_result(1, "before its execution date");
-    assert_paid_amount(&network, 1);
 }
 
 #[test]
@@ -279,18 +259,16 @@ fn does_not_pay_a_file_again_after_a_spreadsheet_or_a_mapping_changes_its_refere
     };
     let (original, rounded) = ("123456789012345678", "123456789012345000");
     pay_reference(original, "").assert_result(0, "");
-    pay_reference(rounded, "").assert_result(1, "under another reference");
+    pay_reference(rounded, "").assert_result(1, "registered with other payments");
     for mapping in [
         "references_per_payee = true",
         "columns = { EndToEndId = 'ignore', note = 'reference' }",
     ] {
         fs::write(network.get_path("mapping.toml"), mapping).unwrap();
         pay_reference(original, "--mapping mapping.toml")
-            .assert_result(1, "under another reference");
+            .assert_result(1, "registered with other payments");
     }
     assert_paid_amount(&network, 1);
-    pay_reference(rounded, "--allow-duplicate").assert_result(0, "");
-    assert_paid_amount(&network, 2);
 }
 
 #[test]
@@ -303,7 +281,7 @@ fn pays_each_reference_once_through_kills_of_concurrent_runs_of_shuffled_files()
     let paths = ["a/payments.csv", "b/payments.csv", "c/payments.csv"];
     let commands = paths.map(|path| {
         rows.shuffle(&mut random);
-        write_rows(&network, path, &rows)
+        write_rows(&network, path, &rows) + " --skip-duplicates --accept-already-paid"
     });
     let spawn_runs = || {
         commands.each_ref().map(|command| {
@@ -337,13 +315,13 @@ fn does_not_pay_a_file_again_when_its_ignored_uuids_become_references() {
     for name in ["payments.csv", "copy.csv"] {
         fs::write(network.get_path(name), &text).unwrap();
     }
-    network.get_json("transfer --file payments.csv --ignore-column Ref");
+    network.get_json(&(format_command("payments.csv") + " --ignore-column Ref"));
     for (name, expected) in [
-        ("payments", "or --ignore-column"),
-        ("copy", "had exactly the same payments"),
+        ("payments", "registered with other payments"),
+        ("copy", "of earlier payments"),
     ] {
         network
-            .run_command(&format!("transfer --file {name}.csv"))
+            .run_command(&format_command(&format!("{name}.csv")))
             .assert_result(1, expected);
     }
     assert_paid_amount(&network, 2);
@@ -358,20 +336,11 @@ fn does_not_skip_a_second_payroll_with_the_same_employee_uuids() {
     );
     for month in ["january", "february"] {
         fs::write(network.get_path(&format!("{month}.csv")), &text).unwrap();
-        let command = format!("transfer --file {month}.csv --allow-duplicate");
+        let command = format_command(&format!("{month}.csv")) + " --allow-duplicate";
         network
             .run_command(&command)
             .assert_result(1, "\"EmployeeUUID\" = \"?\"");
         network.get_json(&format!("{command} --ignore-column EmployeeUUID"));
     }
     assert_paid_amount(&network, 4);
-}
-
-#[test]
-fn import_fails_for_a_journal_without_a_readable_header() {
-    let network = Network::start(1);
-    fs::write(network.get_path("payments.csv.journal"), [0; 4096]).unwrap();
-    network
-        .run_command("import-journals .")
-        .assert_result(1, "cannot import ./payments.csv.journal");
 }

@@ -9,7 +9,9 @@ fn a_correct_total_excuses_only_a_cut_amount() {
     let network = Network::start(1);
     let pay_file = |text| {
         fs::write(network.get_path("payments.csv"), text).unwrap();
-        network.run_command("transfer --file payments.csv --expect-rows 1 --expect-total 9.00")
+        network.run_command(
+            "transfer --file payments.csv --run-id first --expect-rows 1 --expect-total 9.00",
+        )
     };
     for text in [
         "amount_EUR,payer,payee\n9.00,0,25",
@@ -24,14 +26,18 @@ fn a_correct_total_excuses_only_a_cut_amount() {
     assert_eq!(network.get_balance(25), INITIAL_BALANCE + 900);
 }
 
-/// A complete file with one row has the same bytes, and must be paid.
+/// A complete file with one row has the same bytes, so only a control total tells them apart.
 #[test]
-#[should_panic(expected = "a part of the file was paid")]
 fn refuses_a_file_that_is_cut_between_two_rows() {
     let network = Network::start(1);
     let text = "payer,payee,amount_EUR\n0,25,9.00\n0,26,1.00\n";
     let end_offset = text.find("0,26").unwrap();
     fs::write(network.get_path("payments.csv"), &text[..end_offset]).unwrap();
-    let output = network.run_command("transfer --file payments.csv");
-    assert_ne!(output.exit_code, 0, "a part of the file was paid");
+    for (arguments, expected) in [
+        ("", "no control total"),
+        ("--expect-total 10.00", "the total is"),
+    ] {
+        let command = format!("transfer --file payments.csv --run-id first {arguments}");
+        network.run_command(&command).assert_result(1, expected);
+    }
 }

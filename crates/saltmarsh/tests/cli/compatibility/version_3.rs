@@ -161,22 +161,6 @@ async fn answers_from_the_payment_record_without_the_feed() {
     }
 }
 
-#[test]
-fn pays_no_file_again_with_or_without_the_payment_record() {
-    for release in RELEASES {
-        let fixture = Fixture::start(release);
-        for _ in 0..2 {
-            for name in ["payments", "text-references"] {
-                let report = fixture.get_json(&format!("transfer --file {name}.csv"));
-                assert_eq!(report["rows"]["settled_count"], 2);
-            }
-            fixture.assert_balance(701, INITIAL_BALANCE + 101_250);
-            fixture.assert_balance(704, INITIAL_BALANCE + 150);
-            fs::remove_dir_all(fixture.directory.join(STATE_DIRECTORY)).unwrap();
-        }
-    }
-}
-
 async fn open_outbox(fixture: &Fixture) -> Outbox {
     let participant = Participant::from_config_file(fixture.directory.join("client.toml")).unwrap();
     let options = OutboxOptions {

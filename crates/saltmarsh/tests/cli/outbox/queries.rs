@@ -5,9 +5,9 @@ use saltmarsh_client::outbox::{BatchTag, ContentQuery};
 
 use super::*;
 
-/// Returns a reference of UUID version 8 that starts with `tag`, and ends with `index`.
+/// Returns a derived reference that starts with `tag`, and ends with `index`.
 fn derive_reference(tag: BatchTag, index: u32) -> Reference {
-    format!("{tag}80008000000000{index:06x}").parse().unwrap()
+    format!("{tag}80008052554e35{index:06x}").parse().unwrap()
 }
 
 async fn pay_with_tag(

@@ -244,8 +244,10 @@ fn pays_no_row_of_a_file_before_its_date_while_block_time_is_ahead() {
         ),
         (now, 0, ""),
     ] {
-        let row = format!("0,700,1,,,{time}");
-        let output = crate::earlier_files::pay_rows(&network, "payments.csv", &row);
+        let text = format!("payer,payee,amount,value date\n0,700,0.01,{time}\n");
+        fs::write(network.get_path("payments.csv"), text).unwrap();
+        let output =
+            network.run_command("transfer --file payments.csv --run-id a --expect-total 0.01");
         output.assert_result(expected_code, expected_text);
     }
 }

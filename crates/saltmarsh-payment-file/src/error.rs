@@ -1,0 +1,71 @@
+//! Why an invocation sends no row, or no further row.
+
+use saltmarsh_client::outbox::{BatchTag, OutboxError, PaymentReceipt};
+use saltmarsh_types::{Height, Outcome};
+
+use crate::results::format_timestamp;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    #[error(
+        "its run ID was registered with other payments at {}. To continue that run, restore its accounts, amounts, references and dates, and set date_order in the mapping if dates were reformatted. To pay something else, put only the unpaid rows in a file, and give that a new --run-id",
+        format_timestamp(*timestamp_ms)
+    )]
+    OtherPayments { timestamp_ms: u64 },
+    #[error(
+        "another run or payment has the tag or the reference of its run ID; use another --run-id"
+    )]
+    RunIdCollision,
+    #[error(
+        "the registration of its run ID was rejected as {0}; repeat the command once that is resolved"
+    )]
+    RegistrationRejected(Outcome),
+    #[error(
+        "its run ID was in use before the end of the pruned history, which can have payments of its rows and which --accept-pruned-history does not cover; restore a backup of the payment record, or configure a validator that has the history"
+    )]
+    PrunedRun,
+    /// The run is unregistered, and has `conflict` or `duplicate` rows.
+    #[error("other payments have the references of some rows, which the results show")]
+    UsedReferences,
+    /// Each line number, with the payment that its row could repeat.
+    #[error(
+        "{} rows have the payer, payee and amount of earlier payments. Remove the rows that are paid. If all are new payments, add --allow-duplicate; for a regular schedule, set --duplicate-window-hours below its period",
+        .0.len()
+    )]
+    EqualPayments(Vec<(usize, PaymentReceipt)>),
+    #[error(
+        "the run with tag {run_tag} was registered with the same payments at {}, and may be paying them. To continue it, use its --run-id, with --retry-rejected if rows were rejected. If these are new payments, add --allow-duplicate",
+        format_timestamp(*timestamp_ms)
+    )]
+    EqualRun {
+        run_tag: BatchTag,
+        timestamp_ms: u64,
+    },
+    #[error(
+        "the duplicate check cannot read the payments up to height {gap_end}, which are pruned and can be in its window; if the rows are new payments, add --allow-duplicate"
+    )]
+    PrunedWindow { gap_end: Height },
+    #[error("other commands keep attempting the references of some rows")]
+    Contention,
+    #[error(transparent)]
+    Outbox(#[from] OutboxError),
+}
+
+impl RunError {
+    /// Returns the line number and the message of each row that caused the error.
+    pub fn list_row_errors(&self) -> impl Iterator<Item = (usize, String)> {
+        let matches = match self {
+            Self::EqualPayments(matches) => &matches[..],
+            _ => &[],
+        };
+        matches.iter().map(|(line_number, found)| {
+            let message = format!(
+                "batch {} paid its payer, payee and amount at {}, with reference {}",
+                found.batch_id(),
+                format_timestamp(found.timestamp_ms()),
+                found.payment.reference
+            );
+            (*line_number, message)
+        })
+    }
+}

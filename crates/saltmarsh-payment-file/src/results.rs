@@ -1,0 +1,174 @@
+//! The results file: one row for each payment and each skipped row of the input. No run reads it.
+
+use std::borrow::Cow;
+use std::fmt::{Display, Write as _};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use saltmarsh_api::files::sync_parent_directory;
+use saltmarsh_client::TransferReceipt;
+use saltmarsh_client::outbox::BatchTag;
+use tempfile::NamedTempFile;
+
+use crate::input::RESULTS_COLUMNS;
+use crate::row_state::RowState;
+use crate::rows::Rows;
+
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
+/// Keeps any extension but `.csv`, so that `PAYMENTS.001` and `PAYMENTS.002` get distinct paths.
+pub(crate) fn replace_extension(input_path: &Path, extension: &str) -> PathBuf {
+    match input_path.extension() {
+        Some(old_extension) if old_extension.eq_ignore_ascii_case("csv") => {
+            input_path.with_extension(extension)
+        }
+        _ => input_path.with_added_extension(extension),
+    }
+}
+
+pub fn get_results_path(input_path: &Path) -> PathBuf {
+    replace_extension(input_path, "results.csv")
+}
+
+/// Prefixes an apostrophe if a spreadsheet would evaluate `text`, which is trimmed.
+pub(crate) fn escape_formula(text: &str) -> Cow<'_, [u8]> {
+    match text.starts_with(FORMULA_PREFIXES) {
+        true => format!("'{text}").into_bytes().into(),
+        false => text.as_bytes().into(),
+    }
+}
+
+/// Formats a Unix time as RFC 3339 in UTC.
+pub fn format_timestamp(timestamp_ms: u64) -> String {
+    i64::try_from(timestamp_ms)
+        .ok()
+        .and_then(|timestamp_ms| jiff::Timestamp::from_millisecond(timestamp_ms).ok())
+        .map_or_else(
+            || format!("{timestamp_ms} ms"),
+            |timestamp| format!("{timestamp:.3}"),
+        )
+}
+
+/// Replaces the file at `path` atomically and durably, with mode 0600.
+pub(crate) fn write_results(path: &Path, rows: &Rows<'_>, is_registered: bool) -> Result<()> {
+    let replace_file = || {
+        let mut output = NamedTempFile::new_in(path.with_file_name("."))?;
+        // Spreadsheets need the byte order mark to recognize UTF-8.
+        output.write_all("\u{feff}".as_bytes())?;
+        write_rows(&mut output, rows, is_registered)?;
+        output.as_file().sync_all()?;
+        output.persist(path).map_err(|failure| failure.error)?;
+        anyhow::Ok(sync_parent_directory(path)?)
+    };
+    replace_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Result<()> {
+    let (file, identity) = (rows.file, &rows.identity);
+    let mut writer = RowWriter {
+        output: csv::WriterBuilder::new()
+            .delimiter(file.delimiter)
+            .buffer_capacity(1 << 20)
+            .from_writer(output),
+        buffer: String::new(),
+    };
+    // A reader that finds columns by name must not take the input's status for the row's.
+    let source_names = file.source_names.iter().map(|name| {
+        match RESULTS_COLUMNS.contains(&name.to_lowercase().as_str()) {
+            true => format!("input_{name}"),
+            false => name.clone(),
+        }
+    });
+    let source_names: Vec<_> = source_names.collect();
+    let source_names = source_names.iter().map(String::as_str);
+    writer.finish_row(RESULTS_COLUMNS.into_iter().chain(source_names))?;
+
+    let (run_id, run_tag) = (identity.run_id.as_str(), identity.run_tag());
+    let no_batch = BatchFields::new(None, run_tag);
+    let mut skipped_rows = file.skipped_line_numbers.iter().enumerate().peekable();
+    let mut write_skipped_rows = |writer: &mut RowWriter<_>, end_line_number: usize| {
+        while let Some((skipped_index, line_number)) =
+            skipped_rows.next_if(|(_, line_number)| **line_number < end_line_number)
+        {
+            writer.write_values(&[line_number, &"skipped"])?;
+            let fields = [""; 9].into_iter().chain([run_id, &no_batch.tag]);
+            writer.finish_row(fields.chain(file.list_skipped_fields(skipped_index)))?;
+        }
+        anyhow::Ok(())
+    };
+    // Consecutive rows mostly share their batch, whose fields are formatted once.
+    let (mut batch_key, mut batch) = (None, BatchFields::new(None, run_tag));
+    for (row_index, (row, state)) in file.rows.iter().zip(rows.states()).enumerate() {
+        write_skipped_rows(&mut writer, row.line_number)?;
+        let receipt = state.get_receipt();
+        if batch_key != receipt.map(|receipt| receipt.batch_key) {
+            batch_key = receipt.map(|receipt| receipt.batch_key);
+            batch = BatchFields::new(receipt, run_tag);
+        }
+        writer.write_values(&[
+            &row.line_number,
+            &state.get_status(is_registered),
+            match state {
+                RowState::Rejected(receipt) => &receipt.outcome,
+                _ => &"",
+            },
+            &row.transfer.payer,
+            &row.transfer.payee,
+            &row.transfer.amount,
+            &identity.references[row_index],
+            &batch.id,
+            receipt.map_or(&"", |receipt| &receipt.index),
+        ])?;
+        let fields = [&batch.height, &batch.time, run_id, &batch.tag].into_iter();
+        writer.finish_row(fields.chain(file.list_source_fields(row_index)))?;
+    }
+    write_skipped_rows(&mut writer, usize::MAX)?;
+    Ok(writer.output.flush()?)
+}
+
+#[derive(Default)]
+struct BatchFields {
+    id: String,
+    height: String,
+    time: String,
+    tag: String,
+}
+
+impl BatchFields {
+    fn new(receipt: Option<&TransferReceipt>, run_tag: BatchTag) -> Self {
+        match receipt {
+            Some(receipt) => Self {
+                id: receipt.batch_key.id.to_string(),
+                height: receipt.cursor.height.to_string(),
+                time: format_timestamp(receipt.timestamp_ms),
+                tag: BatchTag::from_id(receipt.batch_key.id).to_string(),
+            },
+            None => Self {
+                tag: run_tag.to_string(),
+                ..Self::default()
+            },
+        }
+    }
+}
+
+struct RowWriter<W: Write> {
+    output: csv::Writer<W>,
+    buffer: String,
+}
+
+impl<W: Write> RowWriter<W> {
+    /// Appends `values`, which contain no text of the user, to the current row.
+    fn write_values(&mut self, values: &[&dyn Display]) -> Result<()> {
+        for value in values {
+            self.buffer.clear();
+            write!(self.buffer, "{value}")?;
+            self.output.write_field(&self.buffer)?;
+        }
+        Ok(())
+    }
+
+    fn finish_row<'a>(&mut self, fields: impl Iterator<Item = &'a str>) -> Result<()> {
+        Ok(self.output.write_record(fields.map(escape_formula))?)
+    }
+}

@@ -1,0 +1,70 @@
+use saltmarsh_client::parse_reference;
+use saltmarsh_types::{AccountId, Outcome};
+
+use super::*;
+use crate::testing::build_receipt;
+
+const RUN_TAG: BatchTag = BatchTag([1; 6]);
+const OTHER_TAG: BatchTag = BatchTag([2; 6]);
+
+fn build_payment(amount: u64) -> Payment {
+    Payment {
+        reference: parse_reference("INV-1"),
+        payer: AccountId(0),
+        payee: AccountId(700),
+        amount,
+    }
+}
+
+fn build_rejection(tag: BatchTag, amount: u64, height: u64) -> PaymentReceipt {
+    build_receipt(
+        build_payment(amount),
+        tag,
+        height,
+        Outcome::InsufficientFunds,
+    )
+}
+
+fn compute_state(attempts: &[PaymentReceipt], retried: Option<&PaymentReceipt>) -> RowState {
+    let retried_batch_id = retried.map(PaymentReceipt::batch_id);
+    RowState::from_attempts(build_payment(5), RUN_TAG, attempts, retried_batch_id)
+}
+
+#[test]
+fn a_row_is_settled_only_with_the_runs_tag_and_its_content() {
+    for (tag, amount, expected) in [
+        (RUN_TAG, 5, "settled"),
+        (OTHER_TAG, 5, "duplicate"),
+        (RUN_TAG, 6, "conflict"),
+        (OTHER_TAG, 6, "conflict"),
+    ] {
+        let settlement = build_receipt(build_payment(amount), tag, 2, Outcome::Settled);
+        let state = compute_state(&[build_rejection(RUN_TAG, 5, 1), settlement], None);
+        assert_eq!(state.get_status(true), expected);
+        assert_eq!(state.get_receipt(), Some(&settlement.receipt));
+    }
+}
+
+#[test]
+fn a_later_rejection_of_another_run_does_not_reopen_a_row() {
+    let (own, other) = (
+        build_rejection(RUN_TAG, 5, 1),
+        build_rejection(OTHER_TAG, 6, 2),
+    );
+    let open = RowState::Open {
+        rejected_batch_id: Some(other.batch_id()),
+    };
+    assert_eq!(compute_state(&[other], None), open);
+    assert_eq!(
+        compute_state(&[own, other], None),
+        RowState::Rejected(own.receipt)
+    );
+    assert_eq!(compute_state(&[own, other], Some(&own)), open);
+}
+
+#[test]
+fn a_retry_by_another_host_ends_the_retry_of_a_row() {
+    let attempts = [1, 2].map(|height| build_rejection(RUN_TAG, 5, height));
+    let expected = RowState::Rejected(attempts[1].receipt);
+    assert_eq!(compute_state(&attempts, Some(&attempts[0])), expected);
+}

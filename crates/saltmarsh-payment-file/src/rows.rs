@@ -1,0 +1,165 @@
+//! The rows of a run with their states: looks them up in the outbox, and passes the open ones to it.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::HashMap;
+use std::pin::pin;
+
+use futures_util::{StreamExt, stream};
+use saltmarsh_client::outbox::{
+    Outbox, OutboxError, PAYMENTS_PER_BATCH, Payment, PaymentReceipt, PaymentRequest,
+    PaymentResult, RecordStatus,
+};
+use saltmarsh_types::BatchId;
+
+use crate::duplicates::Candidate;
+use crate::identity::RunIdentity;
+use crate::input::PaymentFile;
+use crate::row_state::RowState;
+
+const REFERENCES_PER_LOOKUP: usize = 10_000;
+
+pub struct Rows<'a> {
+    pub file: &'a PaymentFile,
+    pub identity: RunIdentity,
+    /// By row index.
+    states: Vec<RowState>,
+    /// By row index: the run's rejection that this invocation retries.
+    retried_batch_ids: HashMap<usize, BatchId>,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(file: &'a PaymentFile, identity: RunIdentity) -> Self {
+        Self {
+            file,
+            identity,
+            states: vec![RowState::UNATTEMPTED; file.rows.len()],
+            retried_batch_ids: HashMap::new(),
+        }
+    }
+
+    pub fn states(&self) -> &[RowState] {
+        &self.states
+    }
+
+    pub fn list_candidates(&self) -> Vec<Candidate> {
+        let build_candidate = |row_index| Candidate {
+            row_index,
+            payment: build_payment(self.file, &self.identity, row_index),
+            has_own_reference: self.file.rows[row_index].transfer.reference.is_some(),
+        };
+        Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
+    }
+
+    /// Returns whether any of the open rows has an attempt with the run's tag. With `selects_retries`,
+    /// the rejected ones stay open until they have a later attempt by the run.
+    pub async fn update_open_rows(
+        &mut self,
+        outbox: &Outbox,
+        status: &RecordStatus,
+        selects_retries: bool,
+    ) -> Result<bool, OutboxError> {
+        let (run_tag, mut has_attempts) = (self.identity.run_tag(), false);
+        for row_indexes in self.list_open_rows().chunks(REFERENCES_PER_LOOKUP) {
+            let references = row_indexes.iter().map(|&row| self.identity.references[row]);
+            let references = Vec::from_iter(references);
+            let attempts = outbox.list_attempts(status, &references).await?;
+            for (&row_index, attempts) in row_indexes.iter().zip(attempts) {
+                has_attempts |= attempts.iter().any(|found| found.batch_tag() == run_tag);
+                let payment = build_payment(self.file, &self.identity, row_index);
+                let compute_state = |id| RowState::from_attempts(payment, run_tag, &attempts, id);
+                let retried_batch_id = self.retried_batch_ids.get(&row_index).copied();
+                self.states[row_index] = match compute_state(retried_batch_id) {
+                    RowState::Rejected(receipt) if selects_retries => {
+                        let batch_id = receipt.batch_key.id;
+                        self.retried_batch_ids.insert(row_index, batch_id);
+                        compute_state(Some(batch_id))
+                    }
+                    state => state,
+                };
+            }
+        }
+        Ok(has_attempts)
+    }
+
+    /// Returns whether every row is final now. Otherwise the open rows need another update.
+    pub async fn send_open_rows(
+        &mut self,
+        outbox: &Outbox,
+        is_sequential: bool,
+        report_progress: impl Fn(),
+    ) -> Result<bool, OutboxError> {
+        let row_indexes = self.list_open_rows();
+        let (file, identity, run_tag) = (self.file, &self.identity, self.identity.run_tag());
+        let states = Cell::from_mut(&mut self.states[..]).as_slice_of_cells();
+        for chunk in row_indexes.chunks(match is_sequential {
+            true => PAYMENTS_PER_BATCH,
+            false => usize::MAX,
+        }) {
+            let first_failure = OnceCell::new();
+            let requests = chunk.iter().map_while(|&row_index| {
+                match (states[row_index].get(), first_failure.get()) {
+                    (RowState::Open { rejected_batch_id }, None) => Some(PaymentRequest {
+                        payment: build_payment(file, identity, row_index),
+                        rejected_batch_id,
+                        // The run's duplicate check has covered the payments of earlier releases.
+                        allow_duplicate: true,
+                    }),
+                    _ => None,
+                }
+            });
+            let results = outbox.send_tagged_payments(requests, run_tag);
+            let mut results = pin!(results.zip(stream::iter(chunk)));
+            while let Some((result, &row_index)) = results.next().await {
+                let payment = build_payment(file, identity, row_index);
+                let retried_batch_id = self.retried_batch_ids.get(&row_index).copied();
+                match get_attempt(result).map(|attempt| {
+                    RowState::from_attempts(payment, run_tag, &[attempt], retried_batch_id)
+                }) {
+                    // Another command's rejection can hide one of this run, so only a lookup decides.
+                    Ok(RowState::Open { .. }) => {}
+                    Ok(state) => {
+                        states[row_index].set(state);
+                        report_progress();
+                    }
+                    Err(error) => drop(first_failure.set(error)),
+                }
+            }
+            if let Some(error) = first_failure.get() {
+                return Err(error.clone());
+            }
+            if chunk.iter().any(|&row| states[row].get().is_open()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn list_open_rows(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.states.len()).filter(|&row| self.states[row].is_open()))
+    }
+}
+
+fn build_payment(file: &PaymentFile, identity: &RunIdentity, row_index: usize) -> Payment {
+    let transfer = file.rows[row_index].transfer;
+    Payment {
+        reference: identity.references[row_index],
+        payer: transfer.payer,
+        payee: transfer.payee,
+        amount: transfer.amount,
+    }
+}
+
+/// Returns the transfer that decided `result`, also if it has other content than the request.
+pub fn get_attempt(result: PaymentResult) -> PaymentResult {
+    match result {
+        Err(OutboxError::Conflict {
+            existing,
+            receipt: Some(receipt),
+        }) => Ok(PaymentReceipt {
+            payment: existing,
+            receipt,
+            is_repeated: true,
+        }),
+        result => result,
+    }
+}

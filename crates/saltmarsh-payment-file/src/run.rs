@@ -1,0 +1,252 @@
+//! One invocation of a run: check it, register it, and send its open rows.
+//!
+//! It stores nothing. Every decision follows from the file, the options and the chain, so any host
+//! can continue a run after any interruption.
+
+use std::path::Path;
+use std::pin::pin;
+
+use futures_util::StreamExt;
+use saltmarsh_client::Participant;
+use saltmarsh_client::outbox::{
+    Outbox, OutboxError, Payment, PaymentReceipt, PaymentRequest, RecordStatus,
+};
+use saltmarsh_types::Height;
+
+use crate::duplicates::find_equal_payments;
+use crate::error::RunError;
+use crate::identity::{RunId, RunIdentity, get_run_tag};
+use crate::input::PaymentFile;
+use crate::registration::Registrations;
+use crate::results::write_results;
+use crate::row_state::RowCounts;
+use crate::rows::{Rows, get_attempt};
+
+/// A further round follows only if another command had an open row's reference rejected meanwhile.
+const MAX_SEND_ROUNDS: usize = 5;
+const MS_PER_HOUR: u64 = 3_600_000;
+
+type Result<T, E = RunError> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, Copy)]
+pub struct RunOptions {
+    /// Adds one attempt for each row that is rejected when the invocation starts.
+    pub retry_rejected: bool,
+    /// Permits a new run to have rows that other runs or commands have paid under their references.
+    pub skip_duplicates: bool,
+    /// Omits the duplicate check.
+    pub allow_duplicate: bool,
+    /// Sends one batch at a time, so that rows execute in line order.
+    pub is_sequential: bool,
+    pub duplicate_window_hours: u32,
+}
+
+/// Call [`Self::check_payments`], [`Self::register_payments`] and [`Self::send_rows`] in that order.
+pub struct Run<'a> {
+    participant: &'a Participant,
+    outbox: &'a Outbox,
+    options: RunOptions,
+    rows: Rows<'a>,
+    /// The number of paid rows at the first lookup.
+    previously_paid_count: Option<usize>,
+    registration: Option<PaymentReceipt>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        participant: &'a Participant,
+        outbox: &'a Outbox,
+        file: &'a PaymentFile,
+        run_id: RunId,
+        options: RunOptions,
+    ) -> anyhow::Result<Self> {
+        let network_id = participant.client().genesis().network_id();
+        let identity = RunIdentity::new(network_id, participant.id(), run_id, &file.rows)?;
+        Ok(Self {
+            participant,
+            outbox,
+            options,
+            rows: Rows::new(file, identity),
+            previously_paid_count: None,
+            registration: None,
+        })
+    }
+
+    pub fn identity(&self) -> &RunIdentity {
+        &self.rows.identity
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.registration.is_some()
+    }
+
+    pub fn previously_paid_count(&self) -> usize {
+        self.previously_paid_count.unwrap_or(0)
+    }
+
+    pub fn count_rows(&self) -> RowCounts {
+        RowCounts::new(self.rows.states(), self.is_registered())
+    }
+
+    pub fn write_results(&self, path: &Path) -> anyhow::Result<()> {
+        write_results(path, &self.rows, self.is_registered())
+    }
+
+    /// Updates the open rows from the chain, and fails if they must not be sent. It sends nothing.
+    pub async fn check_payments(&mut self) -> Result<()> {
+        let status = self.outbox.update_record().await?;
+        // The record can grow between these lookups. In this order, an attempt implies its registration.
+        let selects_retries = self.options.retry_rejected && self.previously_paid_count.is_none();
+        let has_attempts = (self.rows)
+            .update_open_rows(self.outbox, &status, selects_retries)
+            .await?;
+        let registrations = Registrations::load(self.outbox, &status).await?;
+        let reference = self.rows.identity.registration_reference;
+        match registrations.find_registration(reference) {
+            Some(registration) => self.adopt_registration(*registration)?,
+            None if self.is_registered() => return Err(OutboxError::IncompleteFeed.into()),
+            None if registrations.has_run_tag(self.rows.identity.run_tag()) => {
+                return Err(RunError::RunIdCollision);
+            }
+            None if has_attempts => return Err(RunError::PrunedRun),
+            None => {}
+        }
+        let counts = self.count_rows();
+        (self.previously_paid_count).get_or_insert(counts.count_paid_rows());
+        match self.registration {
+            // A settlement is final, whereas the gap can have a later attempt of any other row.
+            Some(registration)
+                if Some(registration.height()) <= status.gap_end
+                    && counts.unknown_count + counts.rejected_count > 0 =>
+            {
+                Err(RunError::PrunedRun)
+            }
+            None if counts.has_used_references(self.options.skip_duplicates) => {
+                Err(RunError::UsedReferences)
+            }
+            _ if self.options.allow_duplicate => Ok(()),
+            _ => self.check_duplicates(&status, &registrations).await,
+        }
+    }
+
+    /// Binds the run ID to the payments, unless it is registered already.
+    pub async fn register_payments(&mut self) -> Result<()> {
+        if self.is_registered() {
+            return Ok(());
+        }
+        let (client, reference) = (
+            self.participant.client(),
+            self.rows.identity.registration_reference,
+        );
+        let owner = client.get_participant(self.participant.id()).await;
+        let ranges = owner.map_err(OutboxError::from)?.accounts.into_iter();
+        let first_accounts = ranges
+            .filter(|range| range.account_count > 0)
+            .map(|range| range.first_account);
+        let account = first_accounts.fold(self.rows.file.rows[0].transfer.payer, Ord::min);
+        let previous = self.outbox.find_payments(&[reference]).await?[0];
+        let request = PaymentRequest {
+            payment: Payment {
+                reference,
+                payer: account,
+                payee: account,
+                amount: 0,
+            },
+            // It moves no funds, so a retry needs no option.
+            rejected_batch_id: previous.map(|found| found.batch_id()),
+            allow_duplicate: true,
+        };
+        let results =
+            (self.outbox).send_tagged_payments([request], self.rows.identity.digest_tag());
+        let result = pin!(results).next().await.ok_or(OutboxError::Closed)?;
+        match get_attempt(result)? {
+            found if found.is_registration() => self.adopt_registration(found)?,
+            found if found.is_settled() => return Err(RunError::RunIdCollision),
+            found => return Err(RunError::RegistrationRejected(found.receipt.outcome)),
+        }
+        // Of two runs that passed the first check together, the later one now sees the earlier one.
+        self.check_payments().await
+    }
+
+    /// Sends each open row, and calls `report_progress` when one becomes final. It returns the first
+    /// failure once the batches in flight have ended. Cancelling it is safe.
+    ///
+    /// # Panics
+    ///
+    /// If the run is unregistered.
+    pub async fn send_rows(&mut self, report_progress: impl Fn()) -> Result<()> {
+        assert!(self.is_registered(), "rows need a final registration");
+        for _ in 0..MAX_SEND_ROUNDS {
+            let is_sequential = self.options.is_sequential;
+            if (self.rows)
+                .send_open_rows(self.outbox, is_sequential, &report_progress)
+                .await?
+            {
+                return Ok(());
+            }
+            self.check_payments().await?;
+        }
+        Err(RunError::Contention)
+    }
+
+    fn adopt_registration(&mut self, registration: PaymentReceipt) -> Result<()> {
+        if registration.batch_tag() != self.rows.identity.digest_tag() {
+            let timestamp_ms = registration.timestamp_ms();
+            return Err(RunError::OtherPayments { timestamp_ms });
+        }
+        self.registration = Some(registration);
+        Ok(())
+    }
+
+    async fn check_duplicates(
+        &self,
+        status: &RecordStatus,
+        registrations: &Registrations,
+    ) -> Result<()> {
+        let candidates = self.rows.list_candidates();
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        // The window of a registered run does not move, so a late retry still sees what followed.
+        let start_ms = (self.registration)
+            .map_or(status.timestamp_ms, |found| found.timestamp_ms())
+            .saturating_sub(u64::from(self.options.duplicate_window_hours) * MS_PER_HOUR);
+        let run_tag = self.rows.identity.run_tag();
+        let is_own = move |found: &PaymentReceipt| found.batch_tag() == run_tag;
+        let mut matches =
+            find_equal_payments(self.outbox, status, &candidates, start_ms, is_own).await?;
+        if !matches.is_empty() {
+            for (index, _) in &mut matches {
+                *index = self.rows.file.rows[*index].line_number;
+            }
+            return Err(RunError::EqualPayments(matches));
+        }
+        let (digest, own) = (
+            &self.rows.identity.payments_digest,
+            self.registration.as_ref(),
+        );
+        if let Some(found) = registrations.find_equal_run(digest, own, start_ms)
+            && candidates.iter().any(|row| !row.has_own_reference)
+        {
+            return Err(RunError::EqualRun {
+                run_tag: get_run_tag(found.payment.reference),
+                timestamp_ms: found.timestamp_ms(),
+            });
+        }
+        match status.gap_end {
+            Some(gap_end) if !self.is_block_before(gap_end, start_ms).await => {
+                Err(RunError::PrunedWindow { gap_end })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the block at `height` is known to precede `timestamp_ms`.
+    async fn is_block_before(&self, height: Height, timestamp_ms: u64) -> bool {
+        let response = self.participant.client().get_headers(height, 1).await;
+        let entry = response
+            .ok()
+            .and_then(|mut response| response.headers.pop());
+        entry.is_some_and(|entry| entry.header.timestamp_ms < timestamp_ms)
+    }
+}
