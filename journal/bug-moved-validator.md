@@ -16,8 +16,7 @@ One validator never [confirms a read](bug-one-validator-falsifies-reads.md) of a
 
 **Costs.** A move after a key rotation, or with one, needs a `url` in each client with a token. A client whose endpoints are all untrusted must be restarted, even after the address is restored.
 
-**Limits.** A new client first contacts the addresses of genesis, with its tokens, as release 0.3.0 does. If none of its endpoints reveals the move, the previous address still counts.
-A client alone cannot avoid that. Every route with a transition needs a token, and `/v1/identity` is unsigned, so the holder of a previous address can answer each request without a token exactly as a validator that
-has not moved. The first token thus goes to an address that may be a previous one. A fix needs public transitions on every validator. Expected to fail: `new_client_sends_no_token_to_a_previous_address`.
+**Limits.** A new client first contacted the addresses of genesis with its tokens, until validators [proved their addresses](token-address-proof.md).
+If none of its endpoints reveals a move, a previous address that is configured as `url`, or needs no token, still counts.
 
 **Tests.** `crates/saltmarsh-client/tests/client/moves.rs`; those with a token failed before. `moves_a_validator_to_new_addresses` again sets no `url`.

@@ -14,6 +14,7 @@ pub mod report;
 #[cfg(feature = "openapi")]
 pub mod schema;
 
+mod address_proof;
 mod batch;
 mod block;
 mod error;
@@ -24,6 +25,7 @@ mod network;
 mod proof;
 mod status;
 
+pub use address_proof::*;
 pub use batch::*;
 pub use block::*;
 pub use error::*;

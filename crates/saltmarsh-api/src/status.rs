@@ -1,8 +1,9 @@
-//! A validator's own state. Nothing here is authenticated by the network.
+//! A validator's own state. Nothing here is certified by the network.
 
 use saltmarsh_types::{Digest, Epoch, Height, NetworkId, ValidatorId, View};
 use serde::{Deserialize, Serialize};
 
+use crate::AddressProof;
 #[cfg(feature = "openapi")]
 use crate::schema::*;
 
@@ -238,4 +239,7 @@ pub struct IdentityResponse {
     /// The epoch of the latest validator set whose members the process accepted as peers at its start.
     #[serde(default)]
     pub initial_peer_epoch: Option<Epoch>,
+    /// Present if the request has a `nonce`, and the validator is a member and has its transport key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address_proof: Option<AddressProof>,
 }

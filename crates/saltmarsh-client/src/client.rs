@@ -34,6 +34,8 @@ pub(crate) struct SharedState {
     pub epoch_tracker: EpochTracker,
     /// When a failed pinned read last caused a poll. It is held during that poll.
     pub move_searched_at: tokio::sync::Mutex<Option<Instant>>,
+    /// When the endpoints were last asked for their epochs without a token. It is held meanwhile.
+    pub epochs_probed_at: tokio::sync::Mutex<Option<Instant>>,
     pub chain_time: ChainTime,
     pub read_hedge_limiter: Mutex<TokenBucket<Instant>>,
     pub owners: RwLock<OwnerDirectory>,
@@ -51,6 +53,7 @@ impl Client {
             finality: Finality::new(genesis.clone()),
             epoch_tracker: EpochTracker::default(),
             move_searched_at: Default::default(),
+            epochs_probed_at: Default::default(),
             chain_time: ChainTime::default(),
             owners: OwnerDirectory::from_genesis(&genesis).into(),
             recent_owners: Default::default(),
@@ -59,7 +62,10 @@ impl Client {
             read_hedge_limiter: Mutex::new(TokenBucket::new(READ_HEDGE_LIMIT)),
             min_height: AtomicU64::new(0),
         };
-        Ok(Self::from_shared_state(Arc::new(shared)))
+        let shared = Arc::new(shared);
+        let verifier = &shared.dispatch.pool.verifier;
+        verifier.get_or_init(|| Arc::<SharedState>::downgrade(&shared));
+        Ok(Self::from_shared_state(shared))
     }
 
     pub(crate) fn from_shared_state(shared: Arc<SharedState>) -> Self {

@@ -2,6 +2,8 @@
 //!
 //! This uses `hyper-util` directly, because `reqwest` cannot raise [`MAX_RESET_STREAMS`].
 
+mod single_use;
+
 use std::error::Error;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
@@ -12,7 +14,7 @@ use http::Uri;
 use http_body_util::Full;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
-use hyper_util::client::legacy::connect::{Connect, HttpConnector};
+use hyper_util::client::legacy::connect::{Connect, Connection, HttpConnector};
 use hyper_util::client::legacy::{Client, ResponseFuture};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -20,6 +22,9 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
+use tower_service::Service;
+
+use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
 use crate::ConfigError;
 
 /// The addresses of one family share this time. The other family is dialed after 300 ms.
@@ -36,6 +41,31 @@ const MAX_RESET_STREAMS: usize = 16_384;
 /// Sends requests to one server over one connection, which it opens on demand.
 pub(crate) type HttpClient =
     Arc<dyn Fn(http::Request<Full<Bytes>>) -> ResponseFuture + Send + Sync>;
+
+/// What an [`HttpClient`] does once its connection has closed.
+#[derive(Clone, Copy)]
+pub(crate) enum Reconnection {
+    OnDemand,
+    /// Requests fail unsent, with an error that [`is_connection_closed`] recognizes.
+    Never,
+}
+
+impl Reconnection {
+    fn build_client<C>(self, connector: C) -> HttpClient
+    where
+        C: Service<Uri, Error: Into<BoxError>, Future: Unpin + Send + 'static>
+            + Clone
+            + Send
+            + Sync
+            + 'static,
+        C::Response: hyper::rt::Read + hyper::rt::Write + Connection + Unpin + Send + 'static,
+    {
+        match self {
+            Self::OnDemand => build_http2_client(connector),
+            Self::Never => build_http2_client(SingleUseConnector::new(connector)),
+        }
+    }
+}
 
 /// A parsed base URL.
 #[derive(Debug, Clone)]
@@ -98,20 +128,20 @@ impl ConnectionSettings {
         })
     }
 
-    pub fn build_client(&self, address: &Address) -> HttpClient {
+    pub fn build_client(&self, address: &Address, reconnection: Reconnection) -> HttpClient {
         let tcp = configure_tcp(HttpConnector::new());
         // A proxy would see the tokens and payments of an `http` URL.
         if !address.uses_tls() {
-            return build_http2_client(tcp);
+            return reconnection.build_client(tcp);
         }
         let Some(proxy) = self.proxies.intercept(&address.uri) else {
-            return build_http2_client(self.add_tls(tcp, b"h2"));
+            return reconnection.build_client(self.add_tls(tcp, b"h2"));
         };
         let mut tunnel = Tunnel::new(proxy.uri().clone(), self.add_tls(tcp, b"http/1.1"));
         if let Some(authorization) = proxy.basic_auth() {
             tunnel = tunnel.with_auth(authorization.clone());
         }
-        build_http2_client(self.add_tls(tunnel, b"h2"))
+        reconnection.build_client(self.add_tls(tunnel, b"h2"))
     }
 
     fn add_tls<C>(&self, connector: C, alpn_protocol: &[u8]) -> HttpsConnector<C> {
@@ -183,17 +213,25 @@ fn build_http2_client(connector: impl Connect + Clone + Send + Sync + 'static) -
     Arc::new(move |request| client.request(request))
 }
 
-pub(crate) fn is_connection_refused(error: &(dyn Error + 'static)) -> bool {
+fn list_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
     std::iter::successors(Some(error), |&error| error.source())
+}
+
+pub(crate) fn is_connection_closed(error: &(dyn Error + 'static)) -> bool {
+    list_causes(error).any(|error| error.is::<ConnectionClosed>())
+}
+
+pub(crate) fn is_connection_refused(error: &(dyn Error + 'static)) -> bool {
+    list_causes(error)
         .filter_map(|error| error.downcast_ref::<std::io::Error>())
         .any(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
 }
 
 /// Returns the messages of `error` and of all its causes.
 pub(crate) fn describe_error(error: &(dyn Error + 'static)) -> String {
-    let messages: Vec<_> = std::iter::successors(Some(error), |&error| error.source())
-        .map(ToString::to_string)
-        .collect();
+    let messages: Vec<_> = list_causes(error).map(ToString::to_string).collect();
     messages.join(": ")
 }
 

@@ -1,5 +1,7 @@
 //! One validator's API: its connections, single requests and health checks.
 
+mod verification;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +20,11 @@ use saltmarsh_api::{
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::time::Instant;
 
+use self::verification::PendingClient;
+pub(crate) use self::verification::{AddressVerifier, SharedVerifier, VerificationError};
 use crate::connection::{
-    Address, ConnectionSettings, HttpClient, describe_error, is_connection_refused,
+    Address, ConnectionSettings, HttpClient, describe_error, is_connection_closed,
+    is_connection_refused,
 };
 use crate::message::Lane;
 use crate::observer::Observation;
@@ -41,7 +46,7 @@ pub(crate) struct Health {
 
 #[derive(Default)]
 struct LaneConnection {
-    client: Option<HttpClient>,
+    client: Option<PendingClient>,
     /// Since the last call of [`Endpoint::close_idle_connections`].
     was_used: bool,
 }
@@ -53,6 +58,10 @@ pub(crate) struct Endpoint {
     pub is_untrusted: bool,
     /// The address and the authorization header. A validator can publish an unusable URL.
     destination: Result<(Address, Option<HeaderValue>), String>,
+    /// Present if the server must prove its address on each connection.
+    verifier: Option<SharedVerifier>,
+    /// Why the latest connection did not get the token.
+    proof_error: Mutex<Option<ClientError>>,
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
     /// By [`Lane`].
@@ -97,6 +106,8 @@ impl Endpoint {
             url: url.to_owned(),
             is_untrusted: false,
             destination: parse_destination(url, token),
+            verifier: None,
+            proof_error: Mutex::default(),
             settings,
             observer,
             connections: Mutex::default(),
@@ -105,6 +116,10 @@ impl Endpoint {
             last_timeout_at: Mutex::default(),
             health_failure: Mutex::default(),
         }
+    }
+
+    pub fn with_verifier(self, verifier: Option<SharedVerifier>) -> Self {
+        Self { verifier, ..self }
     }
 
     pub fn into_untrusted(self) -> Self {
@@ -116,18 +131,20 @@ impl Endpoint {
         }
     }
 
-    /// Returns the error of every request to an untrusted endpoint.
+    /// Returns why the address does not get the token, if it is untrusted or was not proven.
     pub fn get_distrust_error(&self) -> Option<ClientError> {
-        let reason = self.destination.as_ref().err();
-        Some(ClientError::Transport {
-            validator: self.validator,
-            cause: self.build_connect_error(reason.filter(|_| self.is_untrusted)?.clone()),
-        })
+        match &self.destination {
+            Err(reason) if self.is_untrusted => Some(self.build_connect_error(reason.clone())),
+            _ => self.proof_error.lock().clone(),
+        }
     }
 
-    fn build_connect_error(&self, reason: String) -> TransportError {
+    fn build_connect_error(&self, reason: String) -> ClientError {
         let url = self.url.clone();
-        TransportError::Connect { url, reason }
+        ClientError::Transport {
+            validator: self.validator,
+            cause: TransportError::Connect { url, reason },
+        }
     }
 
     pub fn has_responded_since(&self, time: Instant) -> bool {
@@ -191,9 +208,11 @@ impl Endpoint {
     ) -> Result<ResponseHead<'a>, ClientError> {
         let validator = self.validator;
         let mut observation = Observation::start(self.observer.as_deref(), validator, request);
-        let (response, round_trip) = self.exchange_head(request).await.map_err(|cause| {
-            observation.report_result(Err(&cause));
-            ClientError::Transport { validator, cause }
+        let result = self.exchange_head(request).await;
+        let (response, round_trip) = result.inspect_err(|error| {
+            if let ClientError::Transport { cause, .. } = error {
+                observation.report_result(Err(cause));
+            }
         })?;
         let height_header = response.headers().get(FINALIZED_HEIGHT_HEADER);
         Ok(ResponseHead {
@@ -213,20 +232,62 @@ impl Endpoint {
     async fn exchange_head(
         &self,
         request: &Request,
-    ) -> Result<(http::Response<Incoming>, Duration), TransportError> {
+    ) -> Result<(http::Response<Incoming>, Duration), ClientError> {
         let build_error = |reason| self.build_connect_error(reason);
         let (address, authorization) = self
             .destination
             .as_ref()
             .map_err(|reason| build_error(reason.clone()))?;
-        let client = {
-            let connection = &mut self.connections.lock()[request.lane as usize];
-            connection.was_used = true;
-            let build_client = || self.settings.build_client(address);
-            connection.client.get_or_insert_with(build_client).clone()
-        };
-        let mut http_request = build_http_request(address, authorization.as_ref(), request)
-            .map_err(|error| build_error(error.to_string()))?;
+        let started_at = Instant::now();
+        // A verification that ended before this request, with any result, may be outdated.
+        let mut may_reconnect = self.verifier.is_some();
+        loop {
+            let pending = {
+                let connection = &mut self.connections.lock()[request.lane as usize];
+                connection.was_used = true;
+                connection
+                    .client
+                    .get_or_insert_with(|| self.open_connection(address))
+                    .clone()
+            };
+            let (error, is_outdated) = match self.wait_for_client(pending.clone()).await {
+                Err(failure) => (failure.error, failure.failed_at < started_at),
+                Ok(client) => {
+                    let http_request = build_http_request(address, authorization.as_ref(), request)
+                        .map_err(|error| build_error(error.to_string()))?;
+                    match self.send_http_request(&client, http_request).await {
+                        Ok(head) => return Ok(head),
+                        Err(error) if is_connection_closed(&error) => {
+                            (build_error(describe_error(&error)), true)
+                        }
+                        Err(error) if error.is_connect() => {
+                            return Err(build_error(describe_error(&error)));
+                        }
+                        Err(error) => {
+                            let cause = TransportError::Stream(describe_error(&error));
+                            return Err(ClientError::Transport {
+                                validator: self.validator,
+                                cause,
+                            });
+                        }
+                    }
+                }
+            };
+            self.connections.lock()[request.lane as usize]
+                .client
+                .take_if(|current| current.ptr_eq(&pending));
+            if !(is_outdated && std::mem::take(&mut may_reconnect)) {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Also returns the round trip, which excludes the time to connect.
+    async fn send_http_request(
+        &self,
+        client: &HttpClient,
+        mut http_request: http::Request<Full<Bytes>>,
+    ) -> Result<(http::Response<Incoming>, Duration), hyper_util::client::legacy::Error> {
         let mut connection = capture_connection(&mut http_request);
         let mut response = pin!(client(http_request));
         let mut sent_at = Instant::now();
@@ -238,7 +299,6 @@ impl Endpoint {
         let result = match early_result {
             Some(result) => result,
             None => {
-                // The round trip excludes the time to connect.
                 sent_at = Instant::now();
                 response.await
             }
@@ -246,11 +306,7 @@ impl Endpoint {
         if matches!(&result, Err(error) if is_connection_refused(error)) {
             *self.last_refusal_at.lock() = Some(Instant::now());
         }
-        let response = result.map_err(|error| match describe_error(&error) {
-            reason if error.is_connect() => build_error(reason),
-            reason => TransportError::Stream(reason),
-        })?;
-        let now = Instant::now();
+        let (response, now) = (result?, Instant::now());
         *self.last_response_at.lock() = Some(now);
         Ok((response, now - sent_at))
     }
@@ -264,11 +320,7 @@ impl Endpoint {
             if !self.has_responded_since(started_at) {
                 *self.connections.lock() = Default::default();
             }
-            Err(ClientError::Transport {
-                validator: self.validator,
-                cause: self
-                    .build_connect_error(format!("no response within {HEALTH_CHECK_TIMEOUT:?}")),
-            })
+            Err(self.build_connect_error(format!("no response within {HEALTH_CHECK_TIMEOUT:?}")))
         });
         *self.health_failure.lock() = result.clone().err().map(|error| (Instant::now(), error));
         result.ok()

@@ -118,6 +118,10 @@ impl Finality {
     }
 }
 
+pub(crate) fn build_transition_request(epoch: Epoch) -> Request {
+    Request::new(paths::TRANSITION, &[&epoch], ()).with_bulk_lane(MAX_TRANSITION_BYTES)
+}
+
 impl Client {
     /// Follows validator set changes up to the latest finalized block of the validators that answer,
     /// and at least to [`Self::min_height`]. Returns the verified chain.
@@ -271,11 +275,9 @@ impl Client {
             if epoch >= target_epoch {
                 return Ok(());
             }
-            let request =
-                Request::new(paths::TRANSITION, &[&epoch], ()).with_bulk_lane(MAX_TRANSITION_BYTES);
             self.unpin_validator()
                 .execute_read(
-                    &request,
+                    &build_transition_request(epoch),
                     ReadPolicy::for_source(response.validator),
                     |response| async move { self.append_transition(epoch, &response) },
                 )
@@ -286,7 +288,11 @@ impl Client {
         }
     }
 
-    fn append_transition(&self, epoch: Epoch, response: &Response) -> Result<(), ClientError> {
+    pub(crate) fn append_transition(
+        &self,
+        epoch: Epoch,
+        response: &Response,
+    ) -> Result<(), ClientError> {
         let transition: Transition = response.decode_body()?;
         let mut chain = self.shared.finality.chain.write();
         // A concurrent request may have appended it.

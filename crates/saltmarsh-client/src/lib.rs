@@ -7,6 +7,7 @@
 //! The genesis is the only trusted input. All asynchronous methods need a Tokio runtime. Dropping
 //! a future cancels its requests, but a batch that was already sent may still execute.
 
+mod address_proof;
 mod blocks;
 mod certificate_slot;
 mod chain_time;

@@ -49,8 +49,8 @@ impl Default for ClientOptions {
 #[derive(Clone, Default)]
 pub struct EndpointOptions {
     pub validator: ValidatorId,
-    /// By default, the validator's `api_url`: the current one. A token follows a new one only
-    /// while the validator has its first voting key.
+    /// By default, the validator's `api_url`: the current one. It gets the token only after the
+    /// validator has signed it, and a new one only while the validator has its first voting key.
     pub url: Option<String>,
     /// The bearer token. It is sent to this validator only, and only over TLS or to loopback.
     pub token: Option<String>,
@@ -96,7 +96,7 @@ fn list_local_endpoints(genesis_file: &Path) -> Result<Vec<EndpointOptions>, Fil
         let address = Address::parse(&member.api_url).ok()?;
         address.is_loopback().then(|| EndpointOptions {
             validator: member.id,
-            url: Some(address.base_url),
+            url: None,
             token: Some(token.trim().to_owned()),
         })
     });

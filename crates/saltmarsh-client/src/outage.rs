@@ -45,6 +45,7 @@ async fn find_outage(endpoint: &Endpoint) -> Option<Outage> {
             Some(ErrorCode::NotReady | ErrorCode::Unrecognized) => Some(Outage::Unreachable),
             _ => None,
         },
+        Ok(Err(error)) if error.is_bad_gateway() => Some(Outage::Stopped),
         Ok(Err(_)) if endpoint.has_refused_since(started_at) => Some(Outage::Stopped),
         Ok(Err(_)) => Some(Outage::Unreachable),
         Err(_) => {

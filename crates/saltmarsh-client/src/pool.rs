@@ -8,12 +8,14 @@ use parking_lot::{Mutex, RwLock};
 use saltmarsh_types::{ValidatorId, ValidatorSet};
 
 use crate::connection::ConnectionSettings;
-use crate::endpoint::{Endpoint, parse_destination};
+use crate::endpoint::{Endpoint, SharedVerifier, parse_destination};
 use crate::token_address::TokenAddress;
 use crate::{ClientError, ClientOptions, ConfigError, EndpointOptions, Observer};
 
 pub(crate) struct Pool {
     configured: Vec<EndpointOptions>,
+    /// For the endpoints with a token and without a `url`.
+    pub verifier: SharedVerifier,
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
     /// In ascending order of validator ID.
@@ -38,6 +40,7 @@ impl Pool {
         }
         let pool = Self {
             inaccessible,
+            verifier: SharedVerifier::default(),
             replacements: Mutex::default(),
             token_addresses: Mutex::default(),
             configured: options.endpoints.clone(),
@@ -64,7 +67,9 @@ impl Pool {
         let mut build_endpoint = |validator, url: &str, token: Option<&str>, is_untrusted| {
             let create_endpoint = || {
                 let (settings, observer) = (self.settings.clone(), self.observer.clone());
-                let endpoint = Endpoint::new(validator, url, token, settings, observer);
+                let needs_proof = token.is_some() && !self.has_configured_url(validator);
+                let endpoint = Endpoint::new(validator, url, token, settings, observer)
+                    .with_verifier(needs_proof.then(|| self.verifier.clone()));
                 Arc::new(match is_untrusted {
                     true => endpoint.into_untrusted(),
                     false => endpoint,
@@ -165,7 +170,7 @@ impl Pool {
     }
 
     /// Without a `last_error` of the operation itself, names the latest failed health check. If
-    /// validators are missing, it names an untrusted endpoint, which needs a change of the configuration.
+    /// validators are missing, it names an endpoint that gets no token, which may need a change of the configuration.
     pub fn build_timeout_error(
         &self,
         timeout: Duration,

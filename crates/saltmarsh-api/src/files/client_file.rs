@@ -33,7 +33,8 @@ pub struct ClientFile {
 #[serde(deny_unknown_fields)]
 pub struct EndpointEntry {
     pub validator: ValidatorId,
-    /// By default, the validator's `api_url`: the current one, or with a token its first one.
+    /// By default, the validator's `api_url`: the current one. It gets the token only after the
+    /// validator has signed it.
     pub url: Option<String>,
     /// A file with mode 0600 that holds the bearer token for this validator.
     pub token_file: Option<PathBuf>,

@@ -31,7 +31,7 @@ fn build_proxied_client(url: &str, proxy_address: SocketAddr) -> HttpClient {
         roots: Arc::new(RootCertStore::empty()).into(),
         proxies: parse_proxies(|name| (name == "ALL_PROXY").then(|| proxy_url.clone())).unwrap(),
     };
-    settings.build_client(&Address::parse(url).unwrap())
+    settings.build_client(&Address::parse(url).unwrap(), Reconnection::OnDemand)
 }
 
 #[tokio::test]
@@ -105,7 +105,7 @@ async fn pings_a_silent_connection_within_30_seconds() {
     let (listener, address) = bind_listener().await;
     let url = format!("http://{address}");
     let settings = ConnectionSettings::new(None).unwrap();
-    let client = settings.build_client(&Address::parse(&url).unwrap());
+    let client = settings.build_client(&Address::parse(&url).unwrap(), Reconnection::OnDemand);
     let mut stream = accept_request(&client, &url, &listener).await;
     stream.read_exact(&mut [0; PREFACE_BYTES]).await.unwrap();
     tokio::time::pause();

@@ -165,9 +165,7 @@ async fn pinned_read_sends_no_token_to_an_address_with_other_keys() {
     assert!(!has_received_token(&fixture, CURRENT_INDEX));
 }
 
-/// Every route that can reveal a move needs a token.
 #[tokio::test]
-#[should_panic(expected = "the previous address has the token")]
 async fn new_client_sends_no_token_to_a_previous_address() {
     let fixture = start_network().await;
     publish_address(&fixture, CURRENT_INDEX, 0);
@@ -191,4 +189,131 @@ async fn pinned_client_follows_transitions_up_to_its_min_height() {
     let client = client.pin_validator(ValidatorId(0));
     let chain = client.sync_transitions().await.unwrap();
     assert_eq!(chain.latest_validator_set().epoch().0, 1);
+}
+
+#[tokio::test]
+async fn relayed_signature_of_a_lone_endpoint_releases_no_token() {
+    let fixture = start_network().await;
+    publish_address(&fixture, CURRENT_INDEX, 0);
+    fixture
+        .network
+        .set_behavior([PREVIOUS_INDEX], Behavior::WithholdTransitions);
+    let error = create_lone_client(&fixture, None)
+        .get_account(PAYEE)
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("has not signed this address"),
+        "{error}"
+    );
+    assert!(!has_received_token(&fixture, PREVIOUS_INDEX));
+}
+
+/// The previous address answers 60 ms before the validators that know the move.
+#[tokio::test]
+async fn retired_key_at_a_previous_address_gets_no_token() {
+    for key_generation in [0, 1] {
+        let fixture = start_network().await;
+        publish_address(&fixture, CURRENT_INDEX, key_generation);
+        fixture.settle_amounts(&[1]).await;
+        fixture
+            .network
+            .set_behavior([PREVIOUS_INDEX], Behavior::SignGenesisAddress);
+        fixture.network.set_behavior([0], Behavior::Reset);
+        let result = create_client(&fixture, 4, 60)
+            .pin_validator(MOVED)
+            .get_account(PAYEE)
+            .await;
+        assert!(!has_received_token(&fixture, PREVIOUS_INDEX));
+        assert_eq!(result.is_ok(), key_generation == 0, "{result:?}");
+    }
+}
+
+/// Returns a client whose only endpoint is that of [`MOVED`], and which is pinned to it.
+fn create_lone_client(fixture: &Fixture, url: Option<String>) -> Client {
+    let options = ClientOptions {
+        endpoints: vec![EndpointOptions {
+            validator: MOVED,
+            url,
+            token: Some("secret".into()),
+        }],
+        ..ClientOptions::default()
+    };
+    Client::new(fixture.client.genesis().clone(), options)
+        .unwrap()
+        .pin_validator(MOVED)
+}
+
+#[tokio::test]
+async fn new_client_accepts_a_rotated_key_at_the_same_address() {
+    let fixture = start_network().await;
+    publish_address(&fixture, PREVIOUS_INDEX, 1);
+    fixture.settle_amounts(&[1]).await;
+    let account = create_lone_client(&fixture, None).get_account(PAYEE).await;
+    assert_eq!(account.unwrap().balance, 6);
+}
+
+#[tokio::test]
+async fn validator_that_has_missed_its_key_rotation_must_sign_with_its_new_key() {
+    let fixture = start_network().await;
+    publish_address(&fixture, PREVIOUS_INDEX, 1);
+    fixture.settle_amounts(&[1]).await;
+    for (behavior, has_new_key) in [
+        (Behavior::SignGenesisAddress, false),
+        (Behavior::MissKeyRotation, true),
+    ] {
+        fixture.network.set_behavior([PREVIOUS_INDEX], behavior);
+        let client = create_client(&fixture, 4, 60).pin_validator(MOVED);
+        assert_eq!(client.get_account(PAYEE).await.is_ok(), has_new_key);
+        assert_eq!(has_received_token(&fixture, PREVIOUS_INDEX), has_new_key);
+    }
+}
+
+#[tokio::test]
+async fn each_new_connection_needs_a_new_proof() {
+    let fixture = start_network().await;
+    let (client, server) = (
+        create_lone_client(&fixture, None),
+        &fixture.network.validators[PREVIOUS_INDEX],
+    );
+    for behavior in [
+        Behavior::Honest,
+        Behavior::ReplayAddressProof,
+        Behavior::Honest,
+    ] {
+        fixture.network.set_behavior([PREVIOUS_INDEX], behavior);
+        server.disconnection.notify_waiters();
+        tokio::task::yield_now().await;
+        server.authorizations.lock().clear();
+        // The first request can still meet the closed connection.
+        let result = match client.get_account(PAYEE).await {
+            Err(_) => client.get_account(PAYEE).await,
+            result => result,
+        };
+        let is_honest = behavior == Behavior::Honest;
+        assert_eq!(has_received_token(&fixture, PREVIOUS_INDEX), is_honest);
+        assert_eq!(result.is_ok(), is_honest, "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn validator_that_signs_no_address_needs_a_url() {
+    let fixture = start_network().await;
+    fixture
+        .network
+        .set_behavior([PREVIOUS_INDEX], Behavior::OmitAddressProof);
+    for client in [
+        create_lone_client(&fixture, None),
+        create_client(&fixture, 2, 5),
+    ] {
+        let error = client.get_account(PAYEE).await.unwrap_err().to_string();
+        assert!(
+            error.contains("0.5.0") && error.contains("`url`"),
+            "{error}"
+        );
+    }
+    assert!(!has_received_token(&fixture, PREVIOUS_INDEX));
+    let url = fixture.network.list_endpoints().remove(PREVIOUS_INDEX).url;
+    let account = create_lone_client(&fixture, url).get_account(PAYEE).await;
+    assert_eq!(account.unwrap().balance, 5);
 }

@@ -74,7 +74,7 @@ pub fn build_participant(cluster: &TestCluster, id: u32) -> Endpoint {
 }
 
 /// Returns an endpoint that sends the token named by `client_file`.
-fn build_endpoint(cluster: &TestCluster, client_file: Option<PathBuf>) -> Endpoint {
+pub fn build_endpoint(cluster: &TestCluster, client_file: Option<PathBuf>) -> Endpoint {
     let authority =
         Certificate::from_pem(&fs::read(cluster.network.layout.get_tls_ca_file()).unwrap())
             .unwrap();

@@ -1,6 +1,7 @@
 //! Tests of validators with real keys, files and sockets, through their HTTP API.
 
 mod access;
+mod address_proofs;
 mod configuration;
 mod connections;
 mod epochs;

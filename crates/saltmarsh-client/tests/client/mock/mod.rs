@@ -1,6 +1,7 @@
 //! Mock validators on loopback. They share one chain with real certificates and proofs, and each
 //! has a behavior that can change at any time.
 
+mod identity;
 mod ledger;
 mod routes;
 
@@ -97,6 +98,15 @@ pub enum Behavior {
     PruneBelow(u64),
     /// Forwards one batch without a response, and then refuses the token.
     LoseResponse,
+    /// Ignores the nonce, as release 0.4.0 does.
+    OmitAddressProof,
+    /// Serves a genuine proof of the current address for another nonce.
+    ReplayAddressProof,
+    /// Signs the address of genesis with the key of genesis, and states epoch 0.
+    SignGenesisAddress,
+    WithholdTransitions,
+    /// Knows only genesis, but has the keys of the latest epoch too.
+    MissKeyRotation,
 }
 
 pub struct MockValidator {
@@ -111,6 +121,8 @@ pub struct MockValidator {
     pub restart_history: Mutex<Option<saltmarsh_types::RestartHistory>>,
     /// The distinct `Authorization` headers received.
     pub authorizations: Mutex<std::collections::BTreeSet<String>>,
+    /// `notify_waiters` closes the open connections.
+    pub disconnection: tokio::sync::Notify,
 }
 
 pub struct MockNetwork {
@@ -122,8 +134,9 @@ pub struct MockNetwork {
     _tasks: JoinSet<()>,
 }
 
-async fn serve_connections(listener: TcpListener, router: axum::Router, counter: Arc<()>) {
+async fn serve_connections(listener: TcpListener, validator: Arc<MockValidator>, counter: Arc<()>) {
     const MAX_STREAMS: u32 = 16_384;
+    let router = routes::build_router(validator.clone());
     loop {
         let (stream, _) = listener.accept().await.unwrap();
         stream.set_nodelay(true).unwrap();
@@ -133,12 +146,13 @@ async fn serve_connections(listener: TcpListener, router: axum::Router, counter:
             .max_concurrent_streams(MAX_STREAMS)
             .max_pending_accept_reset_streams(MAX_STREAMS as usize);
         let service = TowerToHyperService::new(router.clone());
-        let counter = counter.clone();
+        let (counter, validator) = (counter.clone(), validator.clone());
         tokio::spawn(async move {
             let _counter = counter;
-            builder
-                .serve_connection(TokioIo::new(stream), service)
-                .await
+            tokio::select! {
+                _ = builder.serve_connection(TokioIo::new(stream), service) => {}
+                () = validator.disconnection.notified() => {}
+            }
         });
     }
 }
@@ -182,11 +196,11 @@ impl MockNetwork {
                 url,
                 restart_history: Mutex::default(),
                 authorizations: Mutex::default(),
+                disconnection: Default::default(),
             });
-            let router = routes::build_router(validator.clone());
             tasks.spawn(serve_connections(
                 listener,
-                router,
+                validator.clone(),
                 connection_counter.clone(),
             ));
             validators.push(validator);

@@ -47,6 +47,7 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
         .route(paths::TRANSFER_PROOF, get(prove_transfer))
         .route(paths::BATCH_PROOF, get(prove_batch))
         .route(paths::BUNDLE_PROOF, post(prove_bundle))
+        .route(paths::IDENTITY, get(super::identity::get_identity))
         .route(paths::READINESS, get(get_readiness))
         .layer(middleware::from_fn_with_state(
             validator.clone(),
@@ -56,7 +57,7 @@ pub(super) fn build_router(validator: Arc<MockValidator>) -> Router {
 }
 
 impl MockValidator {
-    fn get_behavior(&self) -> Behavior {
+    pub(super) fn get_behavior(&self) -> Behavior {
         *self.behavior.lock()
     }
 
@@ -90,7 +91,10 @@ impl MockValidator {
     fn find_refusal(&self, request: &Request) -> Option<ErrorCode> {
         let path = request.uri().path();
         let code = match self.get_behavior() {
-            Behavior::Refuse(code) if path != paths::READINESS => code,
+            Behavior::Refuse(code) if ![paths::READINESS, paths::IDENTITY].contains(&path) => code,
+            Behavior::WithholdTransitions if path.starts_with(paths::TRANSITIONS) => {
+                ErrorCode::EpochNotFound
+            }
             Behavior::HideLaterBlocks if path == paths::BATCHES => ErrorCode::InvalidSignature,
             Behavior::PruneBelow(height) if path == paths::FEED => {
                 let query = Query::<FeedQuery>::try_from_uri(request.uri()).unwrap();

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use axum::extract::Request;
+use axum::extract::{MatchedPath, Request};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::uri::Authority;
@@ -42,9 +42,23 @@ pub struct ClientIdentity {
     pub has_classical_key_exchange: bool,
 }
 
-/// Whether `path` needs no access token and has no rate limit.
-pub fn is_public_path(path: &str) -> bool {
-    PUBLIC_PATHS.contains(&path) || status_page::contains_path(path)
+/// Whether `request` is served without an access token, and without its rate limit.
+///
+/// A client needs the transitions to authenticate a validator before it sends its token. One that
+/// has sent a valid token keeps its own share of resources. The whole chain is not public, because
+/// its genesis has the participants' balances.
+pub fn is_public_request(request: &Request, client: &ClientIdentity) -> bool {
+    let route = request
+        .extensions()
+        .get::<MatchedPath>()
+        .map(MatchedPath::as_str);
+    let has_ledger_access = client
+        .access
+        .as_ref()
+        .is_ok_and(|(scope, _)| *scope != AccessScope::Metrics);
+    route.is_some_and(|route| {
+        PUBLIC_PATHS.contains(&route) || (route == paths::TRANSITION && !has_ledger_access)
+    }) || status_page::contains_path(request.uri().path())
 }
 
 pub fn read_credential(headers: &HeaderMap) -> Credential {

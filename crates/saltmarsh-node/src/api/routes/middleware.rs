@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use saltmarsh_api::{ErrorCode, ErrorResponse, FINALIZED_HEIGHT_HEADER};
 use saltmarsh_types::Height;
 
-use super::access::{ClientIdentity, authorize_request, is_public_path};
+use super::access::{ClientIdentity, authorize_request, is_public_request};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::services::context::RequestContext;
 use crate::api::state::ApiState;
@@ -68,9 +68,9 @@ async fn run_handler(
         .extensions_mut()
         .remove()
         .expect("the server inserts it");
-    let (api, path) = (&context.api, request.uri().path());
+    let api = &context.api;
     let mut _permit = None;
-    if !is_public_path(path) {
+    if !is_public_request(&request, &client) {
         let credential = client.credential;
         let (scope, owner) = authorize_request(&api.node.config.api, client, &request)?;
         api.authenticator.check_rate(credential)?;

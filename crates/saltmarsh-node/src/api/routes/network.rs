@@ -146,8 +146,8 @@ impl ChainExport {
     }
 }
 
-/// Returns the transition that ends an epoch.
-#[utoipa::path(get, path = paths::TRANSITION, params(("epoch" = u64, Path), ReadQuery),
+/// Returns the transition that ends an epoch. It needs no access token.
+#[utoipa::path(get, path = paths::TRANSITION, security(()), params(("epoch" = u64, Path), ReadQuery),
     responses((status = 200, description = "A finalization and the next validator set",
         body = Binary, content_type = "application/octet-stream")))]
 pub(super) async fn get_transition(

@@ -4,8 +4,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use saltmarsh_api::{
-    HealthResponse, IdentityResponse, ParticipationQuery, ParticipationResponse, ReadQuery,
-    Readiness, RecentBlocksQuery, RecentBlocksResponse, StatusResponse, VersionRange, paths,
+    HealthResponse, IdentityQuery, IdentityResponse, ParticipationQuery, ParticipationResponse,
+    ReadQuery, Readiness, RecentBlocksQuery, RecentBlocksResponse, StatusResponse, VersionRange,
+    paths,
 };
 use saltmarsh_types::{Height, ProtocolVersion, ValidatorSet};
 
@@ -163,12 +164,26 @@ pub(super) async fn get_readiness(context: RequestContext) -> (StatusCode, Json<
 }
 
 /// Returns the network, ID and keys with which the process runs, also before it is a member.
-#[utoipa::path(get, path = paths::IDENTITY, security(()),
+#[utoipa::path(get, path = paths::IDENTITY, security(()), params(IdentityQuery),
     responses((status = 200, description = "The identity", body = IdentityResponse)))]
-pub(super) async fn get_identity(context: RequestContext) -> Json<IdentityResponse> {
+pub(super) async fn get_identity(
+    context: RequestContext,
+    Query(query): Query<IdentityQuery>,
+) -> ApiResult<Json<IdentityResponse>> {
+    let api = context.api.clone();
+    let sign_address = move || {
+        Ok(query.nonce.and_then(|nonce| {
+            api.address_signer
+                .sign_address(&api.node, &nonce, query.key_digest)
+        }))
+    };
+    let address_proof = context
+        .run_task(query.nonce.is_some(), sign_address)
+        .await?;
     let node = context.node();
     let monitor = node.monitor.lock().clone();
-    Json(IdentityResponse {
+    Ok(Json(IdentityResponse {
+        address_proof,
         network_id: *node.services.genesis.network_id(),
         validator: node.own_id,
         key_digests: monitor.key_digests,
@@ -178,7 +193,7 @@ pub(super) async fn get_identity(context: RequestContext) -> Json<IdentityRespon
             min: ProtocolVersion::SUPPORTED.start().0,
             max: ProtocolVersion::SUPPORTED.end().0,
         },
-    })
+    }))
 }
 
 /// Returns the Prometheus metrics. It needs the scope `metrics` or `operator`.

@@ -280,7 +280,8 @@ mod tests {
         let mut config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
         config.api.read_timeout_ms = 60_000;
         let node = start_node(config).unwrap();
-        let api = Arc::new(ApiState::new(node.get_state()));
+        let get_latest_set = Box::new(|| unreachable!("no request has a nonce"));
+        let api = Arc::new(ApiState::new(node.get_state(), get_latest_set));
         let acceptor = CredentialLoader::load(api.clone()).unwrap().acceptor;
         let handler = ConnectionHandler::new(api, acceptor);
         let table = ConnectionTable::new(ConnectionLimits {

@@ -22,6 +22,7 @@ use self::accept_queue::{
 };
 use self::connection::{CLOSE_TIMEOUT, CONNECTION_MEMORY_BYTES, ConnectionHandler};
 use self::credentials::{CredentialLoader, SharedAcceptor};
+use crate::api::state::address_signer::LatestSetFn;
 use crate::api::state::connections::{ConnectionLimits, ConnectionTable};
 use crate::api::state::{ApiState, MemoryBudget};
 use crate::clock_monitor::ClockMonitor;
@@ -55,9 +56,13 @@ impl Drop for ThreadGuard<'_> {
 }
 
 impl ApiServer {
-    pub fn bind(node: &Arc<NodeState>, descriptors: ApiDescriptors) -> Result<Self> {
+    pub fn bind(
+        node: &Arc<NodeState>,
+        descriptors: ApiDescriptors,
+        get_latest_set: LatestSetFn,
+    ) -> Result<Self> {
         let address = node.config.api.listen_address;
-        let api = Arc::new(ApiState::new(node.clone()));
+        let api = Arc::new(ApiState::new(node.clone(), get_latest_set));
         Ok(Self {
             credentials: CredentialLoader::load(api.clone())?,
             listener: bind_listener(address)

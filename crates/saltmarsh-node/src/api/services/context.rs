@@ -21,7 +21,7 @@ use crate::state::NodeState;
 #[from_request(via(Extension))]
 pub struct RequestContext {
     pub api: Arc<ApiState>,
-    /// `None` on the routes that need no access token.
+    /// `None` if a public route is used without a valid access token.
     pub access: Option<(Credential, AccessScope)>,
     pub owner: Owner,
     /// Selects the resources of submissions, which the same owner's reads cannot exhaust.
@@ -35,7 +35,6 @@ impl RequestContext {
         &self.api.node
     }
 
-    /// Returns `None` on the routes that need no access token.
     pub fn get_scope(&self) -> Option<AccessScope> {
         self.access.map(|(_, scope)| scope)
     }
@@ -91,13 +90,16 @@ impl RequestContext {
 
     /// Counts `byte_count` against the memory for this request's bodies.
     pub fn reserve_memory(&self, byte_count: usize) -> ApiResult<Permit> {
-        match self.is_submission {
-            true => self.reserve_units(&self.api.submission_bytes, byte_count),
-            false => self.reserve_units(&self.api.read_bytes, byte_count),
-        }
+        let capacity = match (self.access, self.is_submission) {
+            (None, _) => &self.api.public_bytes,
+            (_, true) => &self.api.submission_bytes,
+            (_, false) => &self.api.read_bytes,
+        };
+        self.reserve_units(capacity, byte_count)
     }
 
-    /// Runs `job` on the read pool. Dropping the future cancels it.
+    /// Runs `job` on the read pool. Without access, it runs on the scan pool, whose low priority keeps
+    /// it from delaying votes. Dropping the future cancels it.
     pub async fn run_job<T: Send + 'static>(
         &self,
         is_long: bool,
@@ -108,9 +110,13 @@ impl RequestContext {
             (false, false) => (JobClass::Short, &self.api.read_jobs),
             (false, true) => (JobClass::Long, &self.api.read_jobs),
         };
+        let (pool, capacity) = match self.access {
+            Some(_) => (&self.api.read_pool, capacity),
+            None => (&self.api.scan_pool, &self.api.public_jobs),
+        };
         let permit = self.reserve_units(capacity, 1)?;
         let context = self.clone();
-        let output = self.api.read_pool.spawn_job(self.owner, class, async move {
+        let output = pool.spawn_job(self.owner, class, async move {
             let _permit = permit;
             // The job may have been queued for longer than a revocation takes to apply.
             context.revalidate_credential()?;

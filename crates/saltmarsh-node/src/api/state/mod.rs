@@ -1,5 +1,6 @@
 //! What all requests share: access tokens, caches and bounded resources.
 
+pub mod address_signer;
 mod archive;
 pub mod authenticator;
 pub mod balance_cache;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use saltmarsh_storage::BlockStore;
 use saltmarsh_types::Encode;
 
+use self::address_signer::{AddressSigner, LatestSetFn};
 use self::archive::WorkerArchive;
 use self::authenticator::Authenticator;
 use self::balance_cache::BalanceCache;
@@ -33,7 +35,7 @@ use crate::state::NodeState;
 const MAX_QUEUED_JOBS: usize = 1024;
 const MAX_SCANS: usize = 1024;
 
-/// The division of `api.max_memory_bytes`. The remaining sixteenth is for the workers' current steps.
+/// The division of `api.max_memory_bytes`. The rest is for the workers' current steps.
 pub struct MemoryBudget {
     /// The TLS and HTTP buffers of connections.
     pub connection_bytes: usize,
@@ -43,6 +45,8 @@ pub struct MemoryBudget {
     submission_bytes: usize,
     /// All other bodies, and proofs in progress.
     read_bytes: usize,
+    /// The responses of public routes to clients without a token.
+    public_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -53,6 +57,7 @@ impl MemoryBudget {
             request_bytes: 3 * sixteenth,
             submission_bytes: sixteenth,
             read_bytes: 3 * sixteenth,
+            public_bytes: sixteenth / 4,
         }
     }
 }
@@ -63,6 +68,7 @@ pub struct ApiState {
     pub history: BlockStore,
     pub archive: Option<Arc<WorkerArchive>>,
     pub authenticator: Authenticator,
+    pub address_signer: AddressSigner,
     pub proof_cache: ProofCache,
     pub balance_cache: BalanceCache,
     pub certificate_sessions: CertificateSessions,
@@ -70,7 +76,7 @@ pub struct ApiState {
     pub batch_waiters: BatchWaiters,
     /// For proofs, disk reads and large encodings.
     pub read_pool: Arc<WorkerPool>,
-    /// For the feed and statements. Its one thread has a low priority.
+    /// For the feed, statements, and public requests without a token. Its one thread has a low priority.
     pub scan_pool: Arc<WorkerPool>,
     pub scans: Arc<Capacity>,
     pub requests: Arc<Capacity>,
@@ -80,12 +86,14 @@ pub struct ApiState {
     pub submission_jobs: Arc<Capacity>,
     pub read_jobs: Arc<Capacity>,
     pub scan_jobs: Arc<Capacity>,
+    pub public_jobs: Arc<Capacity>,
+    pub public_bytes: Arc<Capacity>,
     pub submission_bytes: Arc<Capacity>,
     pub read_bytes: Arc<Capacity>,
 }
 
 impl ApiState {
-    pub fn new(node: Arc<NodeState>) -> Self {
+    pub fn new(node: Arc<NodeState>, get_latest_set: LatestSetFn) -> Self {
         let config = &node.config.api;
         let budget = MemoryBudget::new(config);
         let max_requests = config.max_concurrent_requests;
@@ -98,6 +106,7 @@ impl ApiState {
             archive,
             restart_history: node.history.restart_history().to_bytes().into(),
             authenticator: Authenticator::new(config),
+            address_signer: AddressSigner::new(get_latest_set),
             proof_cache: ProofCache::new(),
             balance_cache: BalanceCache::default(),
             certificate_sessions: CertificateSessions::default(),
@@ -111,6 +120,8 @@ impl ApiState {
             submission_jobs: Capacity::new("queued batch operations", max_requests),
             read_jobs: Capacity::new("queued proofs and disk reads", MAX_QUEUED_JOBS),
             scan_jobs: Capacity::new("queued scans", MAX_SCANS),
+            public_jobs: Capacity::new("queued requests without a token", MAX_QUEUED_JOBS),
+            public_bytes: Capacity::new("bytes for requests without a token", budget.public_bytes),
             submission_bytes: Capacity::new("bytes for submissions", budget.submission_bytes),
             read_bytes: Capacity::new("bytes for reads", budget.read_bytes),
             node,

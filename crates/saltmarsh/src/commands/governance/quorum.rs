@@ -202,6 +202,7 @@ mod tests {
         let (next, candidate) = (network.validators(), &network.validators().members()[1]);
         let find_obstacle = |edit_identity: fn(&mut IdentityResponse)| {
             let mut identity = IdentityResponse {
+                address_proof: None,
                 network_id: *next.network_id(),
                 validator: candidate.id,
                 key_digests: list_keys(candidate).into(),

@@ -1,0 +1,183 @@
+//! Checks, without a token, that a validator has the published address that the client has dialed.
+//!
+//! The validator signs a nonce and its own `api_url`, so a relayed signature names another address.
+//! A retired key could sign a previous address, so the client first asks the other validators for
+//! their transitions. See `journal/token-address-proof.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use saltmarsh_api::{AddressProof, IdentityQuery, IdentityResponse, paths};
+use saltmarsh_crypto::{Digest, generate_seed, hash_bytes};
+use saltmarsh_types::Epoch;
+use tokio::time::Instant;
+
+use crate::client::SharedState;
+use crate::endpoint::{AddressVerifier, Endpoint, VerificationError};
+use crate::finality::build_transition_request;
+use crate::{Client, ClientError, Request};
+
+/// How long a new connection waits for the epochs of the other validators.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long further connections rely on those epochs.
+const PROBE_LIFETIME: Duration = Duration::from_secs(10);
+/// With f = 0, the holder of a retired key would otherwise confirm its own epoch.
+const MIN_ANSWER_COUNT: usize = 2;
+
+struct SignedNonce {
+    nonce: Digest,
+    proof: AddressProof,
+}
+
+impl AddressVerifier for SharedState {
+    fn verify_address(
+        self: Arc<Self>,
+        probe: &Endpoint,
+    ) -> BoxFuture<'_, Result<(), VerificationError>> {
+        let client = Client::from_shared_state(self);
+        async move {
+            let first_exchange = async {
+                let signed = request_proof(probe, None).await?;
+                let download = client.download_transitions(probe, signed.proof.epoch).await;
+                Ok((signed, download))
+            };
+            let probe_epochs = client.probe_epochs().map(Ok);
+            let ((mut signed, download), ()) = tokio::try_join!(first_exchange, probe_epochs)?;
+            let set = client.validator_set();
+            // A validator that is behind signs with a key that the latest set may have replaced.
+            if signed.proof.epoch < set.epoch()
+                && client.check_proof(probe, &signed).is_err()
+                && let Some(member) = set.find_member(probe.validator)
+                && member.api_url == probe.url
+            {
+                signed = request_proof(probe, Some(hash_bytes(&member.transport_key))).await?;
+            }
+            // The signature may be that of a key which the missing transitions name.
+            client
+                .check_proof(probe, &signed)
+                .map_err(|reason| match download {
+                    Err(error) => {
+                        format!("{reason}, and later transitions are unavailable ({error})")
+                    }
+                    Ok(()) => reason,
+                })
+                .map_err(VerificationError::Unproven)
+        }
+        .boxed()
+    }
+}
+
+async fn request_proof(
+    probe: &Endpoint,
+    key_digest: Option<Digest>,
+) -> Result<SignedNonce, VerificationError> {
+    let nonce = hash_bytes(&generate_seed());
+    let request = Request::new(
+        paths::IDENTITY,
+        &[],
+        IdentityQuery {
+            nonce: Some(nonce),
+            key_digest,
+        },
+    );
+    let exchange = async { probe.start_request(&request).await?.read_body().await };
+    let response = exchange.await.map_err(VerificationError::Unavailable)?;
+    let is_transient = response.status >= 500;
+    let identity = response
+        .check_status()
+        .and_then(|response| response.parse_json());
+    match identity {
+        Ok(IdentityResponse {
+            address_proof: Some(proof),
+            ..
+        }) => Ok(SignedNonce { nonce, proof }),
+        Ok(_) => Err(VerificationError::Unproven(
+            "the server does not sign its address: it runs a release before 0.5.0, lacks its transport key, or does not know its membership yet".into(),
+        )),
+        // An unproven server must not refuse a request in the validator's name.
+        Err(error) if is_transient && !error.is_definitive() => {
+            Err(VerificationError::Unavailable(error))
+        }
+        Err(error) => Err(VerificationError::Unproven(format!(
+            "the server does not serve {} ({error})",
+            paths::IDENTITY
+        ))),
+    }
+}
+
+impl Client {
+    /// Checks `signed` against the latest validator set that the client has verified.
+    fn check_proof(&self, probe: &Endpoint, signed: &SignedNonce) -> Result<(), String> {
+        let (set, network_id) = (self.validator_set(), self.genesis().network_id());
+        let (validator, epoch) = (probe.validator, set.epoch());
+        match set.find_member(validator) {
+            None => Err(format!(
+                "validator {validator} is no member in epoch {epoch}"
+            )),
+            Some(member) if member.api_url != probe.url => {
+                Err(format!("the validator has moved to {:?}", member.api_url))
+            }
+            Some(member) if signed.proof.verify(network_id, &signed.nonce, member) => Ok(()),
+            Some(_) => Err(format!(
+                "the server has not signed this address with the validator's key of epoch {epoch}"
+            )),
+        }
+    }
+
+    async fn download_transitions(
+        &self,
+        probe: &Endpoint,
+        target_epoch: Epoch,
+    ) -> Result<(), ClientError> {
+        while let epoch = self.validator_set().epoch()
+            && epoch < target_epoch
+        {
+            let response = probe.send_request(&build_transition_request(epoch)).await?;
+            self.append_transition(epoch, &response)?;
+        }
+        Ok(())
+    }
+
+    /// Follows the transitions of all endpoints, until f + 1 have proven their addresses and have no
+    /// later ones, all have answered or failed, or [`PROBE_TIMEOUT`] elapses.
+    async fn probe_epochs(&self) {
+        let mut probed_at = self.shared.epochs_probed_at.lock().await;
+        let endpoints = self.shared.dispatch.pool.list_endpoints();
+        if endpoints.len() < MIN_ANSWER_COUNT
+            || self.has_recent_block()
+            || probed_at.is_some_and(|time| time.elapsed() < PROBE_LIFETIME)
+        {
+            return;
+        }
+        let probe_endpoint = async |probe: Endpoint| {
+            let signed = request_proof(&probe, None).await.ok()?;
+            self.download_transitions(&probe, signed.proof.epoch)
+                .await
+                .ok()?;
+            let is_configured = self
+                .shared
+                .dispatch
+                .pool
+                .has_configured_url(probe.validator);
+            (is_configured || self.check_proof(&probe, &signed).is_ok()).then_some(())
+        };
+        let mut attempts = FuturesUnordered::new();
+        for endpoint in endpoints.iter() {
+            attempts.push(probe_endpoint(endpoint.build_probe()));
+        }
+        let collect_answers = async {
+            let mut answer_count = 0;
+            while answer_count < MIN_ANSWER_COUNT.max(self.validator_set().max_faulty() + 1)
+                && let Some(answer) = attempts.next().await
+            {
+                answer_count += usize::from(answer.is_some());
+            }
+        };
+        // A validator must remain usable while the others are down.
+        let _ = tokio::time::timeout(PROBE_TIMEOUT, collect_answers).await;
+        *probed_at = Some(Instant::now());
+    }
+}

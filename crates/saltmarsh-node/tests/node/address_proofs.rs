@@ -1,0 +1,49 @@
+//! What a client can read and verify before it sends its token.
+
+use saltmarsh_api::{ErrorCode, IdentityResponse, paths};
+use saltmarsh_crypto::hash_bytes;
+use saltmarsh_types::{Validator, ValidatorId};
+
+use crate::access::{build_endpoint, start_protected_validator};
+use crate::support::*;
+
+#[tokio::test]
+async fn validator_without_a_quorum_signs_only_its_own_address_and_the_nonce() {
+    let mut cluster = TestCluster::generate(4, |_| {});
+    cluster.start_validator(1);
+    let (genesis, nonce) = (&cluster.network.genesis, hash_bytes(b"nonce"));
+    let request = cluster.get_endpoint(1).build_get(paths::IDENTITY, &[]);
+    let identity: IdentityResponse = fetch_json(request.query(&[("nonce", nonce)])).await;
+    let (proof, member) = (
+        identity.address_proof.unwrap(),
+        &genesis.validator_set().members()[1],
+    );
+    assert!(proof.verify(genesis.network_id(), &nonce, member));
+    assert!(!proof.verify(genesis.network_id(), &hash_bytes(b"other"), member));
+    for other in [
+        Validator {
+            api_url: "https://previous.example".into(),
+            ..member.clone()
+        },
+        Validator {
+            id: ValidatorId(0),
+            ..member.clone()
+        },
+    ] {
+        assert!(!proof.verify(genesis.network_id(), &nonce, &other));
+    }
+}
+
+#[tokio::test]
+async fn single_transitions_need_no_token_but_the_chain_with_its_genesis_does() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let anonymous = build_endpoint(&cluster, None);
+    for (path, expected_code) in [
+        ("/v1/transitions/0", ErrorCode::EpochNotFound),
+        ("/v1/identity?nonce=00", ErrorCode::InvalidRequest),
+        (paths::TRANSITIONS, ErrorCode::Unauthenticated),
+        (paths::GENESIS, ErrorCode::Unauthenticated),
+    ] {
+        expect_error(anonymous.build_get(path, &[]), expected_code).await;
+    }
+}
