@@ -1,5 +1,5 @@
 from collections.abc import Iterable, Sequence
-from typing import TypeAlias, final
+from typing import final
 from uuid import UUID
 
 from .errors import SaltmarshError
@@ -92,18 +92,23 @@ class Participant:
     def suspend_participant(self, participant: int) -> int: ...
     def resume_participant(self, participant: int, suspension_height: int) -> None: ...
 
-_PaymentFields: TypeAlias = tuple[int, int, int, int]
-
 @final
 class Outbox:
     def __new__(
-        cls, participant: Participant, state_directory: FilePath | None, accept_pruned_history: bool
+        cls,
+        participant: Participant,
+        state_directory: FilePath | None,
+        accepted_pruned_height: int | None,
     ) -> Outbox: ...
     def fileno(self) -> int: ...
     def start_payment(
-        self, request_id: int, transfer: Transfer, payee_institution: str | None
+        self,
+        request_id: int,
+        transfer: Transfer,
+        rejected_batch_id: str | None,
+        allow_duplicate: bool,
+        payee_institution: str | None,
     ) -> None: ...
-    def take_resumed_payments(self) -> list[_PaymentFields]: ...
     def take_results(self) -> list[tuple[int, PaymentReceipt | Exception]]: ...
     def find_payment(self, reference: UUID | str) -> PaymentReceipt | None: ...
     def rotate_key(self, new_key: FilePath | Signer) -> None: ...

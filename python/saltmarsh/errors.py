@@ -64,8 +64,8 @@ class IncompleteError(SaltmarshError):
 
 
 class ReferenceConflictError(SaltmarshError):
-    """Another payment has this reference, so this one is not paid."""
+    """The reference's result has other content, or an earlier transfer can be this payment."""
 
 
 class OutboxError(SaltmarshError):
-    """The outbox is closed, or cannot use its database or the chain's history."""
+    """The outbox has no result for the payment. Correct the cause, and repeat the call."""

@@ -66,7 +66,7 @@ class PaymentReceipt(NamedTuple):
     transfer: Transfer
     receipt: Receipt
     is_repeated: bool
-    """Whether an earlier call, process or host made the payment."""
+    """Whether an earlier call, process or host made the attempt."""
 
     @property
     def outcome(self) -> Outcome:

@@ -17,14 +17,16 @@ async def open_outbox(
     participant: Participant,
     state_directory: FilePath | None = None,
     *,
-    accept_pruned_history: bool = False,
+    accepted_pruned_height: int | None = None,
 ) -> AsyncIterator["Outbox"]:
-    """Open the outbox of `participant`, and resume the payments that it has not finished.
+    """Open the outbox of `participant`.
 
     `state_directory` is on a local disk, and defaults to that of the `saltmarsh` program.
+    `accepted_pruned_height` declares that the references of this outbox's calls were unused up to
+    that height. It permits payments although the validators have pruned earlier ones.
     """
     native = await asyncio.to_thread(
-        _native.Outbox, participant._native, state_directory, accept_pruned_history
+        _native.Outbox, participant._native, state_directory, accepted_pruned_height
     )
     outbox = Outbox(native)
     try:
@@ -34,40 +36,65 @@ async def open_outbox(
 
 
 class Outbox:
-    """Stores, batches, signs and retries payments. It belongs to the loop of `open_outbox`."""
-
-    resumed_payments: list[tuple[Transfer, asyncio.Future[PaymentReceipt]]]
-    """The payments that an earlier process left unfinished, each with its future result."""
+    """Batches, signs and sends payments. It belongs to the loop of `open_outbox`."""
 
     def __init__(self, native: _native.Outbox) -> None:
         self._native = native
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
-        self.resumed_payments = [
-            (Transfer(payer, payee, amount, UUID(int=reference)), self._loop.create_future())
-            for payer, payee, amount, reference in native.take_resumed_payments()
-        ]
-        self._futures = {index: future for index, (_, future) in enumerate(self.resumed_payments)}
-        self._request_ids = itertools.count(len(self._futures))
+        self._futures: dict[int, asyncio.Future[PaymentReceipt]] = {}
+        self._request_ids = itertools.count()
         self._loop.add_reader(native.fileno(), self._complete_futures)
 
     async def send_payment(
-        self, transfer: Transfer, *, payee_institution: str | int | None = None
+        self,
+        transfer: Transfer,
+        *,
+        payee_institution: str | int | None = None,
+        allow_duplicate: bool = False,
     ) -> PaymentReceipt:
-        """Pay `transfer` unless its reference is paid, and return the verified result.
+        """Send `transfer` if its reference has no result, and return the verified result.
 
-        Repeating a call is safe after every error. Cancelling it does not cancel the payment.
-        With `payee_institution`, `Client.confirm_payee` must succeed first.
+        A reference's result is its settled attempt, or else its latest rejection. Repeating a call
+        is safe after every error. Cancelling it does not cancel the payment.
+        With `payee_institution`, `Client.confirm_payee` must succeed first. `allow_duplicate` pays
+        although an equal transfer without a reference precedes protocol version 3.
         """
+        return await self._start_payment(transfer, None, allow_duplicate, payee_institution)
+
+    async def retry_payment(
+        self,
+        transfer: Transfer,
+        rejected_batch_id: UUID | str,
+        *,
+        payee_institution: str | int | None = None,
+        allow_duplicate: bool = False,
+    ) -> PaymentReceipt:
+        """Like `send_payment`, but also send if the result is the rejection of that batch.
+
+        Repeating the call therefore makes no further attempt.
+        """
+        batch_id = str(rejected_batch_id)
+        return await self._start_payment(transfer, batch_id, allow_duplicate, payee_institution)
+
+    def _start_payment(
+        self,
+        transfer: Transfer,
+        rejected_batch_id: str | None,
+        allow_duplicate: bool,
+        payee_institution: str | int | None,
+    ) -> asyncio.Future[PaymentReceipt]:
         if self._is_closed:
             raise OutboxError("the outbox is closed", "closed")
         if asyncio.get_running_loop() is not self._loop:
             raise RuntimeError("the outbox belongs to another event loop")
         request_id = next(self._request_ids)
         institution = None if payee_institution is None else str(payee_institution)
-        self._native.start_payment(request_id, transfer, institution)
+        self._native.start_payment(
+            request_id, transfer, rejected_batch_id, allow_duplicate, institution
+        )
         self._futures[request_id] = self._loop.create_future()
-        return await self._futures[request_id]
+        return self._futures[request_id]
 
     async def find_payment(self, reference: UUID | str) -> PaymentReceipt | None:
         """Return the settled payment of `reference`, or else its latest rejection. Pay nothing."""

@@ -83,20 +83,18 @@ impl IntoException for OutboxError {
             Self::ImportedAlias { key } => {
                 ("ReferenceConflictError", "reference_conflict", Some(key))
             }
-            Self::HistoryPruned => ("OutboxError", "history_pruned", None),
+            Self::HistoryPruned { .. } => ("OutboxError", "history_pruned", None),
             Self::HistoryUnavailable { .. } => ("OutboxError", "history_unavailable", None),
             Self::Record { .. } => ("OutboxError", "storage", None),
-            // No retry of this outbox can succeed.
-            Self::Pending(ref cause) if matches!(**cause, Self::ChainReplaced { .. }) => {
-                ("OutboxError", "chain_replaced", None)
-            }
-            Self::Pending(_) | Self::OutdatedBatches { .. } | Self::ConstantBlockTime { .. } => {
-                ("UnresolvedError", "unresolved", None)
-            }
+            Self::FutureHeight { .. } => ("OutboxError", "future_height", None),
+            Self::UncertainResult { .. } => ("OutboxError", "uncertain_result", None),
+            Self::ProtocolTooOld => ("OutboxError", "protocol_too_old", None),
+            Self::OutdatedBatches { .. } => ("OutboxError", "outdated_batches", None),
+            Self::Aborted(_) | Self::Pending(_) => ("OutboxError", "aborted", None),
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
-            Self::UnsignedRetry { key, .. }
-            | Self::OldBatch { key, .. }
-            | Self::UnorderedRejection { key } => ("UnresolvedError", "unresolved", Some(key)),
+            Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } => {
+                ("UnresolvedError", "unresolved", Some(key))
+            }
             Self::IncompleteFeed => ("OutboxError", "incomplete_feed", None),
             Self::UnverifiedClient => ("ConfigError", "invalid_config", None),
             Self::Closed => ("OutboxError", "closed", None),

@@ -10,9 +10,10 @@ use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use saltmarsh_client::outbox::{OutboxOptions, Payment, PaymentReceipt, PaymentResult};
+use saltmarsh_client::Height;
+use saltmarsh_client::outbox::{OutboxOptions, PaymentReceipt, PaymentRequest, PaymentResult};
 
-use crate::convert::{extract_payment, extract_reference};
+use crate::convert::{extract_payment, extract_reference, parse_argument};
 use crate::error::IntoException;
 use crate::executor::Executor;
 use crate::feed::build_uuid_factory;
@@ -23,22 +24,10 @@ use crate::participant::Participant;
 /// this many conversions, instead of after all of them.
 const MAX_RESULTS_PER_CALLBACK: usize = 32;
 
-/// The payer, payee, amount and reference.
-type PaymentFields = (u32, u32, u64, u128);
-
 #[derive(IntoPyObject)]
 enum ResultObject<'py> {
     Final(Bound<'py, PyAny>),
     Failed(PyErr),
-}
-
-fn convert_payment(payment: Payment) -> PaymentFields {
-    (
-        payment.payer.0,
-        payment.payee.0,
-        payment.amount,
-        payment.reference.0.as_u128(),
-    )
 }
 
 /// Creates `saltmarsh.PaymentReceipt` objects as `NamedTuple._make` does, without running Python code.
@@ -104,20 +93,6 @@ pub struct Outbox {
     executor: Arc<Executor>,
 }
 
-impl Outbox {
-    fn spawn_request(
-        &self,
-        request_id: u64,
-        request: impl Future<Output = PaymentResult> + Send + 'static,
-    ) -> PyResult<()> {
-        let queue = self.queue.clone();
-        self.executor
-            .get_runtime()?
-            .spawn(async move { queue.push_result(request_id, request.await) });
-        Ok(())
-    }
-}
-
 #[pymethods]
 impl Outbox {
     #[new]
@@ -125,11 +100,11 @@ impl Outbox {
         py: Python<'_>,
         participant: &Participant,
         state_directory: Option<PathBuf>,
-        accept_pruned_history: bool,
+        accepted_pruned_height: Option<u64>,
     ) -> PyResult<Self> {
         let options = OutboxOptions {
             state_directory,
-            accept_pruned_history,
+            accepted_pruned_height: accepted_pruned_height.map(Height),
             ..OutboxOptions::default()
         };
         let executor = participant.executor.clone();
@@ -154,26 +129,26 @@ impl Outbox {
         &self,
         request_id: u64,
         transfer: &Bound<'_, PyAny>,
+        rejected_batch_id: Option<&str>,
+        allow_duplicate: bool,
         payee_institution: Option<String>,
     ) -> PyResult<()> {
-        let (outbox, payment) = (self.inner.clone(), extract_payment(transfer)?);
-        self.spawn_request(request_id, async move {
-            match payee_institution {
-                Some(institution) => outbox.send_payment_to(payment, &institution).await,
-                None => outbox.send_payment(payment).await,
-            }
-        })
-    }
-
-    /// The request ID of each payment is its index.
-    fn take_resumed_payments(&self) -> PyResult<Vec<PaymentFields>> {
-        (0..)
-            .zip(self.inner.take_resumed_payments())
-            .map(|(request_id, (payment, pending))| {
-                self.spawn_request(request_id, pending)
-                    .map(|()| convert_payment(payment))
-            })
-            .collect()
+        let request = PaymentRequest {
+            payment: extract_payment(transfer)?,
+            rejected_batch_id: rejected_batch_id
+                .map(|text| parse_argument("rejected_batch_id", text))
+                .transpose()?,
+            allow_duplicate,
+        };
+        let (outbox, queue) = (self.inner.clone(), self.queue.clone());
+        self.executor.get_runtime()?.spawn(async move {
+            let result = match payee_institution {
+                Some(institution) => outbox.send_payment_to(request, &institution).await,
+                None => outbox.send_payment(request).await,
+            };
+            queue.push_result(request_id, result);
+        });
+        Ok(())
     }
 
     fn take_results<'py>(&self, py: Python<'py>) -> PyResult<Vec<(u64, ResultObject<'py>)>> {

@@ -86,9 +86,19 @@ def test_repeats_a_result_refuses_other_content_and_retries_a_rejection(bank, tm
         assert (await outbox.find_payment(str(transfer.reference))).receipt == first.receipt
         with pytest.raises(ReferenceConflictError):
             await outbox.send_payment(transfer._replace(amount=6))
-        for amount, expected in [(2**60, "insufficient_funds"), (7, "settled")]:
-            paid = await outbox.send_payment(Transfer(42, 342, amount, "INV-342"))
-            assert paid.outcome == expected
+        excessive = Transfer(42, 342, 2**60, "INV-342")
+        rejection = await outbox.send_payment(excessive)
+        assert (rejection.outcome, rejection.is_repeated) == ("insufficient_funds", False)
+        assert await outbox.send_payment(excessive) == rejection._replace(is_repeated=True)
+        corrected, batch_id = excessive._replace(amount=7), rejection.receipt.batch_id
+        with pytest.raises(ReferenceConflictError) as error:
+            await outbox.send_payment(corrected)
+        assert error.value.batch_id == batch_id
+        with pytest.raises(ValueError, match="rejected_batch_id"):
+            await outbox.retry_payment(corrected, None)
+        for is_repeated in (False, True):
+            paid = await outbox.retry_payment(corrected, batch_id)
+            assert (paid.outcome, paid.is_repeated) == ("settled", is_repeated)
 
     run_with_outbox(bank, tmp_path, use_outbox)
     assert bank.client.get_statement(342).total_credits == 12
@@ -114,6 +124,16 @@ def test_refuses_invalid_payments_and_a_closed_outbox(bank, tmp_path):
     assert bank.client.get_statement(343).entries == []
 
 
+def test_refuses_an_accepted_pruned_height_above_the_latest_block(bank, tmp_path):
+    async def send_payment():
+        async with open_outbox(bank, tmp_path, accepted_pruned_height=2**40) as outbox:
+            await outbox.send_payment(Transfer(45, 345, 1, "future height"))
+
+    with pytest.raises(OutboxError) as error:
+        asyncio.run(send_payment())
+    assert error.value.code == "future_height"
+
+
 def test_a_cancelled_call_still_pays_and_leaves_the_outbox_usable(bank, tmp_path):
     async def use_outbox(outbox):
         task = asyncio.create_task(outbox.send_payment(Transfer(44, 344, 1, "cancelled")))
@@ -127,7 +147,7 @@ def test_a_cancelled_call_still_pays_and_leaves_the_outbox_usable(bank, tmp_path
     assert bank.client.get_statement(344).total_credits == 3
 
 
-def test_resumes_a_payment_from_an_outage_and_rotates_the_key(tmp_path):
+def test_pays_a_payment_from_an_outage_when_it_is_repeated_and_rotates_the_key(tmp_path):
     directory, transfer = tmp_path / "devnet", Transfer(0, 700, 1, uuid4())
 
     async def send_during_outage():
@@ -141,8 +161,8 @@ def test_resumes_a_payment_from_an_outage_and_rotates_the_key(tmp_path):
             await task
 
     async def use_outbox(outbox):
-        ((resumed_transfer, result),) = outbox.resumed_payments
-        assert (resumed_transfer, (await result).outcome) == (transfer, "settled")
+        assert await outbox.find_payment(transfer.reference) is None
+        assert (await outbox.send_payment(transfer)).outcome == "settled"
         generate_key(tmp_path / "new.key")
         await outbox.rotate_key(tmp_path / "new.key")
         await outbox.send_payment(Transfer(0, 700, 2, "after rotation"))

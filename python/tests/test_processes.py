@@ -1,4 +1,4 @@
-"""Stored payments survive a fork, and a copy of the state directory by the process itself."""
+"""The payment record survives a fork, and a copy of the state directory by the process itself."""
 
 import asyncio
 import os
@@ -10,31 +10,29 @@ from contextlib import contextmanager, suppress
 import pytest
 from conftest import TIMEOUT_S
 
-from saltmarsh import Participant, open_outbox
+from saltmarsh import Transfer, open_outbox
 
-# It prints "open", and stores a payment after a line of input. No validator is running.
+# It prints "open", and pays after a line of input.
 APPLICATION = """
 import asyncio, multiprocessing, os, shutil, sys, time
-from saltmarsh import Client, Participant, Transfer, UnresolvedError, open_outbox
+from saltmarsh import Participant, Transfer, open_outbox
 
-config_file, state_directory, mode = sys.argv[1:]
+config_file, state_directory, mode, payee = sys.argv[1:]
 context = multiprocessing.get_context("fork")
 may_pay = context.Event()
 
 def open_own_outbox():
-    return open_outbox(Participant(Client(config_file, read_timeout_s=0.1)), state_directory)
+    return open_outbox(Participant(config_file), state_directory)
 
-async def store_payment(outbox):
-    try:
-        await outbox.send_payment(Transfer(0, 700, 1250, "INV-1"))
-    except UnresolvedError:
-        os._exit(0)
+async def send_payment(outbox):
+    paid = await outbox.send_payment(Transfer(46, int(payee), 1250, mode))
+    os._exit(paid.is_repeated)
 
 async def run_worker(is_open):
     async with open_own_outbox() as outbox:
         is_open.set()
         may_pay.wait()
-        await store_payment(outbox)
+        await send_payment(outbox)
 
 async def run_application():
     async with open_own_outbox() as outbox:
@@ -49,7 +47,7 @@ async def run_application():
         else:
             shutil.copytree(state_directory, state_directory + ".backup")
         input("open\\n")
-        await store_payment(outbox)
+        await send_payment(outbox)
 
 asyncio.run(run_application())
 input("open\\n")
@@ -57,12 +55,10 @@ may_pay.set()
 """
 
 
-def list_resumed_amounts(config_file, state_directory):
+def use_outbox(bank, state_directory, call):
     async def open_and_close():
-        async with open_outbox(Participant(config_file), state_directory) as outbox:
-            for _, result in outbox.resumed_payments:
-                result.cancel()
-            return [transfer.amount for transfer, _ in outbox.resumed_payments]
+        async with open_outbox(bank, state_directory) as outbox:
+            return await call(outbox)
 
     return asyncio.run(open_and_close())
 
@@ -84,13 +80,19 @@ def run_application(*arguments):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-@pytest.mark.parametrize("mode", ["paying_child", "surviving_child", "copy"])
-def test_resumes_the_stored_payment_of_an_ended_process(stopped_devnet, tmp_path, mode):
-    paths = (stopped_devnet / "client.toml", tmp_path / "state")
-    with run_application(*paths, mode) as process:
-        assert list_resumed_amounts(*paths) == []
+@pytest.mark.parametrize(
+    ("mode", "payee"), [("paying_child", 346), ("surviving_child", 347), ("copy", 348)]
+)
+def test_pays_once_beside_a_fork_or_a_copy(bank, tmp_path, mode, payee):
+    state_directory = tmp_path / "state"
+    with run_application(bank.client.config_file, state_directory, mode, str(payee)) as process:
+        assert use_outbox(bank, state_directory, lambda outbox: outbox.find_payment(mode)) is None
+        assert list(tmp_path.glob("state/*/*.record.sqlite-wal")) or mode == "surviving_child", (
+            "the WAL in use was deleted"
+        )
         process.stdin.write(b"\n")
         assert process.wait(TIMEOUT_S) == 0
-        if mode != "surviving_child":
-            assert list(tmp_path.glob("state/*/*.record.sqlite-wal")), "the WAL in use was deleted"
-        assert list_resumed_amounts(*paths) == [1250]
+        transfer = Transfer(46, payee, 1250, mode)
+        paid = use_outbox(bank, state_directory, lambda outbox: outbox.send_payment(transfer))
+        assert (paid.outcome, paid.is_repeated) == ("settled", True)
+    assert bank.client.get_statement(payee).total_credits == 1250
