@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Upgrades seven running validators from release 0.1.0, 0.2.0 or 0.3.0 by the steps of CHANGELOG.md, and
+# Upgrades seven running validators from any earlier release by the steps of CHANGELOG.md, and
 # checks that no acknowledged transfer is lost, that old proofs verify and that every history passes the audit.
 #
 # Usage: tools/check_upgrade.sh OLD_PROGRAM NEW_PROGRAM [SCENARIO...]    (default: every scenario of that release)
@@ -12,9 +12,10 @@
 #              until the version change.
 #   stalled    Three are down, so the others hold nullify votes without a certificate.
 #   mixed      They are replaced one at a time, and all are killed again around the version change.
-#   payments   The command-line program pays a file, instead of the load.
-#   rolling    Only from 0.3.0, instead of mixed. They are replaced one at a time while finality continues.
-#              The last one is replaced after the version change, and the old client then still pays.
+#   payments   Instead of the load, the old program pays one file and is killed during another. They are
+#              migrated and finished, and the old program then refuses them.
+#   rolling    Only from 0.3.0 or 0.4.0, instead of mixed. They are replaced one at a time while finality continues.
+#              The last one is replaced after the version change, if there is one, and the old client then still pays.
 #
 # The directory of OLD_PROGRAM must contain its saltmarsh-bench, and that of NEW_PROGRAM its
 # saltmarsh-witness. SEED varies the load and the moments of the kills; TRANSFERS_PER_S is the load.
@@ -27,7 +28,7 @@ new_program=$(realpath -e "$2")
 scenarios=("${@:3}")
 if ((${#scenarios[@]} == 0)); then
     scenarios=(stopped running pipelined one-down nullified stalled mixed payments)
-    [[ $("$old_program" --version) != *' 0.3.'* ]] || scenarios=(rolling stopped running pipelined stalled)
+    [[ $("$old_program" --version) == *' 0.'[12].* ]] || scenarios=(rolling stopped running pipelined stalled payments)
 fi
 protocol_version=4
 control_script=$(realpath "$(dirname "$0")/../benchmarks/validators.sh")
@@ -251,6 +252,11 @@ start_new_validators() {
 
 change_protocol_version() {
     local validator
+    if has_new_version; then
+        [[ $scenario != rolling ]] || control_validators "$old_program" stop 6
+        start_last_validator
+        return
+    fi
     run_logged "$new_program" export validators
     run_logged "$new_program" governance propose --genesis network/genesis.json --protocol-version "$protocol_version" \
         "${parameter_options[@]}"
@@ -270,42 +276,72 @@ change_protocol_version() {
         wait_until grep "protocol_version $protocol_version is outside the range" data/validator-6.log
         control_validators "$old_program" kill 6
     fi
-    last_validator=6
-    start_new_validators 6
-    wait_until_all_vote
+    start_last_validator
     wait_until has_new_version
     fetch_path 0 v1/network | grep -q '"term_duration_ms":60000'
     wait_for_increase 0 term
+}
+
+start_last_validator() {
+    last_validator=6
+    start_new_validators 6
+    wait_until_all_vote
 }
 
 has_new_version() {
     [[ $(fetch_path 0 v1/network) == *"\"protocol_version\":$protocol_version"* ]]
 }
 
-# A file that the old program paid is not paid again after the upgrade.
+# Usage: expect_failure EXIT_CODE PATTERN COMMAND...
+expect_failure() {
+    local output exit_code=0
+    output=$("${@:3}" 2>&1) || exit_code=$?
+    echo "$output" >> output.log
+    [[ $exit_code == "$1" && $output == *"$2"* ]] || { echo "exit code $exit_code, expected $1 and '$2': ${*:3}" >&2 && return 1; }
+}
+
+# Usage: get_credit PROGRAM ACCOUNT
+get_credit() {
+    local height balance
+    height=$(get_metric 0 finalized_height)
+    balance=$("$1" balance "$2" --json --min-height $((height + 1)) | sed -nE 's/.*"balance": "?([0-9]+).*/\1/p')
+    echo $((balance - initial_balance))
+}
+
+is_credited() {
+    (($(get_credit "$@") > 0))
+}
+
+# Each row of the old program's files is paid once.
 run_payments() {
     [[ $scenario == payments ]] || return 0
+    local row_count=20000 pay_file=("$new_program" transfer --no-control-total --file)
     case $1 in
         old-validators)
             mkdir files
-            printf 'payer,payee,amount,reference\n0,4000,1.00,%s\n' "$(< /proc/sys/kernel/random/uuid)" > files/payments.csv
-            run_logged "$old_program" transfer --file files/payments.csv
+            printf 'payer,payee,amount,reference\n0,4000,1.00,%s\n' "$(< /proc/sys/kernel/random/uuid)" > files/paid.csv
+            run_logged "$old_program" transfer --file files/paid.csv
             run_logged "$old_program" transfer --from 0 --to 4000 --amount 10 --proof transfer.proof
+            { echo payer,payee,amount_minor_units && seq -f 0,4001,%g $row_count; } > files/interrupted.csv
+            "$old_program" transfer --file files/interrupted.csv --sequential >> output.log 2>&1 &
+            wait_until is_credited "$old_program" 4001
+            kill -KILL $!
+            wait $! 2> /dev/null || (($? == 137))
             ;;
         old-version)
             run_logged "$new_program" status
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 20
-            run_logged "$new_program" import-journals files
             ;;
         new-version)
-            cp files/payments.csv copy.csv
-            run_logged "$new_program" transfer --file files/payments.csv
-            run_logged "$new_program" transfer --file copy.csv
+            expect_failure 1 'saltmarsh migrate' "${pay_file[@]}" files/interrupted.csv --run-id old
+            run_logged "$new_program" migrate files
+            expect_failure 1 'is damaged' "$old_program" transfer --file files/interrupted.csv
+            expect_failure 1 'before the upgrade' "${pay_file[@]}" files/interrupted.csv --run-id old --duplicate-window-hours 0
+            run_logged "${pay_file[@]}" files/interrupted.remaining.csv --run-id remaining
+            expect_failure 8 duplicate "${pay_file[@]}" files/paid.csv --run-id paid
             run_logged "$new_program" transfer --from 0 --to 4000 --amount 1
-            local height balance
-            height=$(get_metric 0 finalized_height)
-            balance=$("$new_program" balance 4000 --json --min-height $((height + 2)))
-            [[ $balance == *"\"balance\": \"$((initial_balance + 131))\""* ]]
+            (($(get_credit "$new_program" 4000) == 131))
+            (($(get_credit "$new_program" 4001) == row_count * (row_count + 1) / 2))
             ;;
     esac
 }

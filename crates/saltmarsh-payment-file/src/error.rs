@@ -45,6 +45,15 @@ pub enum RunError {
         "the duplicate check cannot read the payments up to height {gap_end}, which are pruned and can be in its window; if the rows are new payments, add --allow-duplicate"
     )]
     PrunedWindow { gap_end: Height },
+    /// Each line number, with a description of the legacy payment that its row could repeat.
+    #[error(
+        "{} rows have the payer, payee and amount of payments from before the upgrade, which have no run ID. Remove the rows that are paid; to finish an old file, pay the export of `saltmarsh migrate`. If all are new payments, add --allow-duplicate",
+        .0.len()
+    )]
+    LegacyPayments(Vec<(usize, String)>),
+    /// Each line number, with the reason why the outbox refuses its reference.
+    #[error("release 0.1.0 or 0.2.0 may have paid the references of {} rows", .0.len())]
+    LegacyReferences(Vec<(usize, String)>),
     #[error("other commands keep attempting the references of some rows")]
     Contention,
     #[error(transparent)]
@@ -58,7 +67,11 @@ impl RunError {
             Self::EqualPayments(matches) => &matches[..],
             _ => &[],
         };
-        matches.iter().map(|(line_number, found)| {
+        let legacy_errors = match self {
+            Self::LegacyPayments(errors) | Self::LegacyReferences(errors) => &errors[..],
+            _ => &[],
+        };
+        let errors = matches.iter().map(|(line_number, found)| {
             let message = format!(
                 "batch {} paid its payer, payee and amount at {}, with reference {}",
                 found.batch_id(),
@@ -66,6 +79,7 @@ impl RunError {
                 found.payment.reference
             );
             (*line_number, message)
-        })
+        });
+        errors.chain(legacy_errors.iter().cloned())
     }
 }

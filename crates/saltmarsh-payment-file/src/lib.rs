@@ -7,6 +7,7 @@ mod duplicates;
 mod error;
 mod identity;
 pub mod input;
+pub mod legacy;
 mod registration;
 mod results;
 mod row_state;

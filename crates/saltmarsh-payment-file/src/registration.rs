@@ -27,6 +27,11 @@ impl Registrations {
         self.0.get(&reference)
     }
 
+    /// Returns the earliest one.
+    pub fn first(&self) -> Option<&PaymentReceipt> {
+        self.0.values().min_by_key(|found| found.receipt.cursor)
+    }
+
     pub fn has_run_tag(&self, run_tag: BatchTag) -> bool {
         (self.0.values()).any(|found| get_run_tag(found.payment.reference) == run_tag)
     }

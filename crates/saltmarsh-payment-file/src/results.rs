@@ -15,7 +15,7 @@ use crate::input::RESULTS_COLUMNS;
 use crate::row_state::RowState;
 use crate::rows::Rows;
 
-const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+pub(crate) const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 /// Keeps any extension but `.csv`, so that `PAYMENTS.001` and `PAYMENTS.002` get distinct paths.
 pub(crate) fn replace_extension(input_path: &Path, extension: &str) -> PathBuf {

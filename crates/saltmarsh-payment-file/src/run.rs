@@ -17,6 +17,7 @@ use crate::duplicates::find_equal_payments;
 use crate::error::RunError;
 use crate::identity::{RunId, RunIdentity, get_run_tag};
 use crate::input::PaymentFile;
+use crate::legacy::check_legacy_payments;
 use crate::registration::Registrations;
 use crate::results::write_results;
 use crate::row_state::RowCounts;
@@ -124,7 +125,6 @@ impl<'a> Run<'a> {
             None if counts.has_used_references(self.options.skip_duplicates) => {
                 Err(RunError::UsedReferences)
             }
-            _ if self.options.allow_duplicate => Ok(()),
             _ => self.check_duplicates(&status, &registrations).await,
         }
     }
@@ -204,7 +204,17 @@ impl<'a> Run<'a> {
         registrations: &Registrations,
     ) -> Result<()> {
         let candidates = self.rows.list_candidates();
-        if candidates.is_empty() {
+        let (file, allow_duplicate) = (self.rows.file, self.options.allow_duplicate);
+        check_legacy_payments(
+            self.outbox,
+            status,
+            registrations,
+            file,
+            &candidates,
+            allow_duplicate,
+        )
+        .await?;
+        if candidates.is_empty() || allow_duplicate {
             return Ok(());
         }
         // The window of a registered run does not move, so a late retry still sees what followed.

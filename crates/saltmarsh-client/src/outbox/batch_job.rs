@@ -105,10 +105,7 @@ impl BatchJob {
         }
         if !self.is_legacy_checked {
             let requests = Vec::from_iter(self.calls.iter().map(|call| call.request));
-            let check =
-                sender
-                    .legacy
-                    .check_legacy_payments(&sender.client, &sender.follower, &requests);
+            let check = sender.get_legacy_payments().check_payments(&requests);
             let refusals = check.await?.into_iter().map(|error| error.map(Err));
             self.report_results(refusals.collect());
             self.is_legacy_checked = true;

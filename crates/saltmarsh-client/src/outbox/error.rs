@@ -1,7 +1,9 @@
 //! The reasons why a call of the outbox has no result.
 
+use std::path::PathBuf;
+
 use saltmarsh_api::files::FileError;
-use saltmarsh_types::{BatchKey, GUARD_WINDOW_BLOCKS, Height, ValidatorId};
+use saltmarsh_types::{BatchId, BatchKey, GUARD_WINDOW_BLOCKS, Height, ValidatorId};
 
 use super::payment::{Payment, PaymentReceipt};
 use crate::{ClientError, SubmitError, TransferReceipt};
@@ -63,6 +65,20 @@ pub enum OutboxError {
         key.id
     )]
     ImportedAlias { key: BatchKey },
+    /// The payment is not sent without [`allow_duplicate`](super::PaymentRequest::allow_duplicate).
+    #[error(
+        "batch {batch_id} paid this payer, payee and amount without a reference, so release 0.1.0 or 0.2.0 may have paid this reference from a file; if this is a new payment, add --allow-duplicate (allow_duplicate)"
+    )]
+    LegacyMatch { batch_id: BatchId },
+    #[error(
+        "cannot read the transfers from before protocol version 3, and a validator that does not answer may be the only one that has them; repeat the call when it answers, or omit its endpoint: {0}"
+    )]
+    UnreferencedUnavailable(ClientError),
+    #[error(
+        "the queue {} can have unfinished payments of an earlier release; run `saltmarsh migrate DIRECTORY` with this state directory (SALTMARSH_STATE_DIRECTORY), which exports them to DIRECTORY",
+        path.display()
+    )]
+    UnmigratedQueue { path: PathBuf },
     /// Nothing was paid: each batch was rejected as `stale_guard`, or expired.
     #[error(
         "{batch_count} batches in a row were outdated on arrival; signing and reading other hosts' payments must take less than {GUARD_WINDOW_BLOCKS} blocks and less than batch_ttl_ms"

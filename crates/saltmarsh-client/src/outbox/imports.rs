@@ -53,7 +53,7 @@ impl ImportDirectory {
         };
         read_file().map_err(|error: DatabaseError| {
             OutboxError::Record(format!(
-                "{}; it has imported references that may be paid already, so restore it, or delete it and import the old journals again",
+                "{}; it has imported references that may be paid already, so restore it, or delete it and repeat `saltmarsh migrate`",
                 error.add_path(path)
             ))
         })

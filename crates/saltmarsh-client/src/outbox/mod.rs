@@ -43,6 +43,9 @@ use follower::{Follower, SyncTarget};
 use history::History;
 use imports::ImportDirectory;
 use legacy::Legacy;
+pub use legacy::{
+    LegacyPayments, OldQueue, OldTransfer, UnreferencedTransfer, UnreferencedTransfers,
+};
 pub use options::{OutboxOptions, STATE_DIRECTORY_VARIABLE, find_state_directory};
 pub use payment::{
     BatchTag, ContentQuery, DERIVED_REFERENCE_MARKER, Payment, PaymentContent, PaymentReceipt,
@@ -94,7 +97,20 @@ impl Drop for Handle {
 
 impl Outbox {
     /// Opens or creates the payment record of `participant`. It needs no validator.
+    ///
+    /// # Errors
+    /// [`OutboxError::UnmigratedQueue`] if an earlier release has left payments in the state directory.
     pub async fn open(
+        participant: Participant,
+        options: OutboxOptions,
+    ) -> Result<Self, OutboxError> {
+        let outbox = Self::open_for_migration(participant, options).await?;
+        outbox.0.sender.legacy.check_queue().await?;
+        Ok(outbox)
+    }
+
+    /// Like [`Self::open`], but it permits a queue, which the caller exports through [`Self::legacy`].
+    pub async fn open_for_migration(
         participant: Participant,
         options: OutboxOptions,
     ) -> Result<Self, OutboxError> {
@@ -311,10 +327,8 @@ impl Outbox {
         self.follower().import_payments(payments).await
     }
 
-    /// Permits paying the references of a batch that has no result in the record of release 0.2.0.
-    /// The caller must know that it did not execute and never will: see [`OutboxError::OldBatch`].
-    pub async fn release_old_batch(&self, id: BatchId) -> Result<(), OutboxError> {
-        self.0.sender.legacy.release_batch(id).await
+    pub fn legacy(&self) -> LegacyPayments<'_> {
+        self.0.sender.get_legacy_payments()
     }
 
     /// Replaces the participant's key on the chain, and signs the unfinished payments with it. If the

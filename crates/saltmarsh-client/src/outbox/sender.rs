@@ -7,7 +7,7 @@ use saltmarsh_types::Height;
 use tokio::sync::{RwLock, watch};
 
 use super::follower::Follower;
-use super::legacy::Legacy;
+use super::legacy::{Legacy, LegacyPayments};
 use super::pending::PendingSet;
 use crate::{Client, ClientError, Participant, Signer, SubmitError, TransferReceipt};
 
@@ -28,6 +28,14 @@ pub(super) struct Sender {
 }
 
 impl Sender {
+    pub fn get_legacy_payments(&self) -> LegacyPayments<'_> {
+        LegacyPayments {
+            legacy: &self.legacy,
+            client: &self.client,
+            follower: &self.follower,
+        }
+    }
+
     /// Changes to the candidate whose key the chain has. The others remain, in case that answer is false.
     pub async fn select_signer(&self) -> Result<(), ClientError> {
         if self.candidate_signers.lock().is_empty() {

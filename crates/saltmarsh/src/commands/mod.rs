@@ -15,6 +15,7 @@ mod genesis;
 mod governance;
 mod issuance;
 mod key;
+mod migrate;
 mod node;
 mod owner;
 mod participant;
@@ -45,6 +46,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Sign and submit a transfer, and wait until it is final
     Transfer(transfer::Arguments),
+    /// Export the unfinished payments of releases before 0.5.0, from their journals and the outbox's queue
+    Migrate(migrate::Arguments),
     /// Show an account's balance
     Balance(balance::Arguments),
     /// Show the institution that owns an account
@@ -98,6 +101,7 @@ impl Command {
             Self::Devnet(arguments) => run_async(devnet::run_command(arguments)),
             Self::Node(arguments) => Ok(node::run_command(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run_command(arguments)),
+            Self::Migrate(arguments) => run_async(migrate::run_command(arguments)),
             Self::Balance(arguments) => run_async(balance::run_command(arguments)),
             Self::Owner(arguments) => run_async(owner::run_command(arguments)),
             Self::Batch(arguments) => run_async(batch::run_command(arguments)),

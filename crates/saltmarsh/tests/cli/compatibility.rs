@@ -1,5 +1,7 @@
 //! Files of earlier releases, which every later release must open. `../compatibility/README.md` lists them.
 
+mod migration;
+mod queues;
 mod version_3;
 
 use std::fs;
@@ -11,7 +13,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::outbox::omission::start_proxy_without_payments;
-use crate::support::{TIMEOUT, run_command};
+use crate::support::{Output, TIMEOUT, run_command};
 
 /// The releases whose archives have the same contents.
 const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
@@ -128,6 +130,10 @@ impl Fixture {
     /// Returns the acknowledgement that the old release printed.
     fn read_acknowledgement(&self, transfer_name: &str) -> Value {
         serde_json::from_str(&self.read_file(&format!("{transfer_name}.json"))).unwrap()
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        run_command(&self.directory, arguments)
     }
 
     #[track_caller]
@@ -282,7 +288,7 @@ fn extends_the_old_history_with_the_old_keys() {
 
 #[test]
 fn pays_no_reference_of_release_0_2_0_again() {
-    let fixture = Fixture::start("0.2.0");
+    let fixture = Fixture::start_upgraded("0.2.0");
     let pay_reference = |payer: u32, amount: u64| {
         let payee = 700 + payer;
         fixture.get_json(&format!(
@@ -303,6 +309,10 @@ fn pays_no_reference_of_release_0_2_0_again() {
     }
     // The record has no result for this payment, whose batch expired.
     assert_eq!(pay_reference(3, 7)["already_paid"], false);
+    fixture.get_json("migrate .");
+    fixture
+        .pay_file("references.csv --run-id again")
+        .assert_result(8, "");
     fixture.assert_balance(700, INITIAL_BALANCE + 321);
     fixture.assert_balance(702, INITIAL_BALANCE + 110);
     fixture.assert_balance(703, INITIAL_BALANCE + 15);
@@ -310,7 +320,7 @@ fn pays_no_reference_of_release_0_2_0_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_from_the_migrated_payment_record_without_the_feed() {
-    let mut fixture = Fixture::start("0.2.0");
+    let mut fixture = Fixture::start_upgraded("0.2.0");
     for (name, amount) in [("sealed", 1), ("open", 20), ("unflushed", 300)] {
         let report = fixture.get_json(&format_recorded_transfer(amount));
         let expected = fixture.read_acknowledgement(name);

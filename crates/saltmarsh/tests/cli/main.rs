@@ -13,6 +13,7 @@ mod host_faults;
 mod keys;
 mod leaders;
 mod local_network;
+mod migration;
 mod outbox;
 mod output_files;
 mod payees;

@@ -1,4 +1,4 @@
-//! The batches that have no result in the record of release 0.2.0.
+//! The batches that have no result in a journal or the record of release 0.1.0 or 0.2.0.
 //!
 //! They have no guard, and may have executed in pruned blocks or may still execute. So their
 //! references are not paid until the chain has resolved them. Other references do not wait.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use saltmarsh_api::ErrorCode;
+use saltmarsh_api::{ErrorCode, Execution};
 use saltmarsh_types::{BatchId, BatchKey, Digest, Reference, impl_struct_codec};
 
 use crate::outbox::database::{DatabaseError, ignore_absence, run_blocking};
@@ -22,7 +22,8 @@ use crate::{Client, SubmitError, TransferReceipt};
 /// Of a file in the [`ImportDirectory`] with the transfers of one batch.
 pub(super) const BATCH_EXTENSION: &str = "batch";
 
-pub(super) struct OldTransfer {
+/// A transfer of such a batch. The reference of `payment` can be one that the batch lacks, or an alias.
+pub struct OldTransfer {
     pub batch_key: BatchKey,
     pub batch_digest: Digest,
     pub index: u16,
@@ -36,11 +37,42 @@ impl_struct_codec!(OldTransfer {
     payment
 });
 
+impl OldTransfer {
+    /// Returns its receipt if it settled in `execution`.
+    pub fn find_settlement(&self, execution: &Execution) -> Option<PaymentReceipt> {
+        let outcome = execution.outcomes.get(usize::from(self.index))?;
+        (self.batch_digest == execution.digest && outcome.is_settled()).then(|| PaymentReceipt {
+            payment: self.payment,
+            receipt: TransferReceipt::new(self.batch_key, execution, self.index.into()),
+            is_repeated: true,
+        })
+    }
+}
+
 pub(super) struct OldBatch {
     key: BatchKey,
     path: PathBuf,
     transfers: Vec<OldTransfer>,
-    pub references: HashSet<Reference>,
+    references: HashSet<Reference>,
+}
+
+impl OldBatch {
+    fn new(path: PathBuf, transfers: Vec<OldTransfer>) -> Option<Arc<Self>> {
+        Some(Arc::new(Self {
+            key: transfers.first()?.batch_key,
+            path,
+            references: transfers
+                .iter()
+                .map(|transfer| transfer.payment.reference)
+                .collect(),
+            transfers,
+        }))
+    }
+
+    pub fn can_have_paid(&self, payment: &Payment) -> bool {
+        self.references.contains(&payment.reference)
+            || self.references.contains(&payment.derive_alias())
+    }
 }
 
 pub(super) struct OldBatches(Mutex<Vec<Arc<OldBatch>>>);
@@ -55,15 +87,7 @@ impl OldBatches {
                 Err(_) if matches!(path.try_exists(), Ok(false)) => continue,
                 result => result?,
             };
-            let references = transfers.iter().map(|transfer| transfer.payment.reference);
-            if let Some(first) = transfers.first() {
-                batches.push(Arc::new(OldBatch {
-                    key: first.batch_key,
-                    path,
-                    references: references.collect(),
-                    transfers,
-                }));
-            }
+            batches.extend(OldBatch::new(path, transfers));
         }
         Ok(Self(Mutex::new(batches)))
     }
@@ -72,7 +96,24 @@ impl OldBatches {
         self.0.lock().clone()
     }
 
-    /// Imports the payments of `batch` if it executed, and releases it.
+    /// Returns `None` if `transfers` is empty.
+    pub async fn add_batch(
+        &self,
+        directory: &ImportDirectory,
+        transfers: Vec<OldTransfer>,
+    ) -> Result<Option<Arc<OldBatch>>, OutboxError> {
+        let directory = directory.clone();
+        let batch = run_blocking(move || {
+            let path = directory.write_items(BATCH_EXTENSION, &transfers);
+            let path = path.map_err(|error| error.add_path(&directory.path))?;
+            Ok(OldBatch::new(path, transfers))
+        })
+        .await?;
+        self.0.lock().extend(batch.clone());
+        Ok(batch)
+    }
+
+    /// Imports the payments of `batch` if it executed, and releases it. Returns `None` if it never executes.
     ///
     /// # Errors
     /// [`OutboxError::OldBatch`] means that waiting would not resolve it.
@@ -81,7 +122,7 @@ impl OldBatches {
         batch: &OldBatch,
         client: &Client,
         follower: &Follower,
-    ) -> Result<(), OutboxError> {
+    ) -> Result<Option<Execution>, OutboxError> {
         let (key, parameters) = (batch.key, client.genesis().parameters());
         let build_error = |cause: &str| OutboxError::OldBatch {
             key,
@@ -98,21 +139,11 @@ impl OldBatches {
                 "its ID has a future time, at which it can execute unless its key is rotated",
             ));
         }
-        match client.wait_for_batch(key).await {
+        let execution = match client.wait_for_batch(key).await {
             Ok(execution) => {
-                let transfers = batch.transfers.iter().filter(|transfer| {
-                    let outcome = execution.outcomes.get(usize::from(transfer.index));
-                    transfer.batch_digest == execution.digest
-                        && outcome.is_some_and(|outcome| outcome.is_settled())
-                });
-                let payments = Vec::from_iter(transfers.map(|transfer| PaymentReceipt {
-                    payment: transfer.payment,
-                    receipt: TransferReceipt::new(key, &execution, transfer.index.into()),
-                    is_repeated: true,
-                }));
-                follower.import_payments(payments).await?;
+                Some(execution).filter(|found| found.digest == batch.transfers[0].batch_digest)
             }
-            Err(SubmitError::Expired(_)) => {}
+            Err(SubmitError::Expired(_)) => None,
             Err(SubmitError::Unresolved { cause, .. } | SubmitError::Refused { cause, .. }) => {
                 return Err(match cause.code() {
                     Some(ErrorCode::HistoryPruned) => build_error(&cause.to_string()),
@@ -120,21 +151,32 @@ impl OldBatches {
                 });
             }
             Err(error) => return Err(error.into()),
-        }
-        self.release_batch(key.id).await
+        };
+        let transfers = batch.transfers.iter();
+        let payments =
+            transfers.filter_map(|transfer| transfer.find_settlement(execution.as_ref()?));
+        follower.import_payments(payments.collect()).await?;
+        self.remove_file(batch.path.clone()).await?;
+        Ok(execution)
     }
 
     pub async fn release_batch(&self, id: BatchId) -> Result<(), OutboxError> {
         for batch in self.list_batches() {
             if batch.key.id == id {
-                run_blocking(move || {
-                    ignore_absence(fs::remove_file(&batch.path))
-                        .map_err(|error| DatabaseError::from(error).add_path(&batch.path))
-                })
-                .await?;
+                self.remove_file(batch.path.clone()).await?;
             }
         }
-        self.0.lock().retain(|batch| batch.key.id != id);
+        Ok(())
+    }
+
+    /// The record and a journal can both have one batch, with different references.
+    async fn remove_file(&self, path: PathBuf) -> Result<(), OutboxError> {
+        let path = run_blocking(move || match ignore_absence(fs::remove_file(&path)) {
+            Ok(_) => Ok(path),
+            Err(error) => Err(DatabaseError::from(error).add_path(&path)),
+        })
+        .await?;
+        self.0.lock().retain(|batch| batch.path != path);
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use saltmarsh_client::Participant;
 use saltmarsh_client::outbox::{Outbox, OutboxOptions};
 use saltmarsh_payment_file::input::{draft_mapping, read_payment_file};
+use saltmarsh_payment_file::legacy::check_journal;
 use saltmarsh_payment_file::{Run, RunError, RunId, get_results_path};
 
 use crate::local_network::listen_for_shutdown;
@@ -43,6 +44,7 @@ impl FileCommand<'_> {
         let (arguments, participant) = (self.arguments, self.participant);
         // All symbolic links to a file share its results.
         let input_path = path.canonicalize().unwrap_or_else(|_| path.into());
+        check_journal(&input_path)?;
         let format_options = arguments.build_format_options();
         let file = read_payment_file(
             &input_path,

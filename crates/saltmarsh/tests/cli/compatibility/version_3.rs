@@ -2,12 +2,10 @@
 
 use std::fs;
 
-use saltmarsh_client::outbox::{Outbox, OutboxOptions};
-use saltmarsh_client::{Participant, parse_reference};
 use serde_json::json;
 
 use super::{Fixture, INITIAL_BALANCE, format_recorded_transfer};
-use crate::support::{STATE_DIRECTORY, run_command};
+use crate::support::run_command;
 
 /// The releases whose archives have the same contents.
 const RELEASES: [&str; 2] = ["0.3.0", "0.4.0"];
@@ -148,6 +146,7 @@ fn pays_with_the_encrypted_key() {
 async fn answers_from_the_payment_record_without_the_feed() {
     for release in RELEASES {
         let mut fixture = Fixture::start(release);
+        fixture.get_json("migrate .");
         fixture.hide_payments().await;
         for (name, amount) in TRANSFERS {
             let report = fixture.get_json(&format_recorded_transfer(amount));
@@ -158,29 +157,6 @@ async fn answers_from_the_payment_record_without_the_feed() {
             );
         }
         fixture.assert_unconfirmed_without_a_validator(1);
-    }
-}
-
-async fn open_outbox(fixture: &Fixture) -> Outbox {
-    let participant = Participant::from_config_file(fixture.directory.join("client.toml")).unwrap();
-    let options = OutboxOptions {
-        state_directory: Some(fixture.directory.join(STATE_DIRECTORY)),
-        ..OutboxOptions::default()
-    };
-    Outbox::open(participant, options).await.unwrap()
-}
-
-#[tokio::test]
-async fn resumes_the_queued_payment() {
-    for release in RELEASES {
-        let fixture = Fixture::start(release);
-        let outbox = open_outbox(&fixture).await;
-        let mut resumed = outbox.take_resumed_payments();
-        assert_eq!(resumed.len(), 1);
-        let (payment, result) = resumed.remove(0);
-        assert_eq!(payment.reference, parse_reference("INV-1001"));
-        assert!(!result.await.unwrap().is_repeated);
-        fixture.assert_balance(700, INITIAL_BALANCE + 321 + 1250);
     }
 }
 
@@ -201,20 +177,6 @@ fn plans_a_restart_from_a_stored_report() {
     }
 }
 
-#[tokio::test]
-async fn resumes_the_rows_of_two_processes_once() {
-    let fixture = Fixture::start("0.3.0-outbox");
-    for expected in [&[300, 4000, 50_000][..], &[]] {
-        let (outbox, mut amounts) = (open_outbox(&fixture).await, Vec::new());
-        for (_, result) in outbox.take_resumed_payments() {
-            amounts.push(result.await.unwrap().payment.amount);
-        }
-        assert_eq!(amounts, expected);
-        outbox.close().await.unwrap();
-    }
-    fixture.assert_balance(700, INITIAL_BALANCE + 54_321);
-}
-
 #[test]
 fn removes_a_reversed_payment_from_a_record_without_anchors() {
     let fixture = Fixture::extract("0.3.0-outbox", "single");
@@ -222,31 +184,11 @@ fn removes_a_reversed_payment_from_a_record_without_anchors() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(fixture.directory.join("earlier-data"), data_directory).unwrap();
     let fixture = fixture.start_validator();
+    fixture.get_json("migrate .");
     for (amount, is_paid) in [(1, true), (20, false)] {
         let arguments =
             format!("transfer --from 0 --to 700 --amount {amount} --reference INV-{amount}");
         assert_eq!(fixture.get_json(&arguments)["already_paid"], is_paid);
     }
     fixture.assert_balance(700, INITIAL_BALANCE + 21);
-}
-
-/// The damaged file equals the intact queue of another payment, which must be resumed.
-#[tokio::test]
-#[should_panic(expected = "an altered payment was paid")]
-async fn does_not_pay_an_altered_row_of_a_queue_without_checksums() {
-    use saltmarsh_types::Encode;
-    let fixture = Fixture::start("0.3.0-outbox");
-    let mut directories = fixture.directory.join("state").read_dir().unwrap();
-    let directory = directories.next().unwrap().unwrap().path();
-    let path = directory.join("participant-0.queue.sqlite");
-    let (mut contents, amount) = (fs::read(&path).unwrap(), 50_000_u64.to_bytes());
-    let mut windows = contents.windows(amount.len());
-    let offset = windows.position(|window| window == amount).unwrap();
-    contents[offset..][..amount.len()].copy_from_slice(&50_001_u64.to_bytes());
-    fs::write(path, contents).unwrap();
-    let outbox = open_outbox(&fixture).await;
-    for (_, result) in outbox.take_resumed_payments() {
-        let is_altered = result.await.is_ok_and(|paid| paid.payment.amount == 50_001);
-        assert!(!is_altered, "an altered payment was paid");
-    }
 }

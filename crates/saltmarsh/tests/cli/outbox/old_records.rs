@@ -87,7 +87,7 @@ async fn an_old_batch_with_a_future_id_blocks_only_its_references_until_it_is_re
         .run_command(&format_transfer(0))
         .assert_result(4, "future time");
     let outbox = open_outbox(&network, STATE_DIRECTORY).await;
-    outbox.release_old_batch(id).await.unwrap();
+    outbox.legacy().release_batch(id).await.unwrap();
     network.get_json(&format_transfer(0));
     assert_paid_once(&network, 2).await;
 }

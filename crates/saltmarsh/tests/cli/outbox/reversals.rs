@@ -25,19 +25,25 @@ pub fn copy_directory(network: &mut Network, source: &str, target: &str) {
 
 /// Restarts the only validator with a wall clock that has `offset`, such as `+1h`.
 pub fn restart_with_clock_offset(network: &mut Network, offset: &str) {
-    network.cluster.stop_all();
-    let (script_path, program) = (
-        network.get_path("offset.sh"),
-        env!("CARGO_BIN_EXE_saltmarsh"),
-    );
+    set_clock_offset(&mut network.cluster, network.directory.path(), offset);
+    network.start_validators();
+}
+
+/// Stops the only validator, and sets the offset of its wall clock. The script for that is in `directory`.
+pub fn set_clock_offset(
+    cluster: &mut saltmarsh_devnet::LocalCluster,
+    directory: &std::path::Path,
+    offset: &str,
+) {
+    cluster.stop_all();
+    let (script_path, program) = (directory.join("offset.sh"), env!("CARGO_BIN_EXE_saltmarsh"));
     let script = format!(
         "export LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' FAKETIME={offset} \
          DONT_FAKE_MONOTONIC=1\nexec '{program}' \"$@\"\n"
     );
     fs::write(&script_path, format!("#!/bin/sh\n{script}")).unwrap();
     fs::set_permissions(&script_path, fs::Permissions::from_mode(0o700)).unwrap();
-    network.cluster.set_command(0, script_path, &[""; 0]);
-    network.start_validators();
+    cluster.set_command(0, script_path, &[""; 0]);
 }
 
 /// Starts a new network whose block time is constant for an hour.
