@@ -41,3 +41,24 @@ fn refuses_a_file_that_is_cut_between_two_rows() {
         network.run_command(&command).assert_result(1, expected);
     }
 }
+
+#[test]
+fn refuses_a_file_that_is_cut_after_a_subtotal() {
+    let network = Network::start(1);
+    let first_section = "payer,payee,amount_EUR,note\n0,25,21.13,A\n0,26,22.17,B\n,,43.30,Sum\n";
+    let complete_text = format!("{first_section}0,27,5.01,C\n,,5.01,Sum\n");
+    let pay_file = |text: &str, role: &str, arguments: &str| {
+        let mapping = format!("titles.'* Sum' = '{role}'");
+        fs::write(network.get_path("mapping.toml"), mapping).unwrap();
+        fs::write(network.get_path("payments.csv"), text).unwrap();
+        network.run_command(&format!(
+            "transfer --file payments.csv --mapping mapping.toml --run-id first {arguments}"
+        ))
+    };
+    pay_file(&complete_text, "total", "").assert_result(1, "the role \"subtotal\"");
+    pay_file(first_section, "subtotal", "").assert_result(1, "no control total");
+    pay_file(first_section, "subtotal", "--expect-total 48.31").assert_result(1, "may be cut off");
+    assert_eq!(network.get_balance(25), INITIAL_BALANCE);
+    pay_file(&complete_text, "subtotal", "--expect-total 48.31").assert_result(0, "");
+    assert_eq!(network.get_balance(27), INITIAL_BALANCE + 501);
+}
