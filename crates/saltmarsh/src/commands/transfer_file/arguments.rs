@@ -58,10 +58,10 @@ pub struct FileArguments {
     /// The file has rejected or unsent rows that were copied from a results file
     #[arg(long, conflicts_with_all = ["mapping", "amount_unit", "ignore_column", "print_mapping"])]
     from_results: bool,
-    /// The unit of the amounts, if the column's name does not state it
+    /// The unit of the amounts, `major` or `minor`, if the column's name does not state it
     #[arg(long, value_name = "UNIT")]
     amount_unit: Option<AmountUnit>,
-    /// Resolves amounts such as 1,234
+    /// Resolves amounts such as 1,234: `point` or `comma`
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
     /// State that this column does not affect the payments. Repeat it for several columns
