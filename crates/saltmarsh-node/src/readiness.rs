@@ -96,6 +96,15 @@ impl NodeState {
         }
     }
 
+    fn is_recovering(&self) -> bool {
+        self.get_snapshot().is_none() || self.catch_up.lock().is_some()
+    }
+
+    /// Whether this validator serves, and is within one block of its peers.
+    pub fn has_caught_up(&self) -> bool {
+        !self.is_recovering() && self.describe_lag().is_none()
+    }
+
     /// Describes a validator that has started or fallen behind, until it is within one block of its peers.
     fn describe_lag(&self) -> Option<String> {
         if self.has_reached_peers.load(Ordering::Relaxed) {
@@ -191,10 +200,9 @@ impl NodeState {
             };
             format!("{file_name} is missing or invalid, so no token is valid")
         });
-        let is_recovering = self.get_snapshot().is_none() || self.catch_up.lock().is_some();
         let problems = [
             invalid_tokens.map(|reason| (Readiness::InvalidAccessTokens, reason)),
-            match is_recovering {
+            match self.is_recovering() {
                 true => Some(self.describe_recovery()),
                 false => self
                     .describe_lag()

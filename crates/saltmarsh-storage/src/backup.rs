@@ -52,6 +52,8 @@ pub struct BackupSummary {
     pub heights: Vec<RangeInclusive<Height>>,
     /// Whether `heights` covers the chain, and no validator set or epoch finalization is missing.
     pub is_complete: bool,
+    /// Whether it lacks data that the validator has not pruned, and is therefore yet to download.
+    pub has_missing_data: bool,
     /// The older backups within this one, relative to it. Each has a pruned block that the archive
     /// did not supply, and that only the archived headers can link to the chain, or is damaged.
     pub retained_paths: Vec<PathBuf>,
@@ -353,6 +355,7 @@ impl BackupWriter<'_> {
             tip_timestamp_ms: store.get_tip().timestamp_ms,
             local_heights: store.list_stored_ranges(false),
             is_complete,
+            has_missing_data: !store.list_missing_ranges().is_empty(),
             may_lack_previous_blocks: !is_complete
                 && !self.previous_paths.iter().all(|path| path.exists()),
             heights,

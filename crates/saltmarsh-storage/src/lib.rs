@@ -5,6 +5,7 @@
 mod backup;
 mod block_store;
 mod copy;
+mod current_tip_lock;
 #[cfg(test)]
 mod decoder_testing;
 mod envelope;
@@ -28,6 +29,7 @@ pub use block_store::{
     find_state_root_header, read_restart_history,
 };
 pub use copy::copy_history;
+pub use current_tip_lock::CurrentTipLock;
 pub use error::{Result, StorageError, reject_newer_format};
 pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 #[cfg(feature = "memory")]

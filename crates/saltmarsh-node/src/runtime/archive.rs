@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 
 use saltmarsh_engine::Archiver;
 use saltmarsh_ledger::{Checkpoint, CheckpointJob};
+use saltmarsh_storage::CurrentTipLock;
 
 use super::membership::Membership;
 use crate::clock::read_clocks;
@@ -54,8 +55,17 @@ pub(super) fn run_archive_loop(
     checkpoints: Receiver<Checkpoint>,
     membership: &Membership,
 ) -> Result<()> {
+    let store = &node.services.block_store;
+    let mut tip_lock = CurrentTipLock::new(&node.config.data_directory);
+    // The tip's height when this validator last reached its peers.
+    let mut reached_height = None;
     loop {
+        let height = reached_height.unwrap_or_else(|| store.get_tip().height);
+        reached_height = node.has_caught_up().then_some(height);
+        let is_flushed = |height| store.get_durable_height() >= height;
+        tip_lock.set_held(reached_height.is_some_and(is_flushed));
         let deadline = archiver.step(read_clocks())?;
+        tip_lock.set_held(reached_height.is_some_and(is_flushed));
         node.measure_free_space()?;
         membership.refresh_key();
         membership.save_peers();

@@ -98,6 +98,18 @@ pub fn create_private_directory(path: &Path) -> Result<()> {
         .try_for_each(|directory| sync_path(&directory.join("..")))
 }
 
+/// Whether a process holds an exclusive lock of `path`.
+pub(crate) fn is_file_locked(path: &Path) -> Result<bool> {
+    let Some(file) = ignore_not_found(fs::File::open(path)).add_context("open", path)? else {
+        return Ok(false);
+    };
+    match file.try_lock_shared() {
+        Ok(()) => file.unlock().map(|()| false).add_context("unlock", path),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", path),
+    }
+}
+
 /// A data directory on disk.
 #[derive(Debug)]
 pub struct DiskFileSystem {
@@ -147,15 +159,7 @@ impl DiskFileSystem {
 
     /// Whether `data_directory` is open for writing. A concurrent [`Self::open`] waits for this check.
     pub fn is_locked(data_directory: &Path) -> Result<bool> {
-        let path = data_directory.join(LOCK_FILE_NAME);
-        let Some(file) = ignore_not_found(fs::File::open(&path)).add_context("open", &path)? else {
-            return Ok(false);
-        };
-        match file.try_lock_shared() {
-            Ok(()) => file.unlock().map(|()| false).add_context("unlock", &path),
-            Err(TryLockError::WouldBlock) => Ok(true),
-            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
-        }
+        is_file_locked(&data_directory.join(LOCK_FILE_NAME))
     }
 
     /// Opens an existing `data_directory` without locking or modifying it.

@@ -11,7 +11,7 @@ mod sectors;
 use std::ops::Range;
 
 pub use disk::{DiskFileSystem, create_private_directory};
-pub(crate) use disk::{IoContext, copy_sparse_file, sync_path};
+pub(crate) use disk::{IoContext, copy_sparse_file, is_file_locked, sync_path};
 #[cfg(feature = "memory")]
 pub use memory::MemoryFileSystem;
 pub(crate) use sectors::{check_readable, count_unreadable_pages};

@@ -2,6 +2,11 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
+
+use saltmarsh_node::read_json;
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, CurrentTipLock, DiskFileSystem};
+use saltmarsh_types::{Decode, Encode, Epoch, ExecutedBlock, Height};
 
 use crate::disk_loss::parse_field;
 use crate::support::{Network, Output, build_command, wait_until};
@@ -127,6 +132,7 @@ fn backup_of_a_running_validator_without_current_blocks_is_kept_but_fails() {
     let path = network.get_path("validators/0/data/blocks/commit-1");
     wait_until(|| path.exists());
     assert_backup_fails(&network, "empty", "0");
+    assert!(!CurrentTipLock::is_held(&network.get_path("validators/0/data")).unwrap());
 
     network.cluster.stop_all();
     network.start_validators();
@@ -139,6 +145,74 @@ fn backup_of_a_running_validator_without_current_blocks_is_kept_but_fails() {
     assert_backup_fails(&network, "old", "60");
     assert_backup_fails(&network, "constant", "-3600");
     network.cluster.resume_validator(0);
+}
+
+/// Returns a stopped validator's blocks, and its emptied data directory, which is open as that of a
+/// running one is.
+fn replace_running_disk() -> (Network, BlockStore, BlockStore) {
+    let mut network = Network::start(1);
+    network.settle_transfer();
+    network.wait_for_height(4);
+    network.cluster.stop_all();
+    let [source, data] = ["source", "validators/0/data"].map(|name| network.get_path(name));
+    fs::rename(&data, &source).unwrap();
+    let genesis = read_json(&network.get_path("genesis.json")).unwrap();
+    let [source, store] = [source, data].map(|path| {
+        let file_system = Arc::new(DiskFileSystem::open(path).unwrap());
+        BlockStore::open(file_system, &genesis, BlockStoreConfig::default()).unwrap()
+    });
+    (network, source, store)
+}
+
+#[test]
+fn backup_fails_while_its_validator_catches_up_and_block_time_is_ahead() {
+    let (network, source, store) = replace_running_disk();
+    let mut header = source
+        .get_block(Height(0))
+        .unwrap()
+        .into_option()
+        .unwrap()
+        .header
+        .clone();
+    header.timestamp_ms = source.get_tip().timestamp_ms;
+    let faults = [("CLOCK_OFFSET_S", "-3600"), ("MONOTONIC_RATE", "10")];
+    std::thread::scope(|scope| {
+        let backup = scope.spawn(|| network.run_with_faults(0, "backup behind", &faults));
+        wait_until(|| {
+            (header.height, header.parent) =
+                (header.height.next(), store.get_tip().compute_digest());
+            let block = ExecutedBlock::from_bytes(header.to_bytes()).unwrap();
+            store.append_blocks(&[Arc::new(block)], None).unwrap();
+            store.flush().unwrap();
+            backup.is_finished()
+        });
+        let output = backup.join().unwrap();
+        output.assert_result(1, "stores no current block");
+    });
+}
+
+#[test]
+fn backup_fails_while_its_validator_backfills() {
+    let (network, source, store) = replace_running_disk();
+    let (tip, validators) = (
+        source.get_tip(),
+        source.get_validator_set(Epoch(0)).unwrap(),
+    );
+    let frontier = source
+        .get_history_frontier(tip.height.0)
+        .unwrap()
+        .into_option();
+    (store.install_base(&tip, frontier.unwrap(), validators.into_option().unwrap())).unwrap();
+    let run_backup = |arguments: &str| {
+        let now_ms = saltmarsh_node::read_clocks().unix_ms;
+        let offset_s = format!("-{}", (now_ms - tip.timestamp_ms) / 1000);
+        network.run_with_fault(0, arguments, ("CLOCK_OFFSET_S", &offset_s))
+    };
+    run_backup("backup partial").assert_result(1, "still backfilling");
+    assert!(network.get_path("partial/blocks/commit-0").exists());
+    run_backup("backup completed --previous source").assert_result(0, "with blocks 0 to");
+    drop(store);
+    run_backup("backup stopped").assert_result(0, "the backup lacks blocks");
 }
 
 #[test]

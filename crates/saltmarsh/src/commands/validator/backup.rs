@@ -29,6 +29,7 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
     };
     let started_at_ms = read_clocks().unix_ms;
     let is_behind = !wait_for_current_tip(&config.data_directory, &genesis, started_at_ms)?;
+    let is_running = DiskFileSystem::is_locked(&config.data_directory)?;
     let summary = back_up_history(
         &genesis,
         &config.data_directory,
@@ -89,6 +90,11 @@ pub fn write_backup(config: &NodeConfig, directory: &Path, previous: Option<&Pat
         "{} is written, but ends at {} and lacks any later payment, because the running validator stores no current block; keep the older backups. Repeat the backup when /health/ready passes and the clock is right, or take it on another validator. To back up this disk as it is, stop the validator first",
         directory.display(),
         format_timestamp(summary.tip_timestamp_ms)
+    );
+    ensure!(
+        !(is_running && summary.has_missing_data),
+        "{} is written, but lacks blocks or epoch files that the running validator is still backfilling; keep the older backups. Repeat the backup when saltmarsh_sync_missing_blocks is 0, pass the last backup as --previous, or take it on another validator. To back up this disk as it is, stop the validator first",
+        directory.display()
     );
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use saltmarsh_engine::ArchiverConfig;
-use saltmarsh_storage::{BlockStore, BlockStoreConfig, DiskFileSystem};
+use saltmarsh_storage::{BlockStore, BlockStoreConfig, CurrentTipLock, DiskFileSystem};
 use saltmarsh_types::{Genesis, Header, Height, NOMINAL_BLOCK_INTERVAL_MS, Parameters};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,7 +31,7 @@ pub fn wait_for_current_tip(
         let is_ahead = tip.timestamp_ms > started_at_ms + parameters.max_clock_skew_ms;
         if tip.height > Height(0)
             && started_at_ms.saturating_sub(tip.timestamp_ms) <= max_age_ms
-            && (has_advanced || !is_ahead)
+            && (!is_ahead || (has_advanced && CurrentTipLock::is_held(data_directory)?))
         {
             break;
         }
