@@ -67,6 +67,13 @@ pub fn apply_restart_history(
         reversed_directory = reversed_files::preserve(&*file_system, &paths, has_reversed_blocks)?;
         reversed_files::remove(&*file_system, &paths)?;
         store.truncate(truncation)?;
+        if let Some(directory) = &reversed_directory {
+            tracing::warn!(
+                height = height.0,
+                directory,
+                "moved aside the data that a restart has reversed"
+            );
+        }
     }
     store.0.directory.write_value(PATH, TAG, history)?;
     drop(store);

@@ -12,6 +12,7 @@ use saltmarsh_types::{Decode, Encode, Incarnation, RestartHistory, RestartRecord
 use super::identity::DIRECTORY as IDENTITY_DIRECTORY;
 use super::window::{parse_directory, read_whole_object};
 use super::{ObjectStore, get_window_heights};
+use crate::file_system::split_path;
 use crate::{IndexWindow, Result, StorageError};
 
 /// Precedes `NUMBER.INCARNATION` in the name of an incarnation's directory.
@@ -99,12 +100,20 @@ impl WindowObjects {
 
 impl ObjectStore for WindowObjects {
     fn read_object(&self, name: &str, offsets: Range<u64>) -> Result<Bytes> {
-        let names = self.list_full_names(name);
-        let read = |name: &String| self.objects.read_object(name, offsets.clone());
-        let earlier_names = names[1..].iter();
-        earlier_names.fold(read(&names[0]), |result, name| {
-            result.or_else(|_| read(name))
-        })
+        let mut names = self.list_full_names(name);
+        let last_name = names.pop().expect("every window has an incarnation");
+        // A failed read would not show whether the object is absent.
+        for name in names {
+            let (directory, last_component) = split_path(&name);
+            if self
+                .objects
+                .list_directory(directory)?
+                .contains_key(last_component)
+            {
+                return self.objects.read_object(&name, offsets);
+            }
+        }
+        self.objects.read_object(&last_name, offsets)
     }
 
     fn write_object(&self, name: &str, contents: Bytes) -> Result<()> {
