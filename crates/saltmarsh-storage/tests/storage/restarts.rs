@@ -126,6 +126,12 @@ fn no_rebuild_of_a_damaged_file_finds_a_reversed_block() {
     let file_system = create_directory(TIP);
     let history = add_restart(&RestartHistory::default(), 18);
     apply_history(&file_system, &history, WalPolicy::SetAside).unwrap();
+    let read_headers = || file_system.read_file("blocks/headers").unwrap().unwrap();
+    let has_header = |height: usize| {
+        let parent = CHAIN.blocks[height].header.parent.0;
+        read_headers().windows(32).any(|bytes| bytes == parent)
+    };
+    assert_eq!([17, 18, TIP].map(has_header), [true, false, false]);
     for path in ["commit-0", "commit-1", "locations.index", "history.index"] {
         file_system.remove_file(&format!("blocks/{path}")).unwrap();
     }
@@ -133,6 +139,22 @@ fn no_rebuild_of_a_damaged_file_finds_a_reversed_block() {
     assert!(store.get_tip().height < Height(18));
     let blocks = store.find_blocks_above_tip().unwrap();
     assert!(blocks.committed_height.max(blocks.uncommitted_height) < Some(Height(18)));
+}
+
+#[test]
+fn only_a_directory_with_a_restart_has_a_version_that_release_0_4_0_refuses() {
+    let file_system = create_directory(TIP);
+    let read_versions = || {
+        ["blocks/commit-0", "blocks/commit-1"].map(|path| {
+            let contents = file_system.read_file(path).unwrap().unwrap();
+            let tag_offset = contents.windows(8).position(|bytes| bytes == b"SM1:COMT");
+            contents[tag_offset.unwrap() + 8]
+        })
+    };
+    assert_eq!(read_versions(), [4, 4]);
+    let history = add_restart(&RestartHistory::default(), 18);
+    apply_history(&file_system, &history, WalPolicy::SetAside).unwrap();
+    assert_eq!(read_versions(), [5, 5]);
 }
 
 #[test]

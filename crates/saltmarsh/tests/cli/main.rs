@@ -21,6 +21,7 @@ mod payment_files;
 mod payments;
 mod recovery;
 mod references;
+mod restart_history;
 mod runs;
 mod sdk;
 mod status;

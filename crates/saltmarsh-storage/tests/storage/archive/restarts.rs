@@ -93,6 +93,14 @@ fn restart_hides_the_reversed_chain_and_overwrites_none_of_its_objects() {
     let current = Fixture::restart_from_backup(&reversed.objects, 3000);
     current.run_writer().unwrap();
     assert_eq!(current.list_certified_heights(), []);
+    // An audit by release 0.4.0 reads the first incarnation, and fails on a malformed certificate.
+    let (objects, first) = (current.objects.clone(), RestartHistory::default());
+    let index = list_archived_windows(&*objects, &first)
+        .unwrap()
+        .pop()
+        .unwrap();
+    let window = ArchiveWindow::open(objects, &first, index).unwrap();
+    assert!(window.get_finalization(index.heights().start).unwrap() == Lookup::Corrupt);
     for height in [500, 1100] {
         append_empty_blocks(&current.store, 3000 + height, height);
     }
@@ -191,6 +199,43 @@ fn survivor_regains_the_pruned_blocks_below_the_restart_from_the_reversed_window
     for height in RESTART_HEIGHT..SEALED_END {
         let block = reader.get_block(Height(height as u64)).unwrap();
         assert!(block.into_option().unwrap().batches.is_empty());
+    }
+}
+
+#[test]
+fn indexes_of_the_reversed_chain_are_not_used() {
+    let survivor = Fixture::create(Arc::default());
+    let windows = [0, 1024].map(|height| IndexWindow::from_height(Height(height)));
+    survivor.store.update_reference_index(|| true).unwrap();
+    for window in windows {
+        assert!(
+            survivor
+                .store
+                .build_account_index(window, 10, || true)
+                .unwrap()
+        );
+    }
+    let source = open_empty(&Arc::default());
+    source.store.append_blocks(&BLOCKS[1..1400], None).unwrap();
+    let history = source.append_restart(&RestartHistory::default(), 5000, false);
+    let local = Fixture::open(survivor.file_system.deep_copy(), survivor.objects.clone());
+    // This moves the account indexes to the archive.
+    survivor.archive_and_prune().unwrap();
+    // A pruned store falls to genesis, which leaves no index usable.
+    for (fixture, is_local) in [(local, true), (survivor, false)] {
+        let reader = fixture.apply_history(&history).open_reader();
+        let activity = reader.find_account_activity(windows[1], AccountId(1));
+        assert!(matches!(activity, Ok(None)));
+        let reference = BLOCKS[1].batches[0].transfers()[0].reference.unwrap();
+        let find = |height| {
+            reader
+                .find_reference_candidates(reference, Height(height))
+                .unwrap()
+        };
+        assert_eq!(
+            [1, 1399, 2500].map(|height| find(height).is_some()),
+            [is_local, false, false]
+        );
     }
 }
 
