@@ -7,7 +7,7 @@ use std::sync::Arc;
 use saltmarsh_node::{ArchiveConfig, ArchiveStore};
 use saltmarsh_storage::{ArchiveWriter, BlockStore, BlockStoreConfig, DiskFileSystem, PrunePolicy};
 use saltmarsh_types::testing::{build_batch_id, build_key_rotation};
-use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId, View};
+use saltmarsh_types::{Decode, Encode, Finalization, Height, ValidatorId};
 use serde_json::{Value, json};
 
 use crate::history::HistoryWriter;
@@ -38,7 +38,7 @@ fn extend_history(writer: &mut HistoryWriter, last_height: u64, amount: u64) {
     writer.store.flush().unwrap();
 }
 
-fn open_archive(workspace: &Workspace, writer: &HistoryWriter) -> Arc<ArchiveStore> {
+pub fn open_archive(workspace: &Workspace, writer: &HistoryWriter) -> Arc<ArchiveStore> {
     let location = workspace.get_path("archive");
     fs::create_dir_all(&location).unwrap();
     fs::create_dir_all(workspace.get_path("data/archived-blocks")).unwrap();
@@ -51,7 +51,7 @@ fn open_archive(workspace: &Workspace, writer: &HistoryWriter) -> Arc<ArchiveSto
 }
 
 /// Returns the directory of the network's objects.
-fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
+pub fn update_archive(workspace: &Workspace, writer: &HistoryWriter) -> PathBuf {
     let objects = open_archive(workspace, writer);
     let mut archive_writer = ArchiveWriter::new(&writer.store, objects);
     while archive_writer.step(Height(0)).unwrap() {}
@@ -286,26 +286,4 @@ fn extracts_a_stored_batch_whose_validity_starts_in_a_pruned_window() {
         String::from_utf8_lossy(&output.stdout).contains("incomplete, but undamaged"),
         "{output:?}"
     );
-}
-
-#[test]
-fn passes_an_archive_whose_last_windows_a_restart_has_reversed() {
-    let [workspace, reversed_workspace] = [(); 2].map(|()| Workspace::new());
-    let mut directory = PathBuf::new();
-    for (source, min_view, tip_height) in [(&reversed_workspace, 0, 3072), (&workspace, 9000, 1024)]
-    {
-        let mut writer = write_history(source, 2);
-        writer.min_view = View(min_view);
-        while writer.store.get_tip().height.0 < tip_height {
-            let block = writer.build_block(&[]);
-            writer.append_block(block);
-        }
-        writer.store.flush().unwrap();
-        fs::create_dir_all(source.get_path("data/archived-blocks")).unwrap();
-        directory = update_archive(&workspace, &writer);
-    }
-    assert_eq!(workspace.run_json("audit archive")["tip_height"], 1016);
-    // No certificate is above this gap, but a window is.
-    fs::remove_dir_all(directory.join("000000001024")).unwrap();
-    workspace.assert_failure("audit archive", "missing at heights 1024 to 2047");
 }

@@ -4,6 +4,7 @@ mod extraction;
 mod findings;
 mod history;
 mod incremental;
+mod restarts;
 #[path = "../support/workspace.rs"]
 mod workspace;
 
