@@ -220,8 +220,8 @@ check_authority
 check_participant_keys
 check_validator_keys
 check_wrong_clock
-check_fork_with_longer_chain
-check_fork_with_shorter_chain
+check_restart_without_record
+check_returning_survivor
 check_double_signing
 BACKUP=$work_directory/second-backup run_block 'Backup and restore' 1 0
 echo "Every procedure passed."

@@ -151,7 +151,7 @@ get_stored_height() {
     (cd "bank-$1" && saltmarsh audit data --genesis genesis.json --json) | awk '/^  "tip_height"/ { print $2 + 0 }'
 }
 
-# Usage: fork_chain BLOCK_COUNT
+# Usage: fork_chain BLOCK_COUNT [without-record]
 # Stops validator 3, and restarts the network without it from a backup that lacks at least BLOCK_COUNT blocks.
 fork_chain() {
     local index height
@@ -174,7 +174,20 @@ fork_chain() {
         cd "bank-$index" || exit
         saltmarsh validator recover sign "$SHARED"/*.report --block "$DIGEST" --output-directory "$SHARED" --accept-data-loss
     ) done
-    run_block 'Losing more than f disks' 4 0 1 2
+    if [[ ${2:-} != without-record ]]; then
+        run_block 'Losing more than f disks' 4 0 1 2
+        return
+    fi
+    # As after a restart by release 0.4.0, only the earlier records remain.
+    for index in 0 1 2; do (
+        cd "bank-$index" || exit
+        cp keys/restarts.bin data/blocks/restart-history "$SHARED"
+        saltmarsh validator recover finish "$SHARED"/*.vote > "$SHARED/finish.log"
+        cp "$SHARED/restarts.bin" keys/
+        cp "$SHARED/restart-history" data/blocks/
+        systemctl start
+    ) done
+    restart_height=$(awk -F '[ :]+' '/^Pin/ { print $2 }' "$SHARED/finish.log")
 }
 
 # Usage: read_evidence_digest VALIDATOR_INDEX stored|other
@@ -205,21 +218,32 @@ resolve_fork() {
 }
 
 # The quorum's chain is longer, so validator 3 downloads it and exits. The others must keep running.
-check_fork_with_longer_chain() {
-    local height
-    fork_chain 0
+check_restart_without_record() {
+    local height restart_height
+    fork_chain 0 without-record
     height=$(get_stored_height 3)
     wait_until extend_chain $((height + 1))
     (cd bank-3 && systemctl start)
     resolve_fork 3
+    HEIGHT=$restart_height run_block 'Restart records' 1 0 1 2
+    run_block 'Restart records' 2 0
+    wait_until has_records_of_first_validator 1 2 3
+    check_network
 }
 
-# The quorum's chain is shorter. Its validators recognize the reversed one, and must keep running too.
-check_fork_with_shorter_chain() {
+has_records_of_first_validator() {
+    local index
+    for index in "$@"; do cmp --silent bank-{0,"$index"}/keys/restarts.bin || return; done
+}
+
+# The quorum's chain is shorter. Validator 3 moves its reversed blocks aside, and no validator exits.
+check_returning_survivor() {
     fork_chain 40
     wait_until extend_chain 0
     (cd bank-3 && systemctl start)
-    FORK_COPY=second-forked-data resolve_fork 3
+    wait_until has_records_of_first_validator 3
+    check_network
+    test -d bank-3/data/reversed
 }
 
 check_double_signing() {

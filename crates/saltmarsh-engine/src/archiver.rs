@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_ledger::Checkpoint;
-use saltmarsh_storage::{PrunePolicy, StorageError, WalReleaser};
+use saltmarsh_storage::{ProcessIds, PrunePolicy, RestartFiles, StorageError, Wal, WalReleaser};
 use saltmarsh_types::{Encode, Header, Height, ValidatorId};
 
 use crate::sync::estimate_payload_bytes;
@@ -89,6 +89,8 @@ pub struct Archiver {
     config: ArchiverConfig,
     services: Arc<Services>,
     releaser: WalReleaser,
+    restart_files: RestartFiles,
+    stored_process_ids: ProcessIds,
     next_flush_at: Duration,
     /// Computed checkpoints without a snapshot, by height. The first one is being written if it is final.
     checkpoints: Vec<Checkpoint>,
@@ -100,14 +102,17 @@ impl Archiver {
         config: ArchiverConfig,
         own_id: ValidatorId,
         services: Arc<Services>,
-        releaser: WalReleaser,
+        wal: &Wal,
         now: Now,
     ) -> Self {
         let phase = config.flush_interval * (own_id.0 % FLUSH_PHASE_COUNT) / FLUSH_PHASE_COUNT;
+        let stored_process_ids = services.peer_process_ids.lock().clone();
         Self {
             config,
             services,
-            releaser,
+            releaser: wal.get_releaser(),
+            restart_files: wal.get_restart_files(),
+            stored_process_ids,
             next_flush_at: now.monotonic + phase,
             checkpoints: Vec::new(),
             written_chunk_count: 0,
@@ -150,7 +155,18 @@ impl Archiver {
         self.release_wal_records();
         self.write_snapshots()?;
         self.services.evidence.flush()?;
+        self.save_process_ids()?;
         Ok(now.monotonic + self.config.step_interval)
+    }
+
+    /// Stores the peers' process IDs for a restart report, if they have changed.
+    pub fn save_process_ids(&mut self) -> Result<(), StorageError> {
+        let ids = self.services.peer_process_ids.lock().clone();
+        if ids != self.stored_process_ids {
+            self.restart_files.write_peer_process_ids(&ids)?;
+            self.stored_process_ids = ids;
+        }
+        Ok(())
     }
 
     /// Makes the finalized blocks durable in the block store, and releases their WAL records.

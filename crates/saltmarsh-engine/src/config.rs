@@ -5,7 +5,7 @@ use std::sync::Arc;
 use saltmarsh_crypto::{PublicKey, SecretKey};
 use saltmarsh_ledger::MempoolLimits;
 use saltmarsh_storage::{BlockStoreConfig, WalConfig};
-use saltmarsh_types::{Digest, Genesis, ValidatorId};
+use saltmarsh_types::{Digest, Genesis, RestartHistory, ValidatorId};
 
 use crate::ArchiverConfig;
 use crate::sync::SyncConfig;
@@ -21,6 +21,8 @@ pub struct EngineConfig {
     /// The value with which key generation created the WAL.
     pub wal_owner: Digest,
     pub find_voting_key: VotingKeyLookup,
+    /// The restart records that are stored with the keys. The data directory may have more.
+    pub restart_history: RestartHistory,
     pub wal: WalConfig,
     pub block_store: BlockStoreConfig,
     pub mempool: MempoolLimits,
@@ -41,6 +43,7 @@ impl EngineConfig {
             own_id,
             wal_owner,
             find_voting_key,
+            restart_history: RestartHistory::default(),
             wal: WalConfig::default(),
             block_store: BlockStoreConfig::default(),
             mempool: MempoolLimits::default(),

@@ -40,6 +40,7 @@ impl Components {
             archiver,
             services,
         } = open_engine(config.clone(), file_system, recovery_nonce, now)?;
+        validator.record_lost_process()?;
         Ok(Self {
             validator,
             relay: BatchRelay::new(

@@ -2,9 +2,19 @@
 
 use saltmarsh_ledger::InvalidBlock;
 use saltmarsh_storage::StorageError;
-use saltmarsh_types::{DecodeError, Digest, Epoch, Height, UnsupportedProtocol, View};
+use saltmarsh_types::{
+    DecodeError, Digest, Epoch, Height, RestartHistory, UnsupportedProtocol, ValidatorSet, View,
+};
 
 use crate::Fork;
+
+/// Verified restart records that extend the stored ones.
+#[derive(Debug)]
+pub struct LaterIncarnation {
+    pub history: RestartHistory,
+    /// The validator set that signed them. Later sets that this validator knows may be reversed.
+    pub signers: ValidatorSet,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum EngineError {
@@ -27,6 +37,12 @@ pub enum EngineError {
     UnfinishedRestart { digest: Digest },
     #[error("{0}; keep the data directory, and follow \"A forked chain\" in docs/incidents.md")]
     Forked(Box<Fork>),
+    /// The caller stores the history with the keys, and opens the engine again with it.
+    #[error(
+        "the network was restarted, and is in incarnation {}; this validator must start again",
+        .0.history.get_incarnation()
+    )]
+    LaterIncarnation(Box<LaterIncarnation>),
     #[error("a WAL record with a valid checksum does not decode: {0}")]
     UnreadableRecord(DecodeError),
     #[error("the finalized block at height {height} does not execute on the local state: {cause}")]

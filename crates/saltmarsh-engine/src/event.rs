@@ -17,4 +17,6 @@ pub enum PeerEvent {
     Connected(ValidatorId),
     Disconnected(ValidatorId),
     Message(ValidatorId, Bytes),
+    /// A message of a peer of another incarnation. Only the sync lane reports such peers.
+    ForeignMessage(ValidatorId, Bytes),
 }

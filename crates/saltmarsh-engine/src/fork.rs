@@ -1,18 +1,14 @@
 //! Detects that a chain which a quorum has finalized contradicts the stored one.
 //!
-//! That requires more than f faulty validators, or a coordinated restart that accepted data loss.
+//! That requires more than f faulty validators, or a restart with data loss that has no record.
 
 use std::fmt;
 use std::sync::Arc;
 
-use saltmarsh_consensus::TermLayout;
-use saltmarsh_storage::{BlockStore, MIN_RESTART_GAP_TERMS};
-use saltmarsh_types::{Digest, Finalization, Genesis, Header, Height};
+use saltmarsh_storage::BlockStore;
+use saltmarsh_types::{Digest, Finalization, Header, Height, RestartHistory};
 
 use crate::EngineError;
-
-/// Without a restart, the mean duration of the terms between two blocks is longer than this.
-const MIN_MEAN_TERM_MS: u64 = 10;
 
 /// The evidence of two final blocks at one height.
 #[derive(Debug)]
@@ -65,49 +61,14 @@ pub(crate) fn check_headers(
     Ok(())
 }
 
-/// Whether a restart with data loss can lie between the certified `lower` and the higher, final
-/// `higher`. `false` does not prove that `lower` is an ancestor: release 0.3.0 skips too few terms.
+/// Whether `history` shows that the certified `header` is not in the current chain.
 ///
-/// Such a restart skips to the term whose number is the milliseconds since `genesis` (R6), and
-/// follows every block that it reverses. The rate of terms covers a block time that was ahead.
-pub(crate) fn may_be_reversed(
-    genesis: &Genesis,
-    layout: TermLayout,
-    lower: &Header,
-    higher: &Header,
-) -> bool {
-    let [lower_term, higher_term] = [lower, higher].map(|header| layout.get_term(header.view).0);
-    let term_count = higher_term.saturating_sub(lower_term);
-    let count_ms = |start_ms, header: &Header| header.timestamp_ms.saturating_sub(start_ms);
-    // After `--above-view`, `lower_term` can exceed `age_ms` too, which shows no further restart.
-    let age_ms = count_ms(genesis.fields().timestamp_ms, lower);
-    let has_skipped_terms = (lower_term..=higher_term).contains(&age_ms)
-        || term_count >= count_ms(lower.timestamp_ms, higher) / MIN_MEAN_TERM_MS;
-    higher.view <= lower.view || (term_count >= MIN_RESTART_GAP_TERMS && has_skipped_terms)
-}
-
-#[cfg(test)]
-mod tests {
-    use saltmarsh_consensus::Term;
-    use saltmarsh_types::testing::{TestConfig, TestNetwork};
-
-    use super::*;
-
-    #[test]
-    fn terms_after_a_restart_with_above_view_show_only_a_further_restart() {
-        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
-        let layout = TermLayout::new(genesis.validator_set());
-        let build_header = |age_ms: u64, term| Header {
-            timestamp_ms: genesis.fields().timestamp_ms + age_ms,
-            view: layout.get_first_view(Term(term)),
-            ..Header::default()
-        };
-        let (age_ms, hour_ms) = (86_400_000, 3_600_000);
-        let lower = build_header(age_ms, 3 * age_ms);
-        // The terms of an hour, and those that a further `--above-view` skips.
-        for (term_count, expected) in [(200, false), (age_ms + hour_ms, true)] {
-            let higher = build_header(age_ms + hour_ms, 3 * age_ms + term_count);
-            assert_eq!(may_be_reversed(&genesis, layout, &lower, &higher), expected);
+/// A restart block is above every view of the chains that it reverses (R6), except in release 0.3.0.
+pub(crate) fn is_reversed(history: &RestartHistory, header: &Header) -> bool {
+    history.find_record_at(header.height).is_some_and(|record| {
+        match header.height == record.height {
+            true => header.compute_digest() != record.block_digest,
+            false => header.view < record.view,
         }
-    }
+    })
 }

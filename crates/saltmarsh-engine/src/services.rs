@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltmarsh_consensus::MIN_FULL_BUDGET_BYTES;
 use saltmarsh_ledger::{LedgerReader, Mempool};
-use saltmarsh_storage::{BlockStore, EvidenceStore, SnapshotStore};
+use saltmarsh_storage::{BlockStore, EvidenceStore, ProcessIds, SnapshotStore};
 use saltmarsh_types::{Epoch, Finalization, Genesis, Height, ValidatorId, ValidatorSet};
 
 use crate::RelayChannel;
@@ -34,8 +34,9 @@ pub struct Services {
     pub archive_read_sender: OnceLock<SyncSender<Weak<ArchiveRead>>>,
     pub(crate) own_id: ValidatorId,
     pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,
-    /// Whether the WAL was lost and had no own vote at the start, as after the restore of a backup.
-    pub(crate) was_wal_lost: bool,
+    /// The latest recovery nonce of each peer, which identifies its process.
+    pub(crate) peer_process_ids: Mutex<ProcessIds>,
+    pub(crate) is_incarnation_confirmed: AtomicBool,
     pub(crate) is_serving: AtomicBool,
     pub(crate) has_connected_quorum: AtomicBool,
     pub(crate) peer_positions: Mutex<BTreeMap<ValidatorId, PeerPosition>>,
@@ -59,14 +60,29 @@ impl Services {
         self.has_connected_quorum.load(Ordering::Acquire)
     }
 
-    pub(crate) fn update_connected_quorum(&self, validators: &ValidatorSet, own_id: ValidatorId) {
+    pub(crate) fn update_connected_quorum(&self, validators: &ValidatorSet) {
+        self.has_connected_quorum
+            .store(self.is_quorum_connected(validators), Ordering::Release);
+    }
+
+    fn is_quorum_connected(&self, validators: &ValidatorSet) -> bool {
         let positions = self.peer_positions.lock();
         let members = validators.members().iter();
         let connected_count = members
-            .filter(|member| member.id == own_id || positions.contains_key(&member.id))
+            .filter(|member| member.id == self.own_id || positions.contains_key(&member.id))
             .count();
-        self.has_connected_quorum
-            .store(connected_count >= validators.quorum(), Ordering::Release);
+        connected_count >= validators.quorum()
+    }
+
+    /// Whether a quorum of `validators`, or of the set of an earlier call, has been connected since
+    /// the start. Peers connect only within one incarnation, and a quorum includes an honest signer
+    /// of any restart. Until then, a peer's finalization may be of a reversed chain.
+    pub(crate) fn confirm_incarnation(&self, validators: &ValidatorSet) -> bool {
+        let flag = &self.is_incarnation_confirmed;
+        if !flag.load(Ordering::Acquire) && self.is_quorum_connected(validators) {
+            flag.store(true, Ordering::Release);
+        }
+        flag.load(Ordering::Acquire)
     }
 
     /// Tells the relay the shortest time in which the process of `peer` has answered.

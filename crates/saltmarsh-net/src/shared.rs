@@ -50,6 +50,8 @@ pub(crate) struct Session {
     pub tls: rustls::Connection,
     pub peer_key: Fingerprint,
     pub protocol_version: u16,
+    /// Whether the peer is of another incarnation.
+    pub is_foreign: bool,
 }
 
 /// A request to the connector. Each results from one local call, lookup, established connection or

@@ -160,6 +160,13 @@ impl Transport {
             .collect()
     }
 
+    /// Returns the connected peers of other incarnations.
+    pub fn list_foreign_peers(&self) -> Vec<PeerId> {
+        let monitors = self.shared.peer_monitors.lock();
+        let foreign = monitors.iter().filter(|(_, monitor)| monitor.is_foreign);
+        foreign.map(|(&peer, _)| peer).collect()
+    }
+
     /// Returns [`PeerDetails::clock_offset_ms`] of each peer that has one.
     pub fn list_clock_offsets_ms(&self) -> Vec<(PeerId, i64)> {
         let monitors = self.shared.peer_monitors.lock();

@@ -57,7 +57,9 @@ fn describe_clock_skew(node: &NodeState) -> Option<String> {
         .map(|&(peer, offset_ms)| (offset_ms, voters.get(&ValidatorId(peer.0)) == Some(&true)));
     let is_lagging = needs_slow_clock(&Vec::from_iter(clocks), validators.quorum(), max_skew_ms)
         && has_lasting_lag(&node.recent_blocks.lock(), max_skew_ms);
-    if lead_ms <= max_skew_ms as i64 && !is_lagging {
+    let is_ahead = lead_ms > max_skew_ms as i64
+        && find_restart_time_ms(node) != Some(state.header().timestamp_ms);
+    if !is_ahead && !is_lagging {
         return None;
     }
     let mut reason = format!(
@@ -71,6 +73,19 @@ fn describe_clock_skew(node: &NodeState) -> Option<String> {
     });
     reason.extend(skewed_peers.take(MAX_NAMED_PEERS));
     Some(reason)
+}
+
+/// Returns the timestamp of the latest restart block, which is ahead on purpose (R6).
+fn find_restart_time_ms(node: &NodeState) -> Option<u64> {
+    let block_store = &node.services.block_store;
+    let height = block_store.restart_history().records().last()?.height;
+    Some(
+        block_store
+            .get_header(height)
+            .ok()?
+            .into_option()?
+            .timestamp_ms,
+    )
 }
 
 fn format_offset(offset_ms: i64) -> String {

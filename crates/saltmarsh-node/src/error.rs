@@ -50,6 +50,11 @@ impl From<EngineError> for NodeError {
 }
 
 impl NodeError {
+    /// Whether the validator has learned of a restart of the network, and rejoins at its next start.
+    pub fn needs_new_process(&self) -> bool {
+        matches!(self, Self::Engine(EngineError::LaterIncarnation(_)))
+    }
+
     /// Returns the process exit code, with the meanings of `sysexits.h`.
     pub fn get_exit_code(&self) -> u8 {
         const DATA_ERROR: u8 = 65;
@@ -57,10 +62,12 @@ impl NodeError {
         const SYSTEM_ERROR: u8 = 71;
         const CANNOT_CREATE: u8 = 73;
         const IO_ERROR: u8 = 74;
+        const TEMPORARY_FAILURE: u8 = 75;
         const PROTOCOL_ERROR: u8 = 76;
         const CONFIG_ERROR: u8 = 78;
         match self {
             Self::Engine(EngineError::Forked(_)) => PROTOCOL_ERROR,
+            Self::Engine(EngineError::LaterIncarnation(_)) => TEMPORARY_FAILURE,
             Self::File(_)
             | Self::Config(_)
             | Self::Genesis(_)

@@ -34,7 +34,9 @@ pub use error::{NodeError, Result};
 pub use hooks::{HookContext, NodeHooks};
 pub use keys::{KeyDirectory, KeyRetirement, NodeKeys};
 pub use logging::{finish_logging, init_logging};
-pub use runtime::{RunningNode, open_stopped_validator, raise_open_file_limit};
+pub use runtime::{
+    RunningNode, open_stopped_validator, raise_open_file_limit, store_restart_history,
+};
 #[cfg(feature = "hooks")]
 pub use runtime::{run_node as run_node_with_hooks, start_node as start_node_with_hooks};
 pub use saltmarsh_api::files::{read_json, read_toml, write_json};

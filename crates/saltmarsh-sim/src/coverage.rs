@@ -49,6 +49,9 @@ pub(crate) enum CodePath {
     VerifiedProof,
     DurabilityAudit,
     Twins,
+    CompleteRestart,
+    RestartWithDataLoss,
+    AdoptedRestartRecord,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use saltmarsh_consensus::Body;
 use saltmarsh_engine::restart::StoppedValidator;
 use saltmarsh_engine::{EngineError, Now};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, Lane, NodeIndex};
-use saltmarsh_storage::{FileSystem, MemoryFileSystem};
+use saltmarsh_storage::MemoryFileSystem;
 use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Height, View, VoteKind};
 
@@ -69,7 +69,7 @@ fn signer_of_a_restart_block_finalizes_no_conflicting_block() {
     let votes = [0, 1, 2].map(|node| {
         let mut validator = open_stopped_validator(&cluster, node, &disks[node]);
         let plan = validator.build_plan(&reports).unwrap();
-        validator.sign_plan(plan, false).unwrap()
+        validator.sign_plan(plan, true).unwrap()
     });
 
     // Node 3 returns, so nodes 0 and 1 are started without `finish_restart`. Node 2 runs it.
@@ -111,9 +111,7 @@ fn signer_of_a_restart_block_finalizes_no_conflicting_block() {
 /// Returns the disk of a validator that has lost its WAL and has copied the history of `disk`.
 fn copy_without_wal(disk: &MemoryFileSystem) -> MemoryFileSystem {
     let copy = disk.deep_copy();
-    for name in copy.list_directory("wal").unwrap() {
-        copy.remove_file(&format!("wal/{name}")).unwrap();
-    }
+    saltmarsh_sim::remove_wal(&copy);
     copy
 }
 

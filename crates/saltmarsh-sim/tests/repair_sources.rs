@@ -102,8 +102,11 @@ fn start_catch_up_to_unreachable_target(configure_engine: fn(&mut EngineConfig))
     cluster.add_filter(|envelope| {
         drop_if(envelope.sender == 3 && is_certificate_response(&envelope.payload))
     });
-    let filter_id =
-        cluster.add_filter(|envelope| drop_if(envelope.sender < 2 && envelope.recipient == 3));
+    // Node 3 gets only the status of the others, without which it downloads nothing (R8).
+    let filter_id = cluster.add_filter(|envelope| {
+        let is_status = envelope.payload.get_body() == Some(&Body::Status);
+        drop_if(envelope.sender < 2 && envelope.recipient == 3 && !is_status)
+    });
     cluster.start_node(3);
     cluster.wait_until(TIMEOUT, |cluster| {
         let mut messages = cluster.list_sent_messages().iter();

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_consensus::{Body, Record, TermLayout, VoteHistory};
-use saltmarsh_engine::restart::{RestartError, SignedReport, StoppedValidator};
-use saltmarsh_engine::{Destination, Engine, EngineError, Now, open_engine};
-use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction};
-use saltmarsh_storage::{FileSystem, Lookup, MemoryFileSystem, Wal};
+use saltmarsh_consensus::{Body, Message, Record, Status, TermLayout, VoteHistory};
+use saltmarsh_engine::restart::{
+    ReportStatus, RestartError, RestartVote, SignedReport, StoppedValidator,
+};
+use saltmarsh_engine::{Components, Destination, Engine, EngineError, Now, open_engine};
+use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, remove_wal};
+use saltmarsh_storage::{Lookup, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
     build_batch_id, build_membership_change, build_transfer, certify_vote,
 };
-use saltmarsh_types::{
-    Batch, Encode, Epoch, Header, Height, SignedVote, ValidatorId, View, Vote, VoteKind,
-};
+use saltmarsh_types::{Batch, Encode, Epoch, Header, Height, ValidatorId, View, Vote, VoteKind};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const NOW: Now = Now {
@@ -27,12 +27,6 @@ struct StoppedNetwork {
     cluster: Cluster,
     disks: Vec<MemoryFileSystem>,
     header: Header,
-}
-
-fn remove_wal(disk: &MemoryFileSystem) {
-    for name in disk.list_directory("wal").unwrap() {
-        disk.remove_file(&format!("wal/{name}")).unwrap();
-    }
 }
 
 impl StoppedNetwork {
@@ -58,10 +52,32 @@ impl StoppedNetwork {
             .chain(backups)
             .collect();
         disks[2..].iter().for_each(remove_wal);
-        Self {
+        let network = Self {
             header: cluster.chain().get_block(height).header.clone(),
             cluster,
             disks,
+        };
+        network.announce_processes(&[2, 3], &[0, 1], 1);
+        network
+    }
+
+    /// Starts `lost_nodes` with `nonce`, and delivers only their recovery requests to `intact_nodes`.
+    fn announce_processes(&self, lost_nodes: &[usize], intact_nodes: &[usize], nonce: u128) {
+        let open_node = |node: usize| {
+            let disk = Arc::new(self.disks[node].clone());
+            Components::open(self.cluster.get_engine_config(node), disk, nonce, 0, NOW).unwrap()
+        };
+        let (status, body) = (Status::default(), Body::RecoveryRequest { nonce });
+        let request = Message { status, body }.to_bytes();
+        for &lost_node in lost_nodes {
+            open_node(lost_node);
+            for mut recipient in intact_nodes.iter().map(|&node| open_node(node)) {
+                let sender = self.cluster.get_id(lost_node);
+                recipient
+                    .validator
+                    .handle_message(NOW, sender, request.clone().into());
+                recipient.archiver.save_process_ids().unwrap();
+            }
         }
     }
 
@@ -108,7 +124,7 @@ impl StoppedNetwork {
         node: usize,
         reports: &[SignedReport],
         accepts_data_loss: bool,
-    ) -> Result<SignedVote, RestartError> {
+    ) -> Result<RestartVote, RestartError> {
         let mut validator = self.open_validator(node);
         let plan = validator.build_plan(reports)?;
         validator.sign_plan(plan, accepts_data_loss)
@@ -131,7 +147,7 @@ impl StoppedNetwork {
         for &node in nodes {
             self.open_validator(node).finish_restart(&votes)?;
         }
-        Ok(votes[0].vote)
+        Ok(votes[0].signed.vote)
     }
 
     /// Restarts every validator, checks that it stores `header`, and returns the restart height.
@@ -145,7 +161,7 @@ impl StoppedNetwork {
             assert!(
                 self.cluster
                     .list_votes(node)
-                    .all(|vote| vote.view < votes[0].vote.view)
+                    .all(|vote| vote.view < votes[0].signed.vote.view)
             );
             let (config, disk) = (
                 self.cluster.get_engine_config(node).clone(),
@@ -270,6 +286,27 @@ fn next_validator_set_also_needs_enough_intact_wals() {
 }
 
 #[test]
+fn intact_report_counts_only_if_it_lists_the_latest_process_of_each_lost_validator() {
+    let network = StoppedNetwork::with_transfer();
+    let list_statuses = || {
+        let plan = network
+            .open_validator(0)
+            .build_plan(&network.collect_reports())
+            .unwrap();
+        [0, 1].map(|id| plan.get_report_status(ValidatorId(id)).unwrap())
+    };
+    assert_eq!(list_statuses(), [ReportStatus::IntactWal; 2]);
+    network.announce_processes(&[3], &[1], 2);
+    assert_eq!(
+        list_statuses(),
+        [ReportStatus::Outdated, ReportStatus::IntactWal]
+    );
+    // Validator 2 loses its WAL again, and does not run.
+    remove_wal(&network.disks[2]);
+    assert_eq!(list_statuses(), [ReportStatus::Outdated; 2]);
+}
+
+#[test]
 fn validator_signs_only_one_restart_block() {
     let network = StoppedNetwork::with_transfer();
     let reports = network.collect_reports();
@@ -322,7 +359,10 @@ fn restart_with_data_loss_discards_a_transition_whose_blocks_nobody_has() {
         .unwrap()
         .into_option()
         .unwrap();
-    let mut follower = network.open_engine(3).validator;
+    let mut config = network.cluster.get_engine_config(3).clone();
+    config.restart_history = (*signer_store.restart_history()).clone();
+    let disk = Arc::new(network.disks[3].clone());
+    let mut follower = open_engine(config, disk, 0, NOW).unwrap().validator;
     follower
         .import_blocks(NOW, &[block], signer_store.get_latest_finalization())
         .unwrap();
@@ -447,14 +487,21 @@ fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
     }
 }
 
+/// The first restart has clocks that are a day ahead, and only the keys remember it.
 #[test]
-fn restart_without_data_loss_passes_the_given_view_of_an_earlier_one() {
-    let network = StoppedNetwork::with_transfer();
-    let (mut validator, earlier_view) = (network.open_validator(0), View(1 << 50));
-    validator.set_earlier_restart_view(Some(earlier_view));
-    let plan = validator.build_plan(&network.collect_reports()).unwrap();
-    assert!(plan.header().view > earlier_view);
-    validator.sign_plan(plan, false).unwrap();
+fn restart_passes_the_view_of_the_previous_record() {
+    let mut cluster = Cluster::start_default(4);
+    cluster.run_for(TIMEOUT);
+    let backup = cluster.copy_disk(0);
+    let [first, second] = [86_400_000, 0].map(|offset_ms| {
+        for node in 0..3 {
+            cluster.restore_backup(node, &backup);
+            cluster.set_clock_offset(node, offset_ms);
+        }
+        cluster.restart_network(&[0, 1, 2]).unwrap().unwrap()
+    });
+    assert_eq!(first.height, second.height);
+    assert!(first.view < second.view);
 }
 
 /// The next epoch starts after the block's own view (E2), as on the reversed chain.
@@ -514,6 +561,7 @@ fn second_restart_loses_nothing_after_a_restart_block_that_removes_a_signer() {
     // Validator 3 has caught up, but cannot recover from the two other members that run.
     network.disks[3] = network.disks[0].deep_copy();
     remove_wal(&network.disks[3]);
+    network.announce_processes(&[3], &[0, 1], 2);
     let vote = network.restart_nodes(&[0, 1, 3], false).unwrap();
     let engine = network.open_engine(3);
     assert_eq!(vote.epoch, Epoch(1));
@@ -556,9 +604,7 @@ fn validator_below_the_restart_block_neither_serves_nor_extends_the_reversed_cha
     assert_eq!(cluster.list_votes(6).count(), vote_count);
 }
 
-/// Expected failure: the reversed certificates verify, and no reachable peer has the restart block.
 #[test]
-#[should_panic(expected = "the validator adopted the reversed chain")]
 fn validator_below_the_restart_block_does_not_adopt_the_reversed_chain() {
     let (mut cluster, reversed_height) = start_validator_below_the_restart_block();
     cluster.run_for(TIMEOUT);

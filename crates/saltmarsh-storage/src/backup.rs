@@ -277,7 +277,7 @@ impl BackupWriter<'_> {
         let file_system = Arc::new(DiskFileSystem::open(self.directory)?);
         let store = BlockStore::open(file_system.clone(), genesis, config)?;
         store.prune_removed_segments()?;
-        store.discard_transitions(0)?;
+        store.discard_transitions()?;
         let open_source = |directory: &Path| {
             BlockStore::open(
                 Arc::new(DiskFileSystem::open_read_only(directory)?),

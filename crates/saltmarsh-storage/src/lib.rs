@@ -24,9 +24,8 @@ pub use block_store::archive::{
 };
 pub use block_store::reference_index::{REFERENCE_RUN_BLOCKS, ReferenceCandidates};
 pub use block_store::{
-    BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MIN_RESTART_GAP_TERMS,
-    MissingRanges, PrunePolicy, ScrubProgress, WalPolicy, apply_restart_history,
-    find_state_root_header, read_restart_history,
+    BlockStore, BlockStoreConfig, BlocksAboveTip, FoundBatch, Lookup, MissingRanges, PrunePolicy,
+    ScrubProgress, WalPolicy, apply_restart_history, find_state_root_header, read_restart_history,
 };
 pub use copy::copy_history;
 pub use current_tip_lock::CurrentTipLock;
@@ -36,4 +35,6 @@ pub use evidence_store::{EvidenceStore, MAX_EVIDENCE_COUNT};
 pub use file_system::MemoryFileSystem;
 pub use file_system::{DiskFileSystem, File, FileSystem, create_private_directory};
 pub use snapshot_store::{PinnedSnapshot, SnapshotStore};
-pub use wal::{MAX_WAL_RECORD_BYTES, ScannedWal, Wal, WalConfig, WalReleaser};
+pub use wal::{
+    MAX_WAL_RECORD_BYTES, ProcessIds, RestartFiles, ScannedWal, Wal, WalConfig, WalReleaser,
+};

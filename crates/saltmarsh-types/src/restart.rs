@@ -67,11 +67,12 @@ pub struct RestartRecord {
     pub epoch: Epoch,
     /// The height of the restart block. It is at least 1.
     pub height: Height,
-    /// The view in which the restart block was finalized.
+    /// The restart block's view. If that block ends its epoch and data may be lost, it is the later
+    /// view of its finalization.
     pub view: View,
     pub block_digest: Digest,
-    /// Whether the restart was made by a release without records. Data of both chains then names
-    /// `previous`, and the archive has no separate objects for this incarnation.
+    /// Whether the restart was made by a release without records. Data and archive objects of both
+    /// chains then name `previous`.
     pub is_retroactive: bool,
 }
 
@@ -93,8 +94,8 @@ impl RestartRecord {
 
     /// Whether a chain that contains `header` continues this restart.
     ///
-    /// This is false for a restart block that ends its epoch. That block keeps its earlier view, and
-    /// the reversed chain can contain it too.
+    /// This is false if the restart block ends its epoch and data may be lost. The reversed chain
+    /// can then contain that block too.
     pub fn is_proven_by(&self, header: &Header) -> bool {
         header.view == self.view && header.compute_digest() == self.block_digest
     }

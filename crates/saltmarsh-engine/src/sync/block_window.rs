@@ -51,6 +51,7 @@ pub(super) fn build_range_task(
                     | Purpose::BackfillLaterHeaders
                     | Purpose::Ancestor
                     | Purpose::ForkProbe
+                    | Purpose::ForkProof
             ),
         }),
         min_peer_height: anchor.height.previous().max(last_height),

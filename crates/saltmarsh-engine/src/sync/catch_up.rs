@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltmarsh_consensus::TermLayout;
 use saltmarsh_storage::Result;
 use saltmarsh_types::{Finalization, Height, RateLimit, TokenBucket, ValidatorSet};
 
@@ -17,7 +16,6 @@ use super::snapshot_download::SnapshotDownload;
 use super::verify::{Anchor, Verified};
 use super::{Step, SyncConfig, SyncPhase, SyncProgress, store_finalization};
 use crate::Services;
-use crate::fork::may_be_reversed;
 
 /// Time between steps while the consensus thread has an import.
 const IMPORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,8 +37,6 @@ struct Download {
     has_stalled: bool,
     /// Whether the tip is known to be an ancestor of the target.
     is_tip_ancestor: bool,
-    /// Whether the log says that the snapshot waits for that knowledge.
-    has_reported_unconfirmed_tip: bool,
     needs_newer_target: bool,
     /// Whether the next verified finalization replaces the target even if it is lower.
     accepts_lower_target: bool,
@@ -162,9 +158,6 @@ impl CatchUp {
                 download.progressed_at = now;
             }
         }
-        services
-            .block_store
-            .discard_reversed_transitions(&finalization)?;
         // Transitions go to disk, so memory does not grow with the number of missed epochs.
         if let Some(validators) = next_validators {
             store_finalization(services, finalization.clone(), Some(validators.clone()))?;
@@ -232,7 +225,9 @@ impl CatchUp {
                 .as_ref()
                 .is_some_and(|target| target.header.is_epoch_boundary());
             needs_target |= is_target_old || is_target_transition || download.needs_newer_target;
-            if !is_target_old || download.has_stalled || download.snapshot.is_some() {
+            if (!is_target_old || download.has_stalled || download.snapshot.is_some())
+                && step.services.confirm_incarnation(&self.validators)
+            {
                 tasks = self.advance_download(step, requester, &mut download)?;
             }
             self.download = Some(download);
@@ -399,13 +394,12 @@ impl CatchUp {
     }
 
     /// A snapshot must not replace the state of a forked chain. If an honest peer cannot supply the
-    /// header that would show a fork, the snapshot is installed after a stall, unless a restart can
-    /// have reversed the tip of a disk that kept its WAL. Backfill finds any other fork.
+    /// header that would show a fork, the snapshot is installed after a stall, and backfill finds the fork.
     fn plan_ancestor_task(
         &self,
         step: &Step,
         requester: &Requester,
-        download: &mut Download,
+        download: &Download,
     ) -> Option<Task> {
         let (anchor, height) = (&self.target.as_ref()?.header, step.tip.height);
         let sources = step
@@ -418,25 +412,10 @@ impl CatchUp {
         });
         let is_refused =
             failed_sources.count() >= sources.count().clamp(1, step.validators.max_faulty() + 1);
-        let mut is_needed = download.snapshot.is_some()
+        let is_needed = download.snapshot.is_some()
             && (Height(1)..anchor.height).contains(&height)
-            && !download.is_tip_ancestor;
-        if is_needed && download.has_stalled && is_refused {
-            // A restored backup has no WAL, and may hold the only copy of the headers up to its tip.
-            let layout = TermLayout::new(&step.latest_validators);
-            is_needed = !step.services.was_wal_lost
-                && may_be_reversed(&step.services.genesis, layout, &step.tip, anchor);
-            if is_needed && !std::mem::replace(&mut download.has_reported_unconfirmed_tip, true) {
-                tracing::warn!(
-                    height = height.0,
-                    "a restart with data loss may have reversed the stored tip, and no peer supplies \
-                     the header at its height; catch-up waits for that header. This disk may hold \
-                     the only copy of some blocks: run `validator backup` first, and keep the \
-                     backup. Restore it only if no restart has reversed its tip; see \
-                     \"An unconfirmed tip\" in docs/operations.md"
-                );
-            }
-        }
+            && !download.is_tip_ancestor
+            && !(download.has_stalled && is_refused);
         is_needed.then(|| {
             build_range_task(
                 &self.config,

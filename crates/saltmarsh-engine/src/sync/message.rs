@@ -37,9 +37,17 @@ pub enum Request {
         height: Height,
         index: u32,
     },
+    /// The restart history. Only peers of another incarnation are asked.
+    Restarts,
 }
 
 impl Request {
+    /// Returns the request that only the transition at the end of `epoch` answers.
+    pub(super) fn build_transition_request(epoch: Epoch) -> Self {
+        let min_height = Height(u64::MAX);
+        Self::Finalization { epoch, min_height }
+    }
+
     /// Whether a response could contain anything of `epoch`, which starts above `last_height`.
     pub(super) fn reaches_epoch(self, epoch: Epoch, last_height: Height) -> bool {
         match self {
@@ -50,6 +58,7 @@ impl Request {
             Self::CheckpointFinalization(height)
             | Self::Manifest(height)
             | Self::Chunk { height, .. } => height > last_height,
+            Self::Restarts => false,
         }
     }
 }
@@ -86,6 +95,7 @@ pub enum Response {
     },
     Manifest(Bytes),
     Chunk(Bytes),
+    Restarts(Bytes),
     Unavailable,
     /// The payloads from the requested height up to, but excluding, `end_height` are pruned.
     Pruned {
@@ -107,6 +117,7 @@ impl Response {
             Self::Finalization(bytes)
             | Self::Transition(bytes)
             | Self::Manifest(bytes)
+            | Self::Restarts(bytes)
             | Self::Chunk(bytes) => bytes.len(),
             Self::Range { items, .. } => items.iter().map(Bytes::len).sum(),
             Self::Unavailable | Self::Pruned { .. } | Self::Missing { .. } | Self::Busy => 0,
@@ -154,6 +165,7 @@ impl Encode for Request {
             Self::Range(range) => write_variant(output, 2, &[range]),
             Self::Manifest(height) => write_variant(output, 3, &[height]),
             Self::Chunk { height, index } => write_variant(output, 4, &[height, index]),
+            Self::Restarts => output.push(5),
         }
     }
 }
@@ -172,6 +184,7 @@ impl Decode for Request {
                 height: reader.read()?,
                 index: reader.read()?,
             },
+            5 => Self::Restarts,
             tag => return Err(DecodeError::unsupported("sync request type", tag)),
         })
     }
@@ -199,6 +212,7 @@ impl Encode for Response {
             Self::Pruned { end_height } => write_variant(output, 6, &[end_height]),
             Self::Busy => output.push(7),
             Self::Missing { end_height } => write_variant(output, 8, &[end_height]),
+            Self::Restarts(item) => write_item(9, item),
         }
     }
 }
@@ -225,6 +239,7 @@ impl Decode for Response {
             8 => Self::Missing {
                 end_height: reader.read()?,
             },
+            9 => Self::Restarts(read_item(reader)?),
             tag => return Err(DecodeError::unsupported("sync response type", tag)),
         })
     }

@@ -9,10 +9,12 @@ mod block_window;
 mod budget;
 mod catch_up;
 mod config;
+mod conflicts;
 mod fork_probe;
 mod import;
 mod message;
 mod requester;
+mod restart_exchange;
 mod server;
 mod snapshot_download;
 mod verify;
@@ -31,13 +33,15 @@ pub use self::archive_read::ArchiveRead;
 use self::backfill::Backfill;
 use self::catch_up::CatchUp;
 pub use self::config::{ServerLimits, SyncConfig};
+use self::conflicts::Conflicts;
 use self::fork_probe::ForkProbe;
 pub use self::import::{Import, MAX_PENDING_IMPORTS};
 pub use self::message::{MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncMessage};
 use self::requester::{Purpose, Requester};
+use self::restart_exchange::RestartExchange;
 use self::server::Server;
 use self::verify::{Verified, Violation};
-use crate::fork::check_headers;
+use crate::fork::{check_headers, is_reversed};
 use crate::{EngineConfig, EngineError, Now, PeerEvent, Services};
 
 /// The caller sends no response to a peer that has left more than this unread.
@@ -155,6 +159,8 @@ pub struct Synchronizer {
     catch_up: CatchUp,
     backfill: Backfill,
     fork_probe: ForkProbe,
+    conflicts: Conflicts,
+    restart_exchange: RestartExchange,
     server: Server,
     tip_height: Height,
     tip_changed_at: Duration,
@@ -175,6 +181,8 @@ impl Synchronizer {
             catch_up: CatchUp::new(config, services.ledger.get_state().validator_set().clone()),
             backfill,
             fork_probe: ForkProbe::default(),
+            conflicts: Conflicts::default(),
+            restart_exchange: RestartExchange::new(config, seed),
             server: Server::new(config),
             tip_height,
             tip_changed_at: now.monotonic,
@@ -190,6 +198,7 @@ impl Synchronizer {
             PeerEvent::Connected(_) => {}
             PeerEvent::Disconnected(peer) => self.handle_disconnected(now, peer),
             PeerEvent::Message(peer, bytes) => self.handle_message(now, peer, bytes)?,
+            PeerEvent::ForeignMessage(peer, bytes) => self.handle_foreign_message(now, peer, bytes),
         }
         Ok(())
     }
@@ -217,61 +226,104 @@ impl Synchronizer {
             Err(cause) => Err(Violation::Decode(cause)),
         };
         let result = match result {
-            // R6: the certificates of a reversed chain still verify.
-            Ok(Some((_, Verified::Finalization(finalization, _))))
-                if (self.services.block_store)
-                    .find_reversing_block(&finalization.header)?
-                    .is_some() =>
-            {
-                Err(Violation::ReversedBlock(finalization.header.height))
-            }
-            result => result,
-        };
-        match result {
-            Ok(None) => {}
             Ok(Some((purpose, verified))) => {
-                let finalization = match &verified {
-                    Verified::Finalization(finalization, _) => Some(finalization),
-                    _ if purpose == Purpose::ForkProbe => self.fork_probe.finalization(),
-                    _ => self.catch_up.target(),
-                };
-                check_headers(
-                    &self.services.block_store,
-                    &verified.list_headers(),
-                    finalization,
-                )?;
-                self.progress.downloaded_bytes += size_bytes as u64;
-                if purpose == Purpose::ForkProbe {
-                    self.fork_probe.handle_verified(peer, verified);
-                } else if purpose.is_backfill() {
-                    self.backfill
-                        .received_bytes
-                        .consume_tokens(size_bytes, now.monotonic);
-                    self.backfill
-                        .handle_verified(now, &self.services, purpose, verified)?;
-                } else {
-                    self.catch_up
-                        .received_bytes
-                        .consume_tokens(size_bytes, now.monotonic);
-                    self.catch_up
-                        .handle_verified(now.monotonic, &self.services, verified)?;
-                }
+                self.handle_verified(now, peer, purpose, verified, size_bytes)?
             }
-            Err(cause) => {
-                tracing::warn!(peer = peer.0, %cause, "suspending a peer for a sync protocol violation");
-                self.progress.suspension_count += 1;
-                self.suspensions
-                    .insert(peer, self.config.suspension_duration);
-                self.handle_disconnected(now, peer);
-            }
+            result => result.map(drop),
+        };
+        if let Err(cause) = result {
+            self.suspend_peer(now, peer, &cause);
         }
         Ok(())
+    }
+
+    /// A peer of another incarnation gets only the restart records, and the transitions to their signers.
+    fn handle_foreign_message(&mut self, now: Now, peer: ValidatorId, bytes: Bytes) {
+        let signer_epoch = self.services.block_store.restart_history().signer_epoch();
+        let result = match SyncMessage::from_bytes(bytes) {
+            Ok(SyncMessage::Request { id, request }) => {
+                let is_permitted = match request {
+                    Request::Finalization { epoch, .. } if epoch < signer_epoch => {
+                        request == Request::build_transition_request(epoch)
+                    }
+                    _ => request == Request::Restarts,
+                };
+                if !is_permitted {
+                    return;
+                }
+                self.server.queue_request(now.monotonic, peer, id, request)
+            }
+            Ok(SyncMessage::Response { id, response }) => {
+                return self.restart_exchange.handle_response(peer, id, response);
+            }
+            Err(cause) => Err(Violation::Decode(cause)),
+        };
+        if let Err(cause) = result {
+            self.suspend_peer(now, peer, &cause);
+        }
+    }
+
+    /// Passes `verified` on, unless it is of a reversed or forked chain.
+    fn handle_verified(
+        &mut self,
+        now: Now,
+        peer: ValidatorId,
+        purpose: Purpose,
+        verified: Verified,
+        size_bytes: usize,
+    ) -> Result<Result<(), Violation>, EngineError> {
+        let (block_store, headers) = (&self.services.block_store, verified.list_headers());
+        let history = block_store.restart_history();
+        if let Some(header) = headers.iter().find(|header| is_reversed(&history, header)) {
+            return Ok(Err(Violation::ReversedBlock(header.height)));
+        }
+        let finalization = match &verified {
+            _ if purpose == Purpose::ForkProof => {
+                return self.conflicts.confirm_conflict(peer).map(Ok);
+            }
+            Verified::Finalization(finalization, _) => Some(finalization),
+            _ if purpose == Purpose::ForkProbe => self.fork_probe.finalization(),
+            _ if purpose.is_backfill() => None,
+            _ => self.catch_up.target(),
+        };
+        match check_headers(block_store, &headers, finalization) {
+            Err(EngineError::Forked(fork)) => {
+                return (self.conflicts).add_conflict(now.monotonic, &self.services, peer, fork);
+            }
+            result => result?,
+        }
+        self.progress.downloaded_bytes += size_bytes as u64;
+        if purpose == Purpose::ForkProbe {
+            self.fork_probe.handle_verified(peer, verified);
+        } else if purpose.is_backfill() {
+            self.backfill
+                .received_bytes
+                .consume_tokens(size_bytes, now.monotonic);
+            self.backfill
+                .handle_verified(now, &self.services, purpose, verified)?;
+        } else {
+            self.catch_up
+                .received_bytes
+                .consume_tokens(size_bytes, now.monotonic);
+            self.catch_up
+                .handle_verified(now.monotonic, &self.services, verified)?;
+        }
+        Ok(Ok(()))
+    }
+
+    fn suspend_peer(&mut self, now: Now, peer: ValidatorId, cause: &Violation) {
+        tracing::warn!(peer = peer.0, %cause, "suspending a peer for a sync protocol violation");
+        self.progress.suspension_count += 1;
+        self.suspensions
+            .insert(peer, self.config.suspension_duration);
+        self.handle_disconnected(now, peer);
     }
 
     /// Reports that messages to or from `peer` may have been lost.
     pub fn handle_disconnected(&mut self, now: Now, peer: ValidatorId) {
         self.requester.fail_request(now.monotonic, peer);
         self.server.cancel_request(peer);
+        self.conflicts.forget_conflict(peer);
     }
 
     /// Reports that `message` to `peer` was dropped. A dropped response, such as the refusal of a
@@ -288,6 +340,11 @@ impl Synchronizer {
         self.server.retired_peers = peers;
     }
 
+    /// Lists the connected peers of other incarnations. They are asked for their restart records.
+    pub fn set_foreign_peers(&mut self, peers: impl IntoIterator<Item = ValidatorId>) {
+        self.restart_exchange.set_peers(peers);
+    }
+
     /// While `is_low` holds, backfill downloads only the payloads that the ledger needs.
     pub fn set_low_disk_space(&mut self, is_low: bool) {
         if !mem::replace(&mut self.backfill.is_disk_space_low, is_low) && is_low {
@@ -296,10 +353,19 @@ impl Synchronizer {
     }
 
     pub fn step(&mut self, now: Now) -> Result<SyncOutput, EngineError> {
+        for (peer, cause) in self
+            .conflicts
+            .take_expired_conflicts(&self.config, now.monotonic)
+        {
+            self.suspend_peer(now, peer, &cause);
+        }
         let services = self.services.clone();
         let mut step = self.begin_step(now, &services);
         self.requester.expire_requests(&step);
         self.requester.retransmit_requests(&mut step);
+        self.restart_exchange.step(&mut step)?;
+        self.conflicts
+            .request_proofs(&self.config, &mut step, &mut self.requester);
         self.catch_up.step(&mut step, &mut self.requester)?;
         if self.catch_up.target().is_none() {
             self.fork_probe
@@ -319,7 +385,9 @@ impl Synchronizer {
         };
         self.progress.missing_block_count = self.backfill.count_missing_blocks(&step);
         self.catch_up.report_progress(&mut self.progress);
-        step.output.read_grants = self.requester.take_read_grants();
+        step.output
+            .read_grants
+            .extend(self.requester.take_read_grants());
         Ok(step.output)
     }
 

@@ -40,6 +40,8 @@ pub(super) enum Purpose {
     /// The header at the height of the tip, which shows that a snapshot continues the stored chain.
     Ancestor,
     ForkProbe,
+    /// The header at the latest restart height, in a chain that contradicts the stored one.
+    ForkProof,
     BackfillBlocks,
     /// The blocks after one that peers have refused. Each peer is asked for those that it may have.
     BackfillLaterBlocks,

@@ -63,10 +63,12 @@ pub(super) enum Violation {
     RequestMismatch(Request),
     #[error("the block at height {0} is not in the finalized chain")]
     UnauthenticatedBlock(Height),
-    #[error(
-        "a restart with data loss has reversed the block at height {0}; the peer's disk must be replaced"
-    )]
+    #[error("a restart has reversed the block at height {0}")]
     ReversedBlock(Height),
+    #[error(
+        "the chain that differs at height {0} is not shown to contain the latest restart block"
+    )]
+    UnprovenFork(Height),
     #[error("the peer sends requests without waiting for the responses")]
     RequestFlood,
 }

@@ -22,6 +22,9 @@ impl Validator {
         let Ok(consensus) = &mut self.consensus else {
             return Ok(());
         };
+        if !self.services.confirm_incarnation(&self.validators) {
+            return Ok(());
+        }
         let epoch = self.validators.epoch();
         let target = self.services.highest_target.lock().clone();
         let position = (epoch, target.as_ref().map(|target| target.header.height));
@@ -29,7 +32,7 @@ impl Validator {
             return Ok(());
         }
         let finalization = match self.services.block_store.get_epoch_finalization(epoch)? {
-            // A restart with data loss has reversed a transition that the ledger has passed.
+            // A restart by release 0.3.0 kept a reversed transition that the ledger has passed.
             Lookup::Available(end)
                 if end.header.height > self.ledger.get_finalized_header().height =>
             {
@@ -173,11 +176,6 @@ impl Validator {
         blocks: &[Arc<ExecutedBlock>],
         finalization: Option<Arc<Finalization>>,
     ) -> Result<(), EngineError> {
-        if let Some(finalization) = &finalization {
-            self.services
-                .block_store
-                .discard_reversed_transitions(finalization)?;
-        }
         if let Some(block) = blocks
             .last()
             .filter(|block| block.header.is_epoch_boundary())

@@ -6,7 +6,7 @@ use saltmarsh_consensus::{Counters, Record, VoteHistory};
 use saltmarsh_ledger::{Ledger, Mempool, SnapshotManifest};
 use saltmarsh_storage::{
     BlockStore, EvidenceStore, FileSystem, PinnedSnapshot, SnapshotStore, StorageError, Wal,
-    reject_newer_format,
+    WalPolicy, apply_restart_history, reject_newer_format,
 };
 use saltmarsh_types::{Decode, Genesis};
 
@@ -28,6 +28,13 @@ pub fn open_engine(
     now: Now,
 ) -> Result<Engine, EngineError> {
     let network_id = *config.genesis.network_id();
+    apply_restart_history(
+        file_system.clone(),
+        &config.genesis,
+        config.block_store,
+        &config.restart_history,
+        WalPolicy::SetAside,
+    )?;
     // Formats are checked before the first write, so a directory of a later release stays unchanged.
     let scanned_wal = Wal::scan(
         file_system.clone(),
@@ -66,10 +73,6 @@ pub fn open_engine(
     }
 
     let ledger = restore_ledger(&config.genesis, &snapshots, &block_store)?;
-    // A rolled-back or damaged WAL is marked lost too, but retains votes. A backup has none.
-    let has_own_vote = records
-        .iter()
-        .any(|record| matches!(record, Record::Vote(_)));
     let services = Arc::new(Services {
         genesis: config.genesis.clone(),
         ledger: ledger.get_reader(),
@@ -80,19 +83,14 @@ pub fn open_engine(
         archive_read_sender: Default::default(),
         own_id: config.own_id,
         relay_channel: Default::default(),
-        was_wal_lost: wal.is_lost() && !has_own_vote,
+        peer_process_ids: wal.get_restart_files().read_peer_process_ids()?.into(),
+        is_incarnation_confirmed: false.into(),
         is_serving: false.into(),
         has_connected_quorum: Default::default(),
         peer_positions: Default::default(),
         highest_target: Default::default(),
     });
-    let archiver = Archiver::new(
-        config.archiver,
-        config.own_id,
-        services.clone(),
-        wal.get_releaser(),
-        now,
-    );
+    let archiver = Archiver::new(config.archiver, config.own_id, services.clone(), &wal, now);
     let mut validator = Validator {
         recovery_nonce,
         services: services.clone(),

@@ -18,8 +18,8 @@ use saltmarsh_types::testing::{
     build_transfer, derive_validator_keys,
 };
 use saltmarsh_types::{
-    Batch, Digest, Encode, Height, Parameters, ParticipantId, ValidatorChange, ValidatorId,
-    ValidatorSet,
+    Batch, BatchId, Digest, Encode, Height, Incarnation, Parameters, ParticipantId,
+    ValidatorChange, ValidatorId, ValidatorSet,
 };
 
 pub const SUBJECT: usize = 0;
@@ -35,7 +35,7 @@ type Inbox = BTreeMap<(Duration, u64), (usize, Lane, Bytes)>;
 type ResponseFilter = Box<dyn FnMut(usize, &mut Response) -> Option<Duration>>;
 
 pub struct Cluster {
-    network: TestNetwork,
+    pub network: TestNetwork,
     pub configs: Vec<EngineConfig>,
     pub disks: Vec<MemoryFileSystem>,
     pub nodes: Vec<Option<Driver>>,
@@ -56,6 +56,8 @@ pub struct Cluster {
     pub installed_snapshot_count: usize,
     /// The fork that has stopped the subject.
     pub fork: Option<Box<Fork>>,
+    /// The incarnation of each validator's latest process.
+    pub incarnations: Vec<Incarnation>,
 }
 
 fn build_engine_config(network: &TestNetwork, id: ValidatorId) -> EngineConfig {
@@ -115,6 +117,7 @@ impl Cluster {
             suspended_peers: Vec::new(),
             installed_snapshot_count: 0,
             fork: None,
+            incarnations: vec![Incarnation::FIRST; validator_count],
         };
         for index in 0..validator_count {
             let mut config = build_engine_config(&cluster.network, ValidatorId(index as u32));
@@ -139,6 +142,17 @@ impl Cluster {
     fn take_sequence(&mut self) -> u64 {
         self.sequence += 1;
         self.sequence
+    }
+
+    /// Like a client's ID, it follows a block time that is ahead.
+    pub fn create_batch_id(&mut self) -> BatchId {
+        let reference = self.nodes.last().and_then(Option::as_ref);
+        let tip = reference.map(|node| node.components().services.block_store.get_tip());
+        let timestamp_ms = self
+            .get_now()
+            .unix_ms
+            .max(tip.unwrap_or_default().timestamp_ms);
+        build_batch_id(timestamp_ms, self.take_sequence())
     }
 
     pub fn get_node(&self, index: usize) -> &Components {
@@ -170,8 +184,12 @@ impl Cluster {
         let (config, disk) = (&self.configs[index], Arc::new(self.disks[index].clone()));
         let mut driver =
             Driver::new(Components::open(config, disk, seed.into(), seed, now).unwrap());
+        let history = driver.components().services.block_store.restart_history();
+        self.incarnations[index] = history.get_incarnation();
         for (peer_index, peer) in self.nodes.iter_mut().enumerate() {
-            if let Some(peer) = peer {
+            if let Some(peer) = peer
+                && self.incarnations[peer_index] == self.incarnations[index]
+            {
                 for (driver, other_index) in [(peer, index), (&mut driver, peer_index)] {
                     let event = PeerEvent::Connected(ValidatorId(other_index as u32));
                     driver.handle_event(now, Lane::Consensus, event).unwrap();
@@ -220,12 +238,21 @@ impl Cluster {
     /// Like [`Self::reverse_blocks`]. `get_time` returns the time of the reports, which determines
     /// the number of skipped terms.
     pub fn reverse_blocks_with_clock(&mut self, block_count: u64, get_time: fn(&Self) -> Now) {
+        self.reverse_changes(get_time, |cluster| cluster.finalize_blocks(block_count));
+    }
+
+    /// Like [`Self::reverse_blocks_with_clock`], for the blocks that `change_chain` finalizes.
+    pub fn reverse_changes(
+        &mut self,
+        get_time: fn(&Self) -> Now,
+        change_chain: impl FnOnce(&mut Self),
+    ) {
         let signers = SUBJECT + 1..self.nodes.len();
         let backups = Vec::from_iter(signers.clone().map(|index| {
             self.get_store(index).flush().unwrap();
             self.disks[index].deep_copy()
         }));
-        self.finalize_blocks(block_count);
+        change_chain(self);
         self.get_store(SUBJECT).flush().unwrap();
         (0..self.nodes.len()).for_each(|index| self.crash_node(index));
         for (index, backup) in signers.clone().zip(backups) {
@@ -242,8 +269,11 @@ impl Cluster {
             let plan = validator.build_plan(&reports).unwrap();
             validator.sign_plan(plan, true).unwrap()
         }));
-        validators.for_each(|validator| drop(validator.finish_restart(&votes).unwrap()));
-        signers.for_each(|index| self.start_node(index));
+        let restarts = validators.map(|validator| validator.finish_restart(&votes).unwrap());
+        for (index, restart) in signers.zip(Vec::from_iter(restarts)) {
+            self.configs[index].restart_history = restart.history;
+            self.start_node(index);
+        }
     }
 
     /// Ends the epoch by rotating the keys of validator `id`.
@@ -265,17 +295,22 @@ impl Cluster {
             .get_state()
             .validator_set()
             .clone();
-        let batch_id = build_batch_id(self.get_now().unix_ms, self.take_sequence());
+        let batch_id = self.create_batch_id();
         self.submit_batch(&build_change(&validators).build_batch(batch_id).unwrap());
         self.wait_until(|cluster| {
             cluster.get_reference().block_store.get_tip().epoch > validators.epoch()
         });
     }
 
-    fn submit_batch(&mut self, batch: &Batch) {
+    pub fn submit_batch(&mut self, batch: &Batch) {
         let now = self.get_now();
         for node in self.nodes[SUBJECT + 1..].iter_mut().flatten() {
-            node.submit_batch(now, batch).unwrap();
+            // A validator without the restart block takes such an ID for a future one.
+            if node.components().services.is_serving()
+                || batch.key().id.timestamp_ms() <= now.unix_ms
+            {
+                node.submit_batch(now, batch).unwrap();
+            }
         }
     }
 
@@ -340,7 +375,7 @@ impl Cluster {
             .unix_ms
             .is_multiple_of(self.network.genesis.parameters().block_interval_ms)
         {
-            let id = build_batch_id(now.unix_ms, self.take_sequence());
+            let id = self.create_batch_id();
             self.submit_batch(&self.network.sign_transfers(
                 ParticipantId(0),
                 id,
@@ -355,6 +390,12 @@ impl Cluster {
                 Ok(()) => self.nodes[index] = Some(node),
                 Err(EngineError::Storage(saltmarsh_storage::StorageError::Io { .. })) => {
                     self.crash_node(index)
+                }
+                Err(EngineError::LaterIncarnation(later)) => {
+                    drop(node);
+                    self.crash_node(index);
+                    self.configs[index].restart_history = later.history;
+                    self.start_node(index);
                 }
                 Err(EngineError::Forked(fork)) if index == SUBJECT => self.fork = Some(fork),
                 Err(error) => panic!("validator {index} failed: {error}"),
@@ -378,9 +419,17 @@ impl Cluster {
 
     fn step_node(&mut self, index: usize, node: &mut Driver) -> Result<(), EngineError> {
         let now = self.get_now();
+        let is_foreign = |peer: usize| self.incarnations[peer] != self.incarnations[index];
+        let foreign_peers =
+            (0..self.nodes.len()).filter(|&peer| self.nodes[peer].is_some() && is_foreign(peer));
+        let synchronizer = &mut node.components_mut().synchronizer;
+        synchronizer.set_foreign_peers(foreign_peers.map(|peer| ValidatorId(peer as u32)));
         let arrivals = self.inboxes[index].extract_if(..=(now.monotonic, u64::MAX), |_, _| true);
         for (_, (sender, lane, bytes)) in arrivals {
-            let event = PeerEvent::Message(ValidatorId(sender as u32), bytes);
+            let event = match is_foreign(sender) {
+                true => PeerEvent::ForeignMessage(ValidatorId(sender as u32), bytes),
+                false => PeerEvent::Message(ValidatorId(sender as u32), bytes),
+            };
             node.handle_event(now, lane, event)?;
         }
         for task in Task::ALL {

@@ -8,4 +8,5 @@ mod messages;
 mod newer_formats;
 mod pruning;
 mod rejoin;
+mod restarts;
 mod server;

@@ -234,6 +234,18 @@ fn stalled_validator_follows_the_epochs_of_a_single_peer_without_a_lag_timeout()
     cluster.wait_until(|cluster| cluster.elapsed >= stalled_at);
 
     cluster.start_node(3);
+    let tip = cluster.get_store(SUBJECT).get_tip();
+    let duration = cluster.wait_until(|cluster| {
+        let validators = cluster.get_store(SUBJECT).get_validator_set(Epoch(4));
+        validators.unwrap().is_available()
+    });
+    assert!(duration < lag_timeout, "{duration:?}");
+
+    // The blocks wait for a quorum, which rules out a restart.
+    let resumed_at = cluster.elapsed + lag_timeout;
+    cluster.wait_until(|cluster| cluster.elapsed >= resumed_at);
+    assert_eq!(cluster.get_store(SUBJECT).get_tip(), tip);
+    cluster.start_node(2);
     let duration =
         cluster.wait_until(|cluster| cluster.get_store(SUBJECT).get_tip().epoch == Epoch(4));
     assert!(duration < lag_timeout, "{duration:?}");

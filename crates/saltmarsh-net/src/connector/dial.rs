@@ -10,7 +10,7 @@ use mio::Token;
 use saltmarsh_types::TokenBucket;
 
 use super::handshake::{Failure, Origin, Stage};
-use super::hello::Hello;
+use super::hello::{Hello, list_offers};
 use super::tls;
 use super::{Connector, LinkSession};
 use crate::config::LaneKind;
@@ -244,20 +244,21 @@ impl Connector {
         self.get_handshake(token).local_key = dialer_key;
         let peer_keys = self.list_listener_keys(peer, lane);
         let &listener_key = peer_keys.first().ok_or(Failure::UnknownKey(peer))?;
-        let hellos = self
-            .config
-            .protocol_versions
-            .clone()
-            .map(|protocol_version| Hello {
-                protocol_version,
-                network_id: self.config.network_id,
-                lane,
-                dialer: self.config.local_id,
-                listener: peer,
-                dialer_key,
-                listener_key,
-                process_id: self.shared.process_id,
-            });
+        let offers = self.config.protocol_versions.clone().flat_map(|version| {
+            let incarnations = list_offers(version, self.config.incarnation).into_iter();
+            incarnations.map(move |incarnation| (version, incarnation))
+        });
+        let hellos = offers.map(|(protocol_version, incarnation)| Hello {
+            incarnation,
+            protocol_version,
+            network_id: self.config.network_id,
+            lane,
+            dialer: self.config.local_id,
+            listener: peer,
+            dialer_key,
+            listener_key,
+            process_id: self.shared.process_id,
+        });
         Ok(tls::start_client(
             tls::create_identity(&key),
             peer_keys,

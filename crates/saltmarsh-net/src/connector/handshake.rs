@@ -50,6 +50,10 @@ pub(super) enum Failure {
     },
     #[error("the dialer has a different network_id")]
     OtherNetwork,
+    #[error(
+        "peer {0} has a release without restart records, but the network has one; upgrade that validator"
+    )]
+    OtherIncarnation(PeerId),
     #[error("the dialer expects peer {0} at this address")]
     OtherListener(PeerId),
     #[error("peer {0} is not listed")]
@@ -487,6 +491,7 @@ impl Connector {
             tls,
             peer_key: key,
             protocol_version: hello.protocol_version,
+            is_foreign: hello.incarnation.is_none(),
         };
         self.shared
             .get_lane(lane)

@@ -3,12 +3,19 @@
 //! The dialer offers one name per protocol version and the listener selects one. The listener can
 //! therefore refuse a connection before any cryptography, and the TLS transcript authenticates the
 //! claim without another round trip. Until the handshake completes, a claim proves nothing.
+//!
+//! The dialer offers a name with its incarnation, and one without. The
+//! listener's selection therefore tells both sides whether their incarnations are equal.
+
+use saltmarsh_types::{Digest, Incarnation};
 
 use crate::PeerId;
 use crate::config::LaneKind;
 use crate::key_list::Fingerprint;
 
 const PREFIX: &[u8] = b"saltmarsh";
+/// Names of earlier versions have no incarnation field, and state the first incarnation.
+const MIN_INCARNATION_VERSION: u16 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Hello {
@@ -22,6 +29,8 @@ pub(super) struct Hello {
     pub listener_key: Fingerprint,
     /// Identifies the dialer's process.
     pub process_id: u64,
+    /// The incarnation of both sides, or `None` if theirs differ.
+    pub incarnation: Option<Incarnation>,
 }
 
 /// Returns the version of a protocol name, whose other fields depend on the version.
@@ -31,8 +40,22 @@ pub(super) fn decode_version(bytes: &[u8]) -> Option<u16> {
     ))
 }
 
+/// Returns the values of [`Hello::incarnation`] that a dialer of `incarnation` offers in `version`.
+pub(super) fn list_offers(version: u16, incarnation: Incarnation) -> Vec<Option<Incarnation>> {
+    match version >= MIN_INCARNATION_VERSION {
+        true => vec![Some(incarnation), None],
+        false => Vec::from_iter((incarnation == Incarnation::FIRST).then_some(Some(incarnation))),
+    }
+}
+
 impl Hello {
     pub fn encode(&self) -> Vec<u8> {
+        let incarnation = match &self.incarnation {
+            Some(incarnation) if self.protocol_version >= MIN_INCARNATION_VERSION => {
+                incarnation.0.as_bytes().as_slice()
+            }
+            _ => &[],
+        };
         [
             PREFIX,
             &self.protocol_version.to_le_bytes(),
@@ -43,6 +66,7 @@ impl Hello {
             &self.dialer_key,
             &self.listener_key,
             &self.process_id.to_le_bytes(),
+            incarnation,
         ]
         .concat()
     }
@@ -54,16 +78,25 @@ impl Hello {
         let (dialer, bytes) = bytes.split_first_chunk()?;
         let (listener, bytes) = bytes.split_first_chunk()?;
         let (&dialer_key, bytes) = bytes.split_first_chunk()?;
-        let (&listener_key, process_id) = bytes.split_first_chunk()?;
+        let (&listener_key, bytes) = bytes.split_first_chunk()?;
+        let (process_id, incarnation) = bytes.split_first_chunk()?;
+        let protocol_version = u16::from_le_bytes(*version);
+        let incarnation = match (protocol_version >= MIN_INCARNATION_VERSION, incarnation) {
+            (false, []) => Some(Incarnation::FIRST),
+            (false, _) => return None,
+            (true, []) => None,
+            (true, digest) => Some(Incarnation(Digest(digest.try_into().ok()?))),
+        };
         Some(Self {
-            protocol_version: u16::from_le_bytes(*version),
+            protocol_version,
+            incarnation,
             network_id: *network_id,
             lane: *LaneKind::ALL.get(usize::from(*lane))?,
             dialer: PeerId(u32::from_le_bytes(*dialer)),
             listener: PeerId(u32::from_le_bytes(*listener)),
             dialer_key,
             listener_key,
-            process_id: u64::from_le_bytes(process_id.try_into().ok()?),
+            process_id: u64::from_le_bytes(*process_id),
         })
     }
 }
@@ -77,7 +110,7 @@ pub(super) mod tests {
 
     pub fn create_hello(dialer_key: Fingerprint) -> Hello {
         Hello {
-            protocol_version: 1,
+            protocol_version: MIN_INCARNATION_VERSION,
             network_id: [2; 32],
             lane: LaneKind::Sync,
             dialer: PeerId(3),
@@ -85,6 +118,7 @@ pub(super) mod tests {
             dialer_key,
             listener_key: [6; 32],
             process_id: 7,
+            incarnation: Some(Incarnation::FIRST),
         }
     }
 

@@ -175,17 +175,28 @@ impl Connector {
         let supported = &self.config.protocol_versions;
         let offered = names.iter().copied().filter_map(decode_version).max();
         let offered = offered.ok_or(Failure::OtherProtocol)?;
+        let own_incarnation = Some(self.config.incarnation);
         let hello = names
             .into_iter()
             .filter_map(Hello::decode)
             .filter(|hello| supported.contains(&hello.protocol_version))
-            .max_by_key(|hello| hello.protocol_version)
+            .max_by_key(|hello| {
+                let is_equal = hello.incarnation == own_incarnation;
+                (
+                    hello.protocol_version,
+                    is_equal,
+                    hello.incarnation.is_none(),
+                )
+            })
             .ok_or_else(|| Failure::UnsupportedVersion {
                 offered,
                 supported: supported.clone(),
             })?;
         if hello.network_id != self.config.network_id {
             return Err(Failure::OtherNetwork);
+        }
+        if hello.incarnation.is_some() && hello.incarnation != own_incarnation {
+            return Err(Failure::OtherIncarnation(hello.dialer));
         }
         if hello.listener != self.config.local_id {
             return Err(Failure::OtherListener(hello.listener));

@@ -42,6 +42,7 @@ pub(crate) struct PeerMonitor {
     pub details: PeerDetails,
     pub session_id: Token,
     pub process_id: u64,
+    pub is_foreign: bool,
     /// When the latest answered probe was sent.
     pub answered_probe_at: Option<Instant>,
 }
@@ -156,6 +157,7 @@ impl Lane {
                     },
                     session_id: connection.session.id,
                     process_id,
+                    is_foreign: connection.session.is_foreign,
                     answered_probe_at: None,
                 });
             }

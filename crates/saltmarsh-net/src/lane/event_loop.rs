@@ -165,12 +165,16 @@ impl Lane {
                 }
                 return true;
             }
-            let is_muted =
-                self.kind != LaneKind::Sync && connection.key_status == KeyStatus::Superseded;
+            let is_foreign = connection.session.is_foreign;
+            let is_muted = self.kind != LaneKind::Sync
+                && (is_foreign || connection.key_status == KeyStatus::Superseded);
             let mut deliver = |frame| match frame {
                 Frame::Control(Control::Ping) => {}
                 Frame::Control(control) => controls.push((peer, control)),
                 Frame::Message(_) if is_muted => {}
+                Frame::Message(message) if is_foreign => self
+                    .pending_events
+                    .push(Event::ForeignMessage(peer, message)),
                 Frame::Message(message) => self.pending_events.push(Event::Message(peer, message)),
             };
             match connection.read_frames(&mut self.receiver, max_bytes, counters, now, &mut deliver)
@@ -250,7 +254,9 @@ impl Lane {
             .record_grant(&connection.session.stream, granted_bytes, now);
         self.peers_by_distance.push(peer);
         self.readable_peers.push(peer);
-        self.pending_events.push(Event::Connected(peer));
+        if self.kind == LaneKind::Sync || !connection.session.is_foreign {
+            self.pending_events.push(Event::Connected(peer));
+        }
 
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(
@@ -335,7 +341,9 @@ impl Lane {
             {
                 peers_to_ping.push((
                     peer,
-                    is_consensus && connection.key_status != KeyStatus::Current,
+                    is_consensus
+                        && connection.key_status != KeyStatus::Current
+                        && !connection.session.is_foreign,
                 ));
             }
         }

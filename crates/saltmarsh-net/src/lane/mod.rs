@@ -2,6 +2,7 @@
 //!
 //! For each peer, `Connected` and `Disconnected` alternate, and messages appear only between them.
 //! The one exception is the sync lane's `Disconnected` for messages that never got a connection.
+//! The other lanes report nothing about a foreign peer.
 
 mod control;
 mod event_loop;
@@ -39,6 +40,8 @@ pub enum Event {
     /// Any suffix of the messages sent to the peer may have been lost.
     Disconnected(PeerId),
     Message(PeerId, Bytes),
+    /// A message of a peer of another incarnation, on the sync lane.
+    ForeignMessage(PeerId, Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -324,7 +327,7 @@ impl Lane {
             return is_sync && self.queue_for_dial(peer, frame, now);
         };
         connection.last_message_at = now;
-        (is_sync || connection.key_status == KeyStatus::Current)
+        (is_sync || (connection.key_status == KeyStatus::Current && !connection.session.is_foreign))
             && self.send_frame(peer, frame, now)
     }
 
@@ -392,7 +395,9 @@ impl Lane {
     fn close_connection(&mut self, peer: PeerId, reason: CloseReason) {
         let shared = &self.transport.shared;
         let counters = &shared.get_lane(self.kind).counters;
+        let mut is_reported = true;
         if let Some(connection) = self.connections.remove(&peer) {
+            is_reported = self.kind == LaneKind::Sync || !connection.session.is_foreign;
             self.readable_peers.retain(|&other| other != peer);
             self.peers_by_distance.retain(|&other| other != peer);
             counters.connected_peers.set(self.connections.len());
@@ -415,6 +420,7 @@ impl Lane {
             counters.queue_overflows.add(1);
         }
         tracing::debug!(%peer, lane = ?self.kind, %reason, "connection closed");
-        self.pending_events.push(Event::Disconnected(peer));
+        self.pending_events
+            .extend(is_reported.then_some(Event::Disconnected(peer)));
     }
 }

@@ -2,7 +2,8 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use saltmarsh_net::{Peer, PeerId, TransportConfig, TransportKey};
+use saltmarsh_net::{Event, Peer, PeerId, TransportConfig, TransportKey};
+use saltmarsh_types::{Digest, Incarnation};
 
 use crate::support::*;
 
@@ -42,6 +43,48 @@ fn refuses_other_network() {
 #[test]
 fn refuses_disjoint_protocol_versions() {
     assert_refused(|config| config.protocol_versions = 100..=101);
+}
+
+const LATER_INCARNATION: Incarnation = Incarnation(Digest([1; 32]));
+
+#[test]
+fn refuses_a_version_without_incarnations_after_a_restart() {
+    for (listener, dialer) in [(0, 1), (1, 0)] {
+        let mut network = Network::new(2);
+        network.configs[0].incarnation = LATER_INCARNATION;
+        network.configs[1].protocol_versions = 3..=3;
+        network.disable_dialing(listener, dialer);
+        network.start_nodes();
+        network.wait_until(|network| network.get_statistics(listener).refused_handshakes >= 3);
+        network.assert_no_events();
+    }
+}
+
+#[test]
+fn peer_of_another_incarnation_is_heard_only_on_the_sync_lane() {
+    for (listener, dialer) in [(0, 1), (1, 0)] {
+        let mut network = Network::new(2);
+        network.configs[0].incarnation = LATER_INCARNATION;
+        network.disable_dialing(listener, dialer);
+        network.start_nodes();
+        for (sender, recipient) in [(0, 1), (1, 0)] {
+            let peer = PeerId(recipient as u32);
+            network.wait_until(|network| {
+                network.get_node(sender).transport.list_foreign_peers() == [peer]
+                    && network.get_lane(sender, BATCH).is_connected(peer)
+            });
+            for lane in [CONSENSUS, BATCH, SYNC] {
+                assert_eq!(
+                    network.get_lane(sender, lane).send(peer, b"message"),
+                    lane == SYNC
+                );
+            }
+            let expected = Event::ForeignMessage(PeerId(sender as u32), "message".into());
+            network
+                .wait_until(|network| network.get_node(recipient).events[SYNC].contains(&expected));
+            assert_eq!(network.get_node(recipient).events[..SYNC], [[], []]);
+        }
+    }
 }
 
 #[test]

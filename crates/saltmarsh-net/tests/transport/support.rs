@@ -184,6 +184,7 @@ impl Network {
                         match event {
                             Event::Connected(peer) => node.lanes[lane].send(peer, b"probe"),
                             Event::Disconnected(peer) => senders.remove(&peer),
+                            Event::ForeignMessage(..) => false,
                             Event::Message(peer, message) => {
                                 message == "probe" && senders.insert(peer)
                             }

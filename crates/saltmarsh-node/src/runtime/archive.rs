@@ -74,6 +74,7 @@ pub(super) fn run_archive_loop(
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => {
                 membership.save_peers();
+                archiver.save_process_ids()?;
                 return Ok(archiver.flush()?);
             }
         }

@@ -15,6 +15,10 @@ use crate::keys::KeyDirectory;
 
 const FILE_NAME: &str = "peers.json";
 
+pub(super) fn replace_peer_cache(keys: &KeyDirectory, set: &ValidatorSet) -> Result<(), FileError> {
+    write_json(&keys.path().join(FILE_NAME), set)
+}
+
 pub(super) struct PeerCache {
     path: PathBuf,
     /// The digest of the set that was last read, or whose write was last attempted.

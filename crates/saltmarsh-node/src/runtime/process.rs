@@ -58,10 +58,19 @@ pub fn run_node(config: NodeConfig, #[cfg(feature = "hooks")] hooks: impl NodeHo
         .name("signals".to_owned())
         .spawn(wait_for_signal)
         .add_context("start thread signals")?;
-    let result = node.wait();
+    let state = node.state.clone();
+    let result = match node.wait() {
+        // A signal takes precedence over the next start.
+        Err(error) if error.needs_new_process() && state.is_resigning.load(Ordering::Acquire) => {
+            Ok(())
+        }
+        result => result,
+    };
+    drop(state);
     signals_handle.close();
     match &result {
         Ok(()) => tracing::info!("the validator stopped"),
+        Err(error) if error.needs_new_process() => tracing::warn!("{error}"),
         Err(error) => {
             tracing::error!(%error, exit_code = error.get_exit_code(), "the validator failed")
         }

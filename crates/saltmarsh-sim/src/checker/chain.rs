@@ -67,6 +67,14 @@ impl ChainModel {
         self.get_block(self.epochs[epoch.0 as usize].1)
     }
 
+    /// Forgets the blocks above `height`.
+    pub(super) fn truncate(&mut self, height: Height) {
+        self.blocks.truncate(height.0 as usize + 1);
+        self.epochs.retain(|epoch| epoch.1 <= height);
+        self.batch_heights
+            .retain(|_, batch_height| *batch_height <= height);
+    }
+
     pub(super) fn get_accounts(&self, height: Height) -> &LedgerModel {
         &self.blocks[height.0 as usize].1
     }

@@ -8,6 +8,7 @@ mod leaders;
 mod reads;
 mod recovery;
 mod resources;
+mod restart;
 mod timers;
 mod votes;
 
@@ -20,7 +21,9 @@ use rand_chacha::ChaCha8Rng;
 use saltmarsh_consensus::{Body, Counters, Message, VoteHistory};
 use saltmarsh_engine::sync::{Request, Response, SyncMessage};
 use saltmarsh_engine::{Activity, EngineConfig, Services, StepOutput, Validator};
-use saltmarsh_types::{Decode, Finalization, Genesis, Height, ValidatorId, Vote, VoteKind};
+use saltmarsh_types::{
+    Decode, Finalization, Genesis, Height, RestartRecord, ValidatorId, Vote, VoteKind,
+};
 
 pub use self::chain::ChainModel;
 use self::leaders::LeaderModel;
@@ -45,6 +48,7 @@ pub(crate) fn compute_quorum(validator_count: usize) -> usize {
 struct NodeModel {
     config: EngineConfig,
     is_byzantine: bool,
+    is_outdated: bool,
     votes: BTreeSet<Vote>,
     open_votes: OpenVotes,
     /// The highest height that clients could see.
@@ -68,6 +72,7 @@ pub(crate) struct Checker {
     rolled_back_ids: BTreeSet<ValidatorId>,
     votes: VoteModel,
     leaders: LeaderModel,
+    restart: Option<RestartRecord>,
     /// Selects the reads to sample, without affecting the run.
     random: ChaCha8Rng,
 }
@@ -85,6 +90,7 @@ impl Checker {
             rolled_back_ids: BTreeSet::new(),
             votes: VoteModel::default(),
             leaders: LeaderModel::default(),
+            restart: None,
         }
     }
 
@@ -92,6 +98,7 @@ impl Checker {
         self.nodes.push(NodeModel {
             config,
             is_byzantine: false,
+            is_outdated: false,
             votes: BTreeSet::new(),
             open_votes: OpenVotes::new(),
             served_height: Height(0),
@@ -143,6 +150,9 @@ impl Checker {
         services: &Services,
         output: &StepOutput,
     ) {
+        if self.is_outdated(node) {
+            return self.check_outdated_step(node, validator, services);
+        }
         for block in &output.finalized {
             self.record_header(block.digest, &block.header);
             self.chain.check_block(node, block, &mut self.coverage);
@@ -209,6 +219,9 @@ impl Checker {
 
     /// Checks a message of the engine of `node`.
     pub fn check_output(&mut self, time: Duration, node: NodeIndex, payload: &Payload) {
+        if self.is_outdated(node) {
+            return;
+        }
         self.record_proposal(payload);
         if let Some((signed, message)) = payload.get_vote().zip(payload.message.as_ref()) {
             if !self.is_byzantine(node) && !self.has_sent_vote(node, &signed.vote) {

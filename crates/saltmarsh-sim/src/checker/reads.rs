@@ -28,6 +28,9 @@ fn get_available<T>(result: saltmarsh_storage::Result<Lookup<T>>) -> Option<T> {
 impl Checker {
     /// Checks the finalized state of `node` if it has changed.
     pub fn check_state(&mut self, node: NodeIndex, services: &Services) {
+        if self.is_outdated(node) {
+            return;
+        }
         let (height, is_serving) = (
             services.ledger.get_finalized_height(),
             services.is_serving(),
@@ -201,6 +204,13 @@ impl Checker {
         is_payload_lost: impl Fn(Height) -> bool,
     ) -> bool {
         for evidence in services.evidence.list_evidence() {
+            // A restart can have reversed the validator set of earlier votes.
+            if self
+                .restart
+                .is_some_and(|record| evidence.first.vote.view < record.view)
+            {
+                continue;
+            }
             let result = evidence.verify(self.chain.get_validator_set(evidence.first.vote.epoch));
             assert!(result.is_ok(), "C8: node {node} has invalid {evidence:?}");
             self.record_path(node, CodePath::Evidence);

@@ -49,6 +49,12 @@ struct ProcessModel {
 }
 
 impl RecoveryModel {
+    /// A signer of the restart is no longer lost. Any other node sets its WAL aside.
+    pub fn record_restart(&mut self, is_signer: bool) {
+        (self.has_lost_data, self.has_lost_votes) = (true, !is_signer);
+        (self.is_rollback_pending, self.has_requested_snapshot) = (false, true);
+    }
+
     /// Whether the earlier `vote` may be forgotten.
     pub fn permits_conflict(&self, vote: &Vote) -> bool {
         Some(get_position(vote)) <= self.faulty_position
@@ -147,6 +153,7 @@ impl Checker {
         services: &Services,
         disk: &MemoryFileSystem,
     ) {
+        self.record_incarnation(node, services);
         let model = &mut self.nodes[node];
         model.checked_state = None;
         model.open_votes.clear();
@@ -155,6 +162,9 @@ impl Checker {
             nonce,
             ..ProcessModel::default()
         };
+        if model.is_outdated {
+            return;
+        }
         let config = &model.config;
         let (_, encodings) = Wal::open(
             Arc::new(disk.deep_copy()),
@@ -164,7 +174,9 @@ impl Checker {
         )
         .expect("the engine has opened the WAL");
         let records: Result<Vec<_>, _> = encodings.into_iter().map(Record::from_bytes).collect();
-        let records = records.expect("the engine has decoded the records");
+        let mut records = records.expect("the engine has decoded the records");
+        let restart_view = self.restart.map(|record| record.view);
+        records.retain(|record| Some(record.get_position().1) > restart_view);
         self.check_state(node, services);
         for record in &records {
             match record {

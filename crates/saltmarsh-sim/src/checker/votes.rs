@@ -25,6 +25,13 @@ pub(super) struct VoteModel {
     pub step_votes: Vec<(Vote, Status)>,
 }
 
+impl VoteModel {
+    /// A restart makes all earlier votes irrelevant.
+    pub fn forget_votes(&mut self) {
+        self.signers.clear();
+    }
+}
+
 /// Returns the vote that sorts before all others of `view`.
 fn get_lower_bound(epoch: Epoch, view: View) -> Vote {
     Vote::notarize(epoch, view, Digest::ZERO)
@@ -261,6 +268,11 @@ impl Checker {
         let layout = TermLayout::new(self.chain.get_validator_set(epoch));
         let mut view = if parent_digest == base.digest {
             layout.get_next_term_start(base.header.view)
+        } else if let Some(record) = self
+            .restart
+            .filter(|record| record.block_digest == parent_digest)
+        {
+            layout.get_next_term_start(record.view)
         } else {
             let notarization = self
                 .list_notarize_votes(epoch, vote.view)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use saltmarsh_engine::{Components, Driver, EngineError, Now};
 use saltmarsh_storage::{MemoryFileSystem, StorageError};
-use saltmarsh_types::VoteKind;
+use saltmarsh_types::{Epoch, VoteKind};
 
 use super::{Cluster, NodeIndex};
 use crate::coverage::CodePath;
@@ -77,6 +77,13 @@ impl Cluster {
             );
             return;
         };
+        if let EngineError::LaterIncarnation(later) = error {
+            trace!(self, "node {node} adopts {:?}", later.history.records());
+            self.nodes[node].config.restart_history = later.history;
+            self.nodes[node].authenticated_epoch = Epoch(0);
+            self.kill_node(node);
+            return self.start_node(node);
+        }
         let path = match &error {
             EngineError::ForeignVote { .. } if self.checker.may_have_foreign_votes(node) => None,
             // A test signs a restart block through `damage_disk`. No other vote may look like that.

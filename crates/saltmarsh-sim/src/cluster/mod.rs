@@ -10,6 +10,7 @@ mod inspect;
 mod lifecycle;
 mod network;
 mod process;
+mod restart;
 mod usage;
 mod wan;
 
@@ -32,6 +33,7 @@ pub use self::lifecycle::DiskFault;
 use self::network::Network;
 pub use self::network::{Envelope, FilterAction, FilterId, LinkState, SentMessage};
 use self::process::Process;
+pub use self::restart::remove_wal;
 pub use self::usage::{Usage, UsageByType};
 pub use self::wan::WanConfig;
 use crate::checker::Checker;

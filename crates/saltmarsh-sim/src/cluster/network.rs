@@ -72,6 +72,8 @@ pub(super) struct Link {
     state: LinkState,
     pub flows: [FlowState; 3],
     pub connection_id: Option<u64>,
+    /// Whether the latest connection is between different incarnations.
+    pub is_foreign: bool,
     suspended_until: Duration,
     extra_delay: Duration,
     /// The latest arrival time of each lane.
@@ -211,7 +213,9 @@ impl Cluster {
             }
         }
         let connection_id = self.allocate_id();
+        let is_foreign = self.get_incarnation(node) != self.get_incarnation(peer);
         for (node, peer) in directions {
+            self.network.links[node][peer].is_foreign = is_foreign;
             self.network.links[node][peer].connection_id = Some(connection_id);
             self.push_input(self.time, node, Input::Connected(peer));
         }
@@ -316,7 +320,9 @@ impl Cluster {
         self.trace_hasher.update(&payload.bytes);
         self.checker.check_output(self.time, sender, &payload);
         let mut recipient_count = 0;
-        if !self.network.is_muted[sender] {
+        // The adversary does not control a process of an earlier incarnation.
+        let is_outdated = self.checker.is_outdated(sender);
+        if !self.network.is_muted[sender] || is_outdated {
             for recipient in self.list_recipients(destination) {
                 if self.is_connected(sender, recipient) {
                     recipient_count += 1;
@@ -339,6 +345,9 @@ impl Cluster {
             cpu_time: self.config.cpu_costs.sent_message * recipient_count as u32,
         };
         self.record_usage(sender, payload.get_type_name(), usage);
+        if is_outdated {
+            return;
+        }
         self.network.sent_messages.push(SentMessage {
             time: self.time,
             sender,
@@ -362,6 +371,7 @@ impl Cluster {
         );
         let message = payload.message.as_ref();
         if message.is_none_or(|message| message.status.epoch >= epoch)
+            || self.checker.is_outdated(sender)
             || self
                 .chain()
                 .get_validator_set(epoch)

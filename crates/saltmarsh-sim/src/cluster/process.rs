@@ -10,7 +10,7 @@ use saltmarsh_engine::{
     Components, Destination, Driver, EngineError, Now, PeerEvent, StepOutput, Task, TaskOutput,
 };
 use saltmarsh_ledger::{Admission, SubmitError};
-use saltmarsh_types::{Batch, Encode};
+use saltmarsh_types::{Batch, Encode, Incarnation};
 
 use super::event::{Event, Input};
 use super::{Cluster, NodeIndex};
@@ -46,6 +46,9 @@ pub(super) struct Process {
     /// The messages of each lane that its task has yet to be charged for.
     received_counts: [u32; LANES.len()],
     connected_peers: BTreeSet<NodeIndex>,
+    pub incarnation: Incarnation,
+    /// The connected peers of other incarnations, which `connected_peers` excludes.
+    foreign_peers: BTreeSet<NodeIndex>,
 }
 
 impl Process {
@@ -56,7 +59,10 @@ impl Process {
 
 impl Cluster {
     pub(super) fn spawn_process(&mut self, node: NodeIndex, driver: Driver) {
+        let history = driver.components().services.block_store.restart_history();
         let mut process = Box::new(Process {
+            incarnation: history.get_incarnation(),
+            foreign_peers: BTreeSet::new(),
             id: self.allocate_id(),
             node,
             deferred_inputs: None,
@@ -139,6 +145,11 @@ impl Cluster {
     fn apply_input(&mut self, process: &mut Process, input: Input) -> Result {
         let node = process.node;
         match input {
+            Input::Connected(peer) if self.network.links[node][peer].is_foreign => {
+                self.report_disconnection(process, peer)?;
+                process.foreign_peers.insert(peer);
+                self.report_foreign_peers(process);
+            }
             Input::Connected(peer) => {
                 self.report_disconnection(process, peer)?;
                 trace!(self, "node {node} is connected to node {peer}");
@@ -201,7 +212,16 @@ impl Cluster {
             .try_for_each(|lane| process.driver.handle_event(now, lane, event.clone()))
     }
 
+    fn report_foreign_peers(&self, process: &mut Process) {
+        let ids = process.foreign_peers.iter().map(|&peer| self.get_id(peer));
+        let synchronizer = &mut process.driver.components_mut().synchronizer;
+        synchronizer.set_foreign_peers(ids);
+    }
+
     fn report_disconnection(&mut self, process: &mut Process, peer: NodeIndex) -> Result {
+        if process.foreign_peers.remove(&peer) {
+            self.report_foreign_peers(process);
+        }
         if !process.connected_peers.remove(&peer) {
             return Ok(());
         }
@@ -222,6 +242,11 @@ impl Cluster {
             self,
             "node {} receives from node {sender}: {payload}", process.node
         );
+        if process.foreign_peers.contains(&sender) {
+            let event = PeerEvent::ForeignMessage(self.get_id(sender), payload.bytes.clone());
+            let now = self.read_clocks(process);
+            return process.driver.handle_event(now, payload.lane, event);
+        }
         let validator = &process.components().validator;
         self.checker
             .record_recovery_answer(process.node, sender, payload, validator);

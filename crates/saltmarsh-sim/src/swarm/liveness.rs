@@ -52,6 +52,7 @@ impl Run {
         self.check_execution()?;
         self.check_backfill()?;
         self.check_withholding()?;
+        self.check_restarts()?;
         Ok(Conclusion::Recovered)
     }
 
@@ -277,7 +278,7 @@ impl Run {
     }
 
     /// Every honest member must vote, and serve everything that any node has finalized (P2).
-    fn check_recovery(&mut self) -> Result<(), Conclusion> {
+    pub(super) fn check_recovery(&mut self) -> Result<(), Conclusion> {
         let height = self.cluster.chain().get_height();
         self.wait_for_stage(
             &format!("recovery: not every member votes and serves height {height}"),
@@ -294,7 +295,7 @@ impl Run {
     }
 
     /// A client that keeps submitting must have a batch executed.
-    fn check_execution(&mut self) -> Result<(), Conclusion> {
+    pub(super) fn check_execution(&mut self) -> Result<(), Conclusion> {
         let (mut keys, mut next_attempt_at) = (Vec::new(), Duration::ZERO);
         self.wait_for_stage("execution: no new batch executes", |run| {
             if run.cluster.get_time() >= next_attempt_at {
@@ -319,7 +320,7 @@ impl Run {
 
     /// If an honest member lacks nothing, all must repair their history (P2). A payload may stay
     /// missing only if no honest member has it and at most f of them have pruned it.
-    fn check_backfill(&mut self) -> Result<(), Conclusion> {
+    pub(super) fn check_backfill(&mut self) -> Result<(), Conclusion> {
         let (mut repaired_nodes, mut next_attempt_at) = (Vec::new(), Duration::ZERO);
         let mut complete_nodes = Vec::new();
         self.wait_for_stage("backfill: not every member repairs its history", |run| {

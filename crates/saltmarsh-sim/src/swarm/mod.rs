@@ -6,6 +6,7 @@ mod faults;
 mod liveness;
 mod network_faults;
 mod plan;
+mod restart;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};

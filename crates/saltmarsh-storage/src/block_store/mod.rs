@@ -58,7 +58,6 @@ pub use self::pruning::PrunePolicy;
 pub use self::read::FoundBatch;
 use self::recheck::RecheckState;
 pub use self::restart_history::{WalPolicy, apply_restart_history, read_restart_history};
-pub use self::reversal::MIN_RESTART_GAP_TERMS;
 use self::slot_file::SlotFile;
 use crate::Result;
 use crate::envelope::DataDirectory;
@@ -156,7 +155,6 @@ struct State {
     frozen_layers: Vec<Arc<Layer>>,
     archive: ArchiveState,
     recheck: RecheckState,
-    reversal_count: u64,
 }
 
 impl State {

@@ -62,6 +62,7 @@ fn build_network_with_two_lost_wals() -> Network {
             .assert_result(0, "Wrote copy");
         network.restore_backup(index, "copy");
     }
+    network.copy_history(&[2, 3], &[0, 1]);
     network
 }
 
@@ -215,6 +216,14 @@ fn backup_fails_while_its_validator_backfills() {
     run_backup("backup stopped").assert_result(0, "the backup lacks blocks");
 }
 
+/// Returns the arguments of `recover sign` for the four reports.
+fn plan_signing(network: &Network) -> String {
+    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
+    assert_eq!(parse_field(&plan, "Intact WAL"), "validators [0, 1]");
+    let digest = parse_field(&plan, "Restart block");
+    format!("recover sign {REPORT_FILES} --block {digest}")
+}
+
 #[test]
 fn agreed_restart_block_can_be_signed_after_a_future_report_becomes_current() {
     let network = build_network_with_two_lost_wals();
@@ -222,10 +231,7 @@ fn agreed_restart_block_can_be_signed_after_a_future_report_becomes_current() {
     network
         .run_with_fault(1, "recover report", ("CLOCK_OFFSET_S", "3600"))
         .assert_result(0, "intact");
-    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
-    assert_eq!(parse_field(&plan, "Outdated report"), "validators [1]");
-    let digest = parse_field(&plan, "Restart block");
-    let arguments = format!("recover sign {REPORT_FILES} --block {digest} --accept-data-loss");
+    let arguments = plan_signing(&network);
     for (index, offset_s) in [(0, "0"), (2, "0"), (3, "7200")] {
         network
             .run_with_fault(index, &arguments, ("CLOCK_OFFSET_S", offset_s))
@@ -237,7 +243,7 @@ fn agreed_restart_block_can_be_signed_after_a_future_report_becomes_current() {
 }
 
 #[test]
-fn agreed_restart_block_can_be_signed_after_clocks_are_corrected() {
+fn restart_block_is_not_signed_if_most_reports_are_dated_in_the_future() {
     let network = build_network_with_two_lost_wals();
     for index in [2, 3] {
         network
@@ -245,70 +251,36 @@ fn agreed_restart_block_can_be_signed_after_clocks_are_corrected() {
             .assert_result(0, "lost");
     }
     network.write_reports(&[0, 1]);
-    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
-    let digest = parse_field(&plan, "Restart block");
-    let arguments = format!("recover sign {REPORT_FILES} --block {digest} --accept-data-loss");
-    for index in 0..4 {
-        network
-            .run_validator_command(index, &arguments)
-            .assert_result(0, "Wrote");
-    }
+    network
+        .run_validator_command(0, &plan_signing(&network))
+        .assert_result(1, "ahead of this clock");
+    network.write_reports(&[2, 3]);
+    network
+        .run_validator_command(0, &plan_signing(&network))
+        .assert_result(0, "Wrote");
 }
 
 #[test]
-fn report_with_a_slow_clock_does_not_lower_the_loss_time() {
-    let network = build_network_with_two_lost_wals();
-    // This report is from an earlier attempt.
-    network
-        .run_with_fault(1, "recover report", ("CLOCK_OFFSET_S", "-60"))
-        .assert_result(0, "intact");
-    network.write_reports(&[2, 3]);
+fn report_of_an_earlier_attempt_is_outdated_despite_slow_clocks() {
+    let mut network = build_network_with_two_lost_wals();
+    network.write_reports(&[1]);
+    network.copy_history(&[2, 3], &[0, 1]);
     for index in [2, 3] {
         network
             .run_with_fault(index, "recover report", ("CLOCK_OFFSET_S", "-3600"))
             .assert_result(0, "lost");
     }
-    network.write_reports(&[2, 3, 0]);
+    network.write_reports(&[0]);
     let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
     assert_eq!(parse_field(&plan, "Outdated report"), "validators [1]");
 }
 
-/// Validator 3 has recorded a loss time that is one hour in the future.
-fn build_network_with_future_loss_time() -> Network {
+#[test]
+fn loss_time_of_a_clock_that_was_ahead_does_not_outdate_new_reports() {
     let network = build_network_with_two_lost_wals();
     network
         .run_with_fault(3, "recover report", ("CLOCK_OFFSET_S", "3600"))
         .assert_result(0, "lost");
-    network
-}
-
-fn assert_new_reports_are_current(network: &Network) {
     network.write_reports(&[2, 3, 0, 1]);
-    let plan = network.run_validator_command(0, &format!("recover plan {REPORT_FILES}"));
-    assert_eq!(
-        parse_field(&plan, "Intact WAL"),
-        "validators [0, 1]",
-        "new reports are outdated"
-    );
-}
-
-#[test]
-#[should_panic(expected = "new reports are outdated")]
-fn loss_time_of_a_clock_that_was_ahead_does_not_outdate_new_reports() {
-    assert_new_reports_are_current(&build_network_with_future_loss_time());
-}
-
-#[test]
-fn start_replaces_the_loss_time_of_a_clock_that_was_ahead() {
-    let mut network = build_network_with_future_loss_time();
-    let path = network
-        .generated
-        .layout
-        .get_data_directory(3)
-        .join("wal/loss-time");
-    let future_contents = fs::read(&path).unwrap();
-    network.cluster.start_validator(3).unwrap();
-    wait_until(|| fs::read(&path).is_ok_and(|contents| contents != future_contents));
-    network.cluster.stop_all();
-    assert_new_reports_are_current(&network);
+    plan_signing(&network);
 }

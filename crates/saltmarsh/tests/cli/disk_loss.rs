@@ -40,13 +40,38 @@ impl Network {
         self.run_validator_command(source_index, "backup copy")
             .assert_result(0, "Wrote copy");
         self.restore_backup(index, "copy");
-        // Like the start in step 1, this notices the loss before the survivors report.
-        self.run_validator_command(index, "recover report --output-directory unused")
-            .assert_result(0, "lost");
+    }
+
+    /// Step 1 of a restart: runs the validators until each survivor has stored the process of each lost one.
+    pub fn copy_history(&mut self, lost_indexes: &[usize], survivor_indexes: &[usize]) {
+        let layout = &self.generated.layout;
+        let read_file = |index, name| {
+            let path = layout.get_data_directory(index).join("wal").join(name);
+            fs::read(path).unwrap_or_default()
+        };
+        for &index in survivor_indexes {
+            self.cluster.start_validator(index).unwrap();
+        }
+        for &lost_index in lost_indexes {
+            let earlier_contents = read_file(lost_index, "lost-process");
+            self.cluster.start_validator(lost_index).unwrap();
+            wait_until(|| read_file(lost_index, "lost-process") != earlier_contents);
+            // The ID precedes the checksum.
+            let contents = read_file(lost_index, "lost-process");
+            let process_id = &contents[contents.len() - 20..][..16];
+            for &index in survivor_indexes {
+                wait_until(|| {
+                    read_file(index, "peer-processes")
+                        .windows(16)
+                        .any(|id| id == process_id)
+                });
+            }
+        }
+        self.cluster.stop_all();
     }
 
     /// Returns the arguments of `recover sign` for the reports of `indexes`.
-    fn plan_restart(&self, indexes: &[usize]) -> String {
+    pub fn plan_restart(&self, indexes: &[usize]) -> String {
         for &index in indexes {
             self.run_validator_command(index, "recover report")
                 .assert_result(0, "Wrote");
@@ -59,7 +84,7 @@ impl Network {
         )
     }
 
-    fn restart_network(&mut self, indexes: &[usize], sign_arguments: &str) {
+    pub fn restart_network(&mut self, indexes: &[usize], sign_arguments: &str) {
         let finish_arguments = format!("recover finish {}", format_file_names(indexes, "vote"));
         // Each step must be repeatable.
         for arguments in [
@@ -103,7 +128,7 @@ impl Network {
     }
 
     /// Returns the number of transfers that validator `index` has executed once it reaches `height`.
-    fn count_transfers(&self, index: usize, height: u64) -> u64 {
+    pub fn count_transfers(&self, index: usize, height: u64) -> u64 {
         let mut account = Value::Null;
         wait_until(|| {
             let output = self.run_command(&format!("balance {PAYEE} --validator {index} --json"));
@@ -114,7 +139,7 @@ impl Network {
     }
 
     /// Settles one more transfer, and checks every validator's state and the history.
-    fn assert_transfer_count(&mut self, transfer_count: u64) {
+    pub fn assert_transfer_count(&mut self, transfer_count: u64) {
         let height = self.settle_transfer();
         for index in 0..self.cluster.validator_count() {
             assert_eq!(self.count_transfers(index, height), transfer_count + 1);
@@ -150,6 +175,7 @@ fn restart_keeps_a_transfer_that_is_only_in_surviving_wals() {
     let transfer_count = network.crash_before_flush(Network::settle_transfer);
     network.replace_disk(2, 0);
     network.replace_disk(3, 0);
+    network.copy_history(&[2, 3], &[0, 1]);
     let sign_arguments = network.plan_restart(&[0, 1, 2, 3]);
     network.restart_network(&[0, 2, 3], &sign_arguments);
     // A survivor that did not sign follows the restart block's finalization.
@@ -166,6 +192,7 @@ fn one_survivor_suffices_with_fewer_than_four_validators() {
     let transfer_count = network.crash_before_flush(Network::settle_transfer);
     network.replace_disk(1, 0);
     network.replace_disk(2, 0);
+    network.copy_history(&[1, 2], &[0]);
     let sign_arguments = network.plan_restart(&[0, 1, 2]);
     network.restart_network(&[0, 1, 2], &sign_arguments);
     network.assert_transfer_count(transfer_count);
@@ -243,32 +270,18 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
 
     // This WAL appears to be intact, so only the archive shows the loss.
     network.restore_backup(0, "disk-snapshot");
-    // An operator without the archive gets a digest, which one with the archive must not confirm.
     let unmounted = archive.with_extension("unmounted");
-    fs::rename(&archive, &unmounted).unwrap();
-    let sign_arguments = network.plan_restart(&[0]);
-    fs::rename(&unmounted, &archive).unwrap();
-    let output = network.run_validator_command(0, "recover plan 0.report");
+    let (sign_arguments, output) = run_plan(&network);
     assert!(!output.stdout.contains("every final block is kept"));
-    assert!(!output.stdout.contains("Restart block"));
-    output.assert_result(1, "--above-view");
-    let (_, advice) = output.stderr.split_once("--above-view ").unwrap();
-    let option = format!("--above-view {}", advice.split_once(',').unwrap().0);
-    let output = network.run_validator_command(0, &format!("recover plan 0.report {option}"));
-    let digest = parse_field(&output, "Restart block");
-    let higher_view_arguments = format!("recover sign 0.report --block {digest} {option}");
-    for arguments in [&sign_arguments, &higher_view_arguments] {
-        let output = network.run_validator_command(0, arguments);
-        output.assert_result(1, "the archive has a final block");
-        output.assert_result(1, "add only --accept-data-loss");
-        assert!(!output.stdout.contains("--above-view"));
-    }
-    network
-        .run_validator_command(0, &format!("{sign_arguments} --accept-data-loss"))
-        .assert_result(0, &option);
+    let field = parse_field(&output, "Archive");
+    let archived_view: u64 = field.split([' ', ',']).nth(6).unwrap().parse().unwrap();
+    assert!(parse_field(&output, "Restart view").parse::<u64>().unwrap() > archived_view);
+    let output = network.run_validator_command(0, &sign_arguments);
+    output.assert_result(1, "the archive has a final block");
+    output.assert_result(1, "add only --accept-data-loss");
 
     network.restore_backup(0, "old");
-    let (sign_arguments, output) = run_plan(&network);
+    let (_, output) = run_plan(&network);
     let field = parse_field(&output, "Archive");
     let height: u64 = field.split([' ', ',']).nth(3).unwrap().parse().unwrap();
     assert!(height >= end_height - 128, "{field}");
@@ -279,7 +292,7 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
     let (_, output) = run_plan(&network);
     assert!(parse_field(&output, "Archive").starts_with("unreadable"));
     fs::create_dir(&archive).unwrap();
-    let (_, output) = run_plan(&network);
+    let (sign_arguments, output) = run_plan(&network);
     assert!(parse_field(&output, "Archive").starts_with("empty"));
     fs::rename(&unmounted, &archive).unwrap();
 
@@ -294,59 +307,6 @@ fn restart_reports_the_archived_blocks_that_it_reverses() {
     assert_eq!(parse_field(&output, "Archive"), "no later certified block");
     network.start_validators();
     network.assert_transfer_count(1);
-}
-
-#[test]
-fn validator_that_returns_with_a_reversed_chain_stops_only_itself() {
-    let mut network = Network::start(4);
-    network.count_transfers(0, network.settle_transfer());
-    network.cluster.stop_all();
-    for index in 0..3 {
-        network
-            .run_validator_command(0, &format!("backup old-{index}"))
-            .assert_result(0, "Wrote");
-    }
-    network.start_validators();
-    let mut height = 0;
-    for _ in 0..10 {
-        height = network.settle_transfer();
-    }
-    network.count_transfers(3, height);
-    network.cluster.stop_all();
-    for index in 0..3 {
-        network.restore_backup(index, &format!("old-{index}"));
-    }
-    let sign_arguments = network.plan_restart(&[0, 1, 2]);
-    // Without a quorum, validators 0 and 1 ask validator 3 for its chain.
-    for arguments in [
-        &format!("{sign_arguments} --accept-data-loss"),
-        "recover finish 0.vote 1.vote 2.vote",
-    ] {
-        for index in 0..3 {
-            network
-                .run_validator_command(index, arguments)
-                .assert_result(0, "");
-        }
-    }
-    for index in [0, 1] {
-        network.cluster.start_validator(index).unwrap();
-    }
-    // It can exit before it listens for clients.
-    let _ = network.cluster.start_validator(3);
-    let layout = &network.generated.layout;
-    let has_fork_evidence = |index| {
-        let directory = layout.get_data_directory(index);
-        directory.join("fork-evidence.json").exists()
-    };
-    wait_until(|| [0, 1, 3].into_iter().any(has_fork_evidence));
-    assert_eq!([0, 1, 3].map(has_fork_evidence), [false, false, true]);
-    network.cluster.kill_validator(3);
-    network.cluster.start_validator(2).unwrap();
-    for index in 0..3 {
-        let cluster = &mut network.cluster;
-        cluster.wait_until_validator_ready(index, TIMEOUT).unwrap();
-    }
-    assert_eq!(network.count_transfers(0, 0), 1);
 }
 
 #[test]
@@ -369,6 +329,7 @@ fn report_of_an_abandoned_restart_does_not_count_as_intact() {
             .assert_result(0, "Wrote copy");
         network.restore_backup(index, "copy");
     }
+    network.copy_history(&[1, 2], &[3]);
 
     let sign_arguments = network.plan_restart(&[1, 2, 3]);
     let files = format_file_names(&[0, 1, 2, 3], "report");
@@ -387,6 +348,7 @@ fn report_of_an_abandoned_restart_does_not_count_as_intact() {
     for index in 1..3 {
         network.replace_disk(index, 0);
     }
+    network.copy_history(&[1, 2], &[0, 3]);
     let sign_arguments = network.plan_restart(&[0, 1, 2, 3]);
     network.restart_network(&[0, 1, 2], &sign_arguments);
     network.cluster.start_validator(3).unwrap();
@@ -414,6 +376,12 @@ fn restart_refuses_operator_mistakes() {
     network.replace_disk(1, 0);
     assert_result(1, &sign_arguments, 1, "write a new report");
 
+    network.copy_history(&[1], &[0]);
+    let assert_result = |index, arguments: &str, expected_code, expected_text| {
+        network
+            .run_validator_command(index, arguments)
+            .assert_result(expected_code, expected_text)
+    };
     let sign_arguments = network.plan_restart(&[0, 1]);
     assert_result(
         0,
@@ -500,26 +468,4 @@ fn backups_of_a_running_validator_pass_the_audit_and_restore_it() {
     network.cluster.kill_validator(1);
     let height = network.settle_transfer();
     assert_eq!(network.count_transfers(0, height), count + 1);
-}
-
-#[test]
-fn restart_uses_the_view_of_above_view() {
-    const EARLIER_VIEW: u64 = 1 << 50;
-    let mut network = Network::start(1);
-    network.settle_transfer();
-    network.cluster.stop_all();
-    let sign_arguments = network.plan_restart(&[0]);
-    let option = format!("--above-view {EARLIER_VIEW}");
-    let output = network.run_validator_command(0, &format!("recover plan 0.report {option}"));
-    let view: u64 = parse_field(&output, "Restart view").parse().unwrap();
-    assert!(view > EARLIER_VIEW, "{view}");
-    network
-        .run_validator_command(0, &format!("{sign_arguments} {option}"))
-        .assert_result(1, "but --block is");
-    let digest = parse_field(&output, "Restart block");
-    network.restart_network(
-        &[0],
-        &format!("recover sign 0.report --block {digest} {option}"),
-    );
-    network.assert_transfer_count(1);
 }

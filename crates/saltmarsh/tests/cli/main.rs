@@ -22,6 +22,7 @@ mod payments;
 mod recovery;
 mod references;
 mod restart_history;
+mod restart_records;
 mod runs;
 mod sdk;
 mod status;

@@ -2,7 +2,9 @@
 
 use saltmarsh_ledger::InvalidBlock;
 use saltmarsh_storage::StorageError;
-use saltmarsh_types::{Digest, Epoch, Height, ValidatorId, ValidatorIndex, View};
+use saltmarsh_types::{
+    Digest, Epoch, Height, RestartRecordError, ValidatorId, ValidatorIndex, View,
+};
 
 use crate::EngineError;
 
@@ -12,6 +14,8 @@ pub enum RestartError {
     Engine(#[from] EngineError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    Record(#[from] RestartRecordError),
     #[error(
         "the stored block at height {0} is missing or damaged; start the validator so that peers repair it"
     )]
@@ -47,6 +51,17 @@ pub enum RestartError {
         intact_count: usize,
         required_count: usize,
     },
+    #[error(
+        "the median time of the reports is {lead_ms} ms ahead of this clock, and block time would follow it; \
+         correct the clocks, and write new reports if theirs were wrong"
+    )]
+    FutureReports { lead_ms: u64 },
+    #[error(
+        "height {height} is not above the earlier restart records; expected at least {min_height}"
+    )]
+    RecordedHeight { height: Height, min_height: Height },
+    #[error("the files have different restart records, or lack those of this validator")]
+    DifferentRecords,
     #[error("this validator has already signed the restart block {0}; use the same reports again")]
     AlreadySigned(Digest),
     #[error("this validator has signed no restart block, or has run since the restart")]

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use saltmarsh_consensus::{Record, Term, TermLayout};
-use saltmarsh_crypto::hash_bytes;
-use saltmarsh_storage::MIN_RESTART_GAP_TERMS;
+use saltmarsh_crypto::hash_parts;
 use saltmarsh_types::{
-    Block, Digest, Encode, Header, ValidatorId, ValidatorSet, View, Vote, VoteKind,
+    Block, Digest, Encode, Header, Incarnation, RestartRecord, ValidatorId, ValidatorSet, View,
+    Vote, VoteKind,
 };
 
 use super::{Report, RestartError, SignedReport, StoppedValidator};
 
 /// Distance from the highest reported view to the restart view. A forgotten vote is at most two
 /// terms above the highest certificate of f + 1 intact WALs; the rest is a margin.
-const TERM_GAP: u64 = MIN_RESTART_GAP_TERMS;
+const TERM_GAP: u64 = 100;
 /// About 139 years. It keeps a false time in a report from exhausting the views.
 const MAX_REVERSED_MS: u64 = 1 << 42;
 
@@ -26,11 +26,15 @@ pub enum ReportStatus {
     Outdated,
 }
 
-/// The block that a quorum must sign. Equal reports give every validator the same one, unless one
-/// is dated in its future; see [`StoppedValidator::distrust_report_times`].
+/// The block that a quorum must sign. Equal reports give every validator the same one.
 pub struct RestartPlan {
     pub(super) vote: Vote,
     pub(super) header: Header,
+    pub(super) record: RestartRecord,
+    /// The timestamp of the last block that the plan keeps.
+    last_timestamp_ms: u64,
+    /// A time by which the chain had stopped.
+    pub(super) stop_time_ms: u64,
     /// The blocks above this validator's tip, ending with the restart block.
     pub(super) blocks: Vec<Block>,
     /// The view of the notarization or finalization that the restart block extends.
@@ -57,13 +61,13 @@ impl RestartPlan {
         self.certified_view
     }
 
-    /// Returns the digest that operators compare: that of the restart block, or that of the vote if the
-    /// block is the last of its epoch, and therefore does not contain the restart view.
+    pub fn last_timestamp_ms(&self) -> u64 {
+        self.last_timestamp_ms
+    }
+
+    /// Returns the digest that operators compare. It covers the vote and the record.
     pub fn compute_digest(&self) -> Digest {
-        match self.header.view == self.vote.view {
-            true => self.vote.digest,
-            false => hash_bytes(&self.vote.to_bytes()),
-        }
+        hash_parts(&[&self.vote.to_bytes(), &self.record.to_bytes()])
     }
 
     /// Returns `None` if `validator` has no report.
@@ -98,9 +102,9 @@ impl StoppedValidator {
         &mut self,
         signed_reports: &[SignedReport],
     ) -> Result<RestartPlan, RestartError> {
-        let mut reports = BTreeMap::new();
+        let (history, mut reports) = (self.restart_history(), BTreeMap::new());
         for signed in signed_reports {
-            let report = signed.verify(self.validators())?;
+            let report = signed.verify(self.validators(), history.get_incarnation())?;
             if reports
                 .insert(report.validator, report)
                 .is_some_and(|other| other != report)
@@ -137,29 +141,41 @@ impl StoppedValidator {
 
         let reported_view = certified_votes.last().map_or(tip.view, |vote| vote.view);
         let mut header = blocks.last().map_or(tip, |block| block.header.clone());
-        let statuses = self.classify_reports(&reports);
+        let last_timestamp_ms = header.timestamp_ms;
+        let statuses = classify_reports(&reports);
         let mut counts = count_intact_members(self.validators(), &statuses);
-        let may_lose_data = counts.0 < counts.1 || reversed_view.is_some();
         let (layout, ledger) = (TermLayout::new(self.validators()), &self.validator.ledger);
-        let stop_time_ms = find_median_time_ms(reports.values().copied());
-        // A term needs a sync and a round trip, so a chain has at most one per millisecond.
-        let count_terms_since =
-            |start_ms| stop_time_ms.saturating_sub(start_ms).min(MAX_REVERSED_MS);
-        let clock_term = count_terms_since(ledger.genesis().fields().timestamp_ms);
-        let reported_term = layout.get_term(reported_view).0;
-        let mut last_term = match may_lose_data {
-            false => reported_term,
-            // This does not depend on the restored backup, so it grows from one restart to the next.
-            true if reported_term < clock_term => clock_term,
-            true => reported_term + count_terms_since(header.timestamp_ms),
-        };
-        if let Some(view) = self.earlier_restart_view {
-            last_term = last_term.max(layout.get_term(view).0 + clock_term);
-        }
+        let current_reports = reports.values().copied();
+        let stop_time_ms = find_median_time_ms(
+            current_reports.filter(|report| statuses[&report.validator] != ReportStatus::Outdated),
+        );
+        let restart_views = history.records().iter().map(|record| record.view);
+        let known_term = layout
+            .get_term(restart_views.fold(reported_view, View::max))
+            .0;
+        // No disk shows how far a lost chain went. But a term needs a sync and a round trip, so a
+        // chain has at most one per millisecond.
+        let age_ms = stop_time_ms.saturating_sub(ledger.genesis().fields().timestamp_ms);
+        let clock_term = age_ms.min(MAX_REVERSED_MS);
+        let last_term = clock_term
+            + if known_term < clock_term {
+                0
+            } else {
+                known_term
+            };
         let view = get_restart_view(layout, Term(last_term));
         if blocks.is_empty() || !header.is_epoch_boundary() {
+            // Each restart that this one reverses has moved block time ahead by the same margin.
+            let records = history.records().iter();
+            let reversed_count = records
+                .filter(|record| record.height > header.height)
+                .count();
+            let margin_ms = get_expiry_margin_ms(self.validators()) * (1 + reversed_count as u64);
+            let timestamp_ms = stop_time_ms
+                .max(last_timestamp_ms)
+                .saturating_add(margin_ms);
             let block = ledger
-                .build_empty_block(&header.compute_digest(), view, header.timestamp_ms)
+                .build_empty_block(&header.compute_digest(), view, timestamp_ms)
                 .expect("the parent is valid and its state root is known");
             header = block.header.clone();
             blocks.push(block);
@@ -171,7 +187,13 @@ impl StoppedValidator {
             counts =
                 count_intact_members(&self.validator.derive_next_validator_set(block), &statuses);
         }
+        // A last block of an epoch that may be in a reversed chain too must not prove the restart.
+        let is_complete = counts.0 >= counts.1 && reversed_view.is_none();
+        let record_view = if is_complete { header.view } else { view };
         Ok(RestartPlan {
+            record: build_record(history.records(), &header, record_view),
+            last_timestamp_ms,
+            stop_time_ms,
             vote: Vote::finalize(self.validators().epoch(), view, header.compute_digest()),
             header,
             blocks,
@@ -182,34 +204,6 @@ impl StoppedValidator {
             intact_count: counts.0,
             required_count: counts.1,
         })
-    }
-
-    /// Every signer's own report is current. A final block can therefore be absent from all reports
-    /// only if signers lost their WALs after voting for it, so a report that omits it is older than
-    /// those losses.
-    fn classify_reports(
-        &self,
-        reports: &BTreeMap<ValidatorId, &Report>,
-    ) -> BTreeMap<ValidatorId, ReportStatus> {
-        let lost_reports = reports.values().filter(|report| report.is_wal_lost);
-        let min_ms = lost_reports
-            .map(|report| report.timestamp_ms.unwrap_or(u64::MAX))
-            .max();
-        let max_ms = self.opened_at_ms + self.validators().parameters().max_clock_skew_ms;
-        let classify_report = |report: &Report| match (min_ms, report.timestamp_ms) {
-            _ if report.is_wal_lost => ReportStatus::LostWal,
-            (None, _) => ReportStatus::IntactWal,
-            (Some(min_ms), Some(timestamp_ms))
-                if self.trusts_report_times && (min_ms..=max_ms).contains(&timestamp_ms) =>
-            {
-                ReportStatus::IntactWal
-            }
-            _ => ReportStatus::Outdated,
-        };
-        reports
-            .iter()
-            .map(|(&id, report)| (id, classify_report(report)))
-            .collect()
     }
 
     /// Checks that the tip of `report` is a stored block or one of `blocks`.
@@ -271,6 +265,30 @@ impl StoppedValidator {
     }
 }
 
+/// Every signer's own report is current. A final block can therefore be absent from all reports only
+/// if signers lost their WALs after voting for it, so a report that omits it is older than those
+/// losses. It cannot list the processes that have run since.
+fn classify_reports(
+    reports: &BTreeMap<ValidatorId, &Report>,
+) -> BTreeMap<ValidatorId, ReportStatus> {
+    let classify_report = |report: &Report| {
+        let mut lost_reports = reports.values().filter(|other| other.is_wal_lost);
+        let is_current = lost_reports.all(|lost| {
+            let process_id = lost.find_process_id(lost.validator);
+            process_id.is_some() && process_id == report.find_process_id(lost.validator)
+        });
+        match (report.is_wal_lost, is_current) {
+            (true, _) => ReportStatus::LostWal,
+            (false, true) => ReportStatus::IntactWal,
+            (false, false) => ReportStatus::Outdated,
+        }
+    };
+    reports
+        .iter()
+        .map(|(&id, report)| (id, classify_report(report)))
+        .collect()
+}
+
 /// Returns the own vote for a restart block above `tip_view` in the epoch of `validators`.
 ///
 /// Any other finalize vote follows a certificate of its view (D1), whereas this one is at least
@@ -301,9 +319,37 @@ pub(in crate::validator) fn find_unfinished_vote(
 /// Returns a time by which the chain had stopped: more than f validators were then stopped or lost.
 /// Among a quorum of `reports`, f wrong clocks cannot move it beyond the times of the right ones.
 fn find_median_time_ms<'a>(reports: impl Iterator<Item = &'a Report>) -> u64 {
-    let mut times_ms = Vec::from_iter(reports.filter_map(|report| report.timestamp_ms));
+    let mut times_ms = Vec::from_iter(reports.map(|report| report.timestamp_ms));
     times_ms.sort_unstable();
     times_ms.get(times_ms.len() / 2).copied().unwrap_or(0)
+}
+
+/// Returns the time after the end of a chain at which all its batches have expired.
+///
+/// Such a batch can have a guard of a reversed height, which the new chain could take for its own.
+/// A block can be `max_clock_skew_ms` ahead of the time, and a batch ID as far ahead of its block.
+fn get_expiry_margin_ms(validators: &ValidatorSet) -> u64 {
+    let parameters = validators.parameters();
+    2 * parameters.max_clock_skew_ms + parameters.batch_ttl_ms + 1
+}
+
+/// Returns the record that follows `records`, for the restart block `header`.
+pub(super) fn build_record(
+    records: &[RestartRecord],
+    header: &Header,
+    view: View,
+) -> RestartRecord {
+    RestartRecord {
+        number: records.len() as u64 + 1,
+        previous: records
+            .last()
+            .map_or(Incarnation::FIRST, RestartRecord::compute_incarnation),
+        epoch: header.epoch,
+        height: header.height,
+        view,
+        block_digest: header.compute_digest(),
+        is_retroactive: false,
+    }
 }
 
 fn get_restart_view(layout: TermLayout, last_term: Term) -> View {

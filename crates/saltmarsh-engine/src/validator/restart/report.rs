@@ -2,30 +2,48 @@
 
 use bytes::Bytes;
 use saltmarsh_crypto::{Hasher, SecretKey};
+use saltmarsh_storage::ProcessIds;
 use saltmarsh_types::codec::{write_bytes, write_varint};
 use saltmarsh_types::{
-    Block, Certificate, Decode, DecodeError, Encode, Epoch, Header, NetworkId, Reader, ValidatorId,
-    ValidatorSet,
+    Block, Certificate, Decode, DecodeError, Encode, Epoch, Header, Incarnation, NetworkId, Reader,
+    ValidatorId, ValidatorSet,
 };
 
 use super::RestartError;
 
-const REPORT_TAG: [u8; 8] = *b"SM3:RPRT";
-/// Marks a report without `timestamp_ms`.
-const UNDATED_REPORT_TAG: [u8; 8] = *b"SM1:RPRT";
 /// Bound on the certificates, and separately on the blocks, of one report.
 const MAX_ITEM_COUNT: usize = 1 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReportFormat {
+    Undated,
+    /// It adds `timestamp_ms`.
+    Dated,
+    /// It adds `incarnation` and `process_ids`.
+    Current,
+}
+
+impl ReportFormat {
+    const ALL: [Self; 3] = [Self::Undated, Self::Dated, Self::Current];
+
+    fn get_tag(self) -> [u8; 8] {
+        *[b"SM1:RPRT", b"SM3:RPRT", b"SM5:RPRT"][self as usize]
+    }
+}
 
 /// A validator's finalized tip, and the blocks and certificates of later views in its WAL.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
+    pub(super) format: ReportFormat,
     pub network_id: NetworkId,
     pub epoch: Epoch,
     pub validator: ValidatorId,
     pub is_wal_lost: bool,
-    /// The Unix time at which an intact WAL was read, or by which a lost one had been lost. Releases
-    /// up to 0.3.0 did not record it.
-    pub timestamp_ms: Option<u64>,
+    pub timestamp_ms: u64,
+    pub incarnation: Incarnation,
+    /// With an intact WAL, the latest process of each peer. With a lost one, the own latest process,
+    /// if one has run since the loss.
+    pub process_ids: ProcessIds,
     pub tip: Header,
     pub certificates: Vec<Certificate>,
     pub blocks: Vec<Block>,
@@ -39,17 +57,20 @@ impl Encode for Report {
 
 impl Decode for Report {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let has_timestamp = match reader.read()? {
-            REPORT_TAG => true,
-            UNDATED_REPORT_TAG => false,
-            _ => return Err(DecodeError::invalid("tag", "expected SM3:RPRT or SM1:RPRT")),
-        };
+        let tag = reader.read::<[u8; 8]>()?;
+        let format = ReportFormat::ALL
+            .into_iter()
+            .find(|format| format.get_tag() == tag);
+        let format = format.ok_or_else(|| DecodeError::invalid("tag", "expected SM5:RPRT"))?;
         Ok(Self {
+            format,
             network_id: reader.read()?,
             epoch: reader.read()?,
             validator: reader.read()?,
             is_wal_lost: reader.read()?,
-            timestamp_ms: has_timestamp.then(|| reader.read()).transpose()?,
+            timestamp_ms: read_field(reader, format >= ReportFormat::Dated)?,
+            incarnation: read_field(reader, format == ReportFormat::Current)?,
+            process_ids: read_field(reader, format == ReportFormat::Current)?,
             tip: reader.read()?,
             certificates: reader.read_list("certificate_count", MAX_ITEM_COUNT)?,
             blocks: reader.read_list("block_count", MAX_ITEM_COUNT)?,
@@ -57,20 +78,32 @@ impl Decode for Report {
     }
 }
 
+/// Returns the default unless the format `has_field`.
+fn read_field<T: Decode + Default>(reader: &mut Reader, has_field: bool) -> Result<T, DecodeError> {
+    Ok(has_field
+        .then(|| reader.read())
+        .transpose()?
+        .unwrap_or_default())
+}
+
 impl Report {
-    fn get_tag(&self) -> [u8; 8] {
-        self.timestamp_ms.map_or(UNDATED_REPORT_TAG, |_| REPORT_TAG)
+    pub(super) fn find_process_id(&self, validator: ValidatorId) -> Option<u128> {
+        self.process_ids.0.get(&validator).copied()
     }
 
     /// Passes the encoding to `visit_part` in parts, so that hashing needs no copy of the report.
     fn visit_encoding(&self, mut visit_part: impl FnMut(&[u8])) {
-        let mut part = self.get_tag().to_vec();
+        let mut part = self.format.get_tag().to_vec();
         self.network_id.encode(&mut part);
         self.epoch.encode(&mut part);
         self.validator.encode(&mut part);
         self.is_wal_lost.encode(&mut part);
-        if let Some(timestamp_ms) = self.timestamp_ms {
-            timestamp_ms.encode(&mut part);
+        if self.format >= ReportFormat::Dated {
+            self.timestamp_ms.encode(&mut part);
+        }
+        if self.format == ReportFormat::Current {
+            self.incarnation.encode(&mut part);
+            self.process_ids.encode(&mut part);
         }
         self.tip.encode(&mut part);
         visit_part(&part);
@@ -81,7 +114,7 @@ impl Report {
     fn get_signing_message(&self) -> Vec<u8> {
         let mut hasher = Hasher::new();
         self.visit_encoding(|part| hasher.update(part));
-        [&self.get_tag()[..], hasher.finalize().as_bytes()].concat()
+        [&self.format.get_tag()[..], hasher.finalize().as_bytes()].concat()
     }
 
     pub(super) fn sign(self, voting_key: &SecretKey) -> SignedReport {
@@ -125,8 +158,12 @@ impl Decode for SignedReport {
 }
 
 impl SignedReport {
-    /// Checks that a member of `validators` signed the report, and that its certificates are valid.
-    pub(super) fn verify(&self, validators: &ValidatorSet) -> Result<&Report, RestartError> {
+    /// Checks that a member of `validators` signed the report in `incarnation`, and that its certificates are valid.
+    pub(super) fn verify(
+        &self,
+        validators: &ValidatorSet,
+        incarnation: Incarnation,
+    ) -> Result<&Report, RestartError> {
         let report = &self.report;
         let build_error = |reason| RestartError::InvalidReport {
             validator: report.validator,
@@ -136,6 +173,13 @@ impl SignedReport {
             return Err(build_error(format!(
                 "it is of network {}",
                 report.network_id
+            )));
+        }
+        let reported = report.incarnation;
+        if reported != incarnation {
+            return Err(build_error(format!(
+                "it is of incarnation {reported}, but this validator is in {incarnation}; \
+                 start both until they are connected, then write new reports"
             )));
         }
         if report.epoch != validators.epoch() {
@@ -178,7 +222,10 @@ mod tests {
             epoch: Epoch(1),
             validator: ValidatorId(2),
             is_wal_lost: true,
-            timestamp_ms: Some(3),
+            format: ReportFormat::Current,
+            timestamp_ms: 3,
+            incarnation: Incarnation::FIRST,
+            process_ids: ProcessIds([(ValidatorId(1), 4), (ValidatorId(2), 5)].into()),
             tip: Header::default(),
             certificates: Vec::new(),
             blocks: vec![Block {

@@ -178,15 +178,15 @@ pub(super) async fn list_evidence(
 fn read_evidence(reader: &ChainReader) -> ApiResult<Response> {
     let mut entries = Vec::new();
     for evidence in reader.context.node().services.evidence.list_evidence() {
-        let (vote, signer) = (evidence.first.vote, evidence.first.signer);
+        let vote = evidence.first.vote;
         if vote.epoch > reader.state().validator_set().epoch() {
             continue;
         }
         let validators = reader.get_validator_set(vote.epoch)?;
-        let member = validators.get_member(signer);
-        let member = member.ok_or_else(|| {
-            ApiError::from_internal_error(format!("evidence names unknown signer {signer}"))
-        })?;
+        // A restart can have reversed the set of the votes, and given their index to another validator.
+        let Ok(member) = evidence.verify(&validators) else {
+            continue;
+        };
         entries.push(EvidenceEntry {
             validator: member.id,
             epoch: vote.epoch,

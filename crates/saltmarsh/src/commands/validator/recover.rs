@@ -1,21 +1,22 @@
 //! `saltmarsh validator recover`: the coordinated restart after more than f disks are lost.
 
 mod archive;
+mod earlier;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
-use saltmarsh_engine::restart::{ReportStatus, RestartPlan, SignedReport, StoppedValidator};
-use saltmarsh_node::{NodeConfig, open_stopped_validator};
-use saltmarsh_types::{Digest, Encode, Header, SignedVote, View};
+use anyhow::{Context, Result, ensure};
+use saltmarsh_engine::restart::{
+    ReportStatus, RestartPlan, RestartVote, SignedReport, StoppedValidator,
+};
+use saltmarsh_node::{KeyDirectory, NodeConfig, open_stopped_validator, store_restart_history};
+use saltmarsh_types::{Digest, Encode, Header, Height};
 
 use self::archive::{ArchiveStatus, read_archive_status};
 use crate::files::{create_directory, decode_contents, decode_file, read_file, write_private_file};
 use crate::output::{format_timestamp, print_field};
 
 const MAX_VOTE_BYTES: usize = 64 << 10;
-/// Keeps a mistyped `--above-view` from exhausting the views.
-const MAX_EARLIER_VIEW: u64 = 1 << 56;
 
 #[derive(clap::Args)]
 pub struct ReportArguments {
@@ -25,9 +26,6 @@ pub struct ReportArguments {
     /// The size limit of each report. All reports are in memory at once
     #[arg(long, default_value_t = 256, value_name = "MIB")]
     max_report_mib: u16,
-    /// The view of an earlier restart, if it is higher than the one that `plan` prints without this option
-    #[arg(long, value_name = "VIEW", value_parser = clap::value_parser!(u64).range(..=MAX_EARLIER_VIEW))]
-    above_view: Option<u64>,
 }
 
 #[derive(clap::Subcommand)]
@@ -57,6 +55,19 @@ pub enum Step {
         #[arg(required = true, value_name = "VOTE")]
         vote_files: Vec<PathBuf>,
     },
+    /// Write ID.records for the restarts with data loss that release 0.4.0 or earlier has made
+    SignEarlier {
+        /// The height of each restart block in the current chain
+        #[arg(required = true, value_name = "HEIGHT")]
+        heights: Vec<Height>,
+        #[arg(long, default_value = ".", value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+    /// Store the records of earlier restarts, once a quorum has signed them and every validator is upgraded
+    AdoptEarlier {
+        #[arg(required = true, value_name = "RECORDS")]
+        record_files: Vec<PathBuf>,
+    },
 }
 
 pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
@@ -66,10 +77,11 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
         create_directory(&directory)?;
         let path = directory.join(format!("{own_id}.{extension}"));
         write_private_file(&path, contents)?;
-        print_line!(
-            "Wrote {}. Do not start the validator before `recover finish`.",
-            path.display()
-        )
+        let advice = match extension {
+            "records" => "",
+            _ => " Do not start the validator before `recover finish`.",
+        };
+        print_line!("Wrote {}.{advice}", path.display())
     };
     match step {
         Step::Report { output_directory } => {
@@ -87,17 +99,8 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             write_output(output_directory, "report", &signed.to_bytes())
         }
         Step::Plan(reports) => {
-            let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
-            // Operators whose archives lack that block must not get this one's agreement.
-            if let Some(view) = find_required_view(&plan, archived_header.as_deref(), &reports) {
-                bail!(
-                    "no digest is printed, because the restart view is too low for the archived blocks. \
-                     Tell the other operators not to sign. To restart all the same, everyone adds \
-                     --above-view {view}, or the highest view that any operator is given, to `plan` and `sign`. \
-                     If anyone has signed already, sign the same digest with --accept-data-loss and the same other options"
-                );
-            }
-            print_digests(&plan)
+            let (plan, _) = show_plan(&mut validator, config, &reports)?;
+            print_field("Restart block", plan.compute_digest())
         }
         Step::Sign {
             reports,
@@ -105,25 +108,11 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             accept_data_loss,
             output_directory,
         } => {
-            let (mut plan, archived_header) = show_plan(&mut validator, config, &reports)?;
-            print_digests(&plan)?;
+            let (plan, archived_header) = show_plan(&mut validator, config, &reports)?;
             let digest = plan.compute_digest();
-            // Others may have signed while a report was still dated in the future.
-            if digest != block && accept_data_loss {
-                drop(validator);
-                validator = open_stopped_validator(config)?;
-                validator.distrust_report_times();
-                validator.set_earlier_restart_view(reports.above_view.map(View));
-                plan = validator.build_plan(&read_reports(&reports)?)?;
-                if plan.compute_digest() == block {
-                    print_line!(
-                        "--block keeps the same blocks, in view {}. It was planned while a report was dated in the future.",
-                        plan.vote().view
-                    )?;
-                }
-            }
+            print_field("Restart block", digest)?;
             ensure!(
-                plan.compute_digest() == block,
+                digest == block,
                 "the reports give the restart block {digest}, but --block is {block}"
             );
             if let Some(header) = &archived_header {
@@ -135,23 +124,23 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                     header.height
                 );
             }
-            let required_view = find_required_view(&plan, archived_header.as_deref(), &reports);
             let vote = validator.sign_plan(plan, accept_data_loss)?;
-            if let Some(view) = required_view {
-                print_line!(
-                    "WARNING: the restart view is too low for the archived blocks. After `recover finish`, and before \
-                     any validator starts, everyone repeats the restart from `recover report` with --above-view {view}."
-                )?;
-            }
             write_output(output_directory, "vote", &vote.to_bytes())
         }
         Step::Finish { vote_files } => {
-            let votes: Vec<SignedVote> = vote_files
+            let votes: Vec<RestartVote> = vote_files
                 .iter()
                 .map(|path| decode_file(path, MAX_VOTE_BYTES))
                 .collect::<Result<_>>()?;
             let restart = validator.finish_restart(&votes)?;
+            let keys = KeyDirectory::new(&config.key_directory);
+            store_restart_history(&keys, &restart.history, &restart.validators)?;
             let height = restart.header.height;
+            print_field("Incarnation", restart.history.get_incarnation())?;
+            print_field(
+                "Pin",
+                format_args!("{height}:{}", restart.header.compute_digest()),
+            )?;
             print_line!("The restart block is final at height {height}. Start the validator.")?;
             if restart.needs_next_restart {
                 print_line!(
@@ -161,6 +150,16 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
                 )?;
             }
             Ok(())
+        }
+        Step::SignEarlier {
+            heights,
+            output_directory,
+        } => {
+            let signed = earlier::sign_records(&validator, config, heights)?;
+            write_output(output_directory, "records", &signed.to_bytes())
+        }
+        Step::AdoptEarlier { record_files } => {
+            earlier::adopt_records(&validator, config, &record_files)
         }
     }
 }
@@ -185,20 +184,12 @@ fn show_plan(
     arguments: &ReportArguments,
 ) -> Result<(RestartPlan, Option<Box<Header>>)> {
     let reports = read_reports(arguments)?;
-    validator.set_earlier_restart_view(arguments.above_view.map(View));
     let plan = validator.build_plan(&reports)?;
     for report in reports.iter().map(|signed| &signed.report) {
-        let event = if report.is_wal_lost {
-            "WAL lost by"
-        } else {
-            "written at"
-        };
-        let time = report
-            .timestamp_ms
-            .map_or("an unknown time".to_owned(), format_timestamp);
+        let time = format_timestamp(report.timestamp_ms);
         print_field(
             &format!("Report {}", report.validator),
-            format_args!("stored height {}, {event} {time}", report.tip.height),
+            format_args!("stored height {}, written at {time}", report.tip.height),
         )?;
     }
     let list_ids = |status| {
@@ -222,8 +213,9 @@ fn show_plan(
     }
     print_field("Restart height", plan.header().height)?;
     print_field("Restart view", plan.vote().view)?;
+    print_field("Last timestamp", format_timestamp(plan.last_timestamp_ms()))?;
     print_field(
-        "Last timestamp",
+        "Restart timestamp",
         format_timestamp(plan.header().timestamp_ms),
     )?;
     let mut archived_header = None;
@@ -238,8 +230,8 @@ fn show_plan(
     }
     if !list_ids(Some(ReportStatus::Outdated)).is_empty() {
         print_line!(
-            "An outdated report does not count as intact, because it is not dated between the last loss of a WAL \
-             and now. Check the clocks, and write it and every report of an unknown time again with this release."
+            "An outdated report does not count as intact, because its validator has not seen the latest process of \
+             each validator with a lost WAL. Start all validators until they are connected, then stop them and write new reports."
         )?;
     }
     match plan.check_completeness() {
@@ -255,25 +247,6 @@ fn show_plan(
         )?,
     }
     Ok((plan, archived_header))
-}
-
-fn print_digests(plan: &RestartPlan) -> Result<()> {
-    if plan.compute_digest() != plan.vote().digest {
-        print_field("End of the epoch", plan.vote().digest)?;
-    }
-    print_field("Restart block", plan.compute_digest())
-}
-
-/// Returns the value of `--above-view` that `plan` needs to pass the chain of `archived_header`.
-fn find_required_view(
-    plan: &RestartPlan,
-    archived_header: Option<&Header>,
-    arguments: &ReportArguments,
-) -> Option<View> {
-    let view = archived_header?.view;
-    // A plan that appears to be complete skips too few terms to pass a reversed chain.
-    let skips_too_few_terms = plan.check_completeness().is_ok() && arguments.above_view.is_none();
-    (plan.vote().view <= view || skips_too_few_terms).then_some(view)
 }
 
 /// Describes the loss that the archived, certified `header` proves.

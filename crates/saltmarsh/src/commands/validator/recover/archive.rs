@@ -86,7 +86,9 @@ pub fn read_archive_status(
                 continue;
             }
             // A chain that an earlier restart has reversed is behind in view or in time.
-            if header.view > plan.certified_view() && header.timestamp_ms >= restart.timestamp_ms {
+            if header.view > plan.certified_view()
+                && header.timestamp_ms >= plan.last_timestamp_ms()
+            {
                 return Ok(ArchiveStatus::LaterBlock(Box::new(finalization.header)));
             }
             if height < restart.height {
