@@ -26,6 +26,7 @@ use tower_service::Service;
 
 use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
 use crate::ConfigError;
+use crate::credential_files::WatchedFile;
 
 /// The addresses of one family share this time. The other family is dialed after 300 ms.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -111,21 +112,33 @@ impl Address {
 pub(crate) struct ConnectionSettings {
     /// The system's roots are loaded on first use.
     roots: OnceLock<Arc<RootCertStore>>,
+    /// The source of `roots`, whose later contents replace them.
+    ca_file: Option<Arc<WatchedFile>>,
     proxies: Matcher,
 }
 
 impl ConnectionSettings {
     /// Trusts the PEM `ca_certificates`, or else the system's roots, and reads `HTTPS_PROXY`,
     /// `ALL_PROXY` and `NO_PROXY`.
-    pub fn new(ca_certificates: Option<&[u8]>) -> Result<Self, ConfigError> {
+    pub fn new(
+        ca_certificates: Option<&[u8]>,
+        ca_file: Option<Arc<WatchedFile>>,
+    ) -> Result<Self, ConfigError> {
         let roots = ca_certificates.map(parse_roots).transpose();
         let roots = roots.map_err(|error| ConfigError::Certificates(error.to_string()))?;
         Ok(Self {
             roots: roots.map_or_else(OnceLock::new, |roots| Arc::new(roots).into()),
+            ca_file,
             proxies: parse_proxies(|name| {
                 Some(std::env::var_os(name)?.to_string_lossy().into_owned())
             })?,
         })
+    }
+
+    /// Returns `None` until the CA file changes. A client keeps the certificates with which it was built.
+    pub fn get_changed_certificates(&self) -> Option<Arc<str>> {
+        let is_valid = |contents: &str| parse_roots(contents.as_bytes()).is_ok();
+        self.ca_file.as_ref()?.get_changed_contents(is_valid)
     }
 
     pub fn build_client(&self, address: &Address, reconnection: Reconnection) -> HttpClient {
@@ -150,11 +163,14 @@ impl ConnectionSettings {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
             Arc::new(roots)
         });
+        let changed_roots = self
+            .get_changed_certificates()
+            .and_then(|contents| parse_roots(contents.as_bytes()).ok());
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_root_certificates(roots.clone())
+            .with_root_certificates(changed_roots.map_or_else(|| roots.clone(), Arc::new))
             .with_no_client_auth();
         config.alpn_protocols = vec![alpn_protocol.to_vec()];
         (connector, config).into()

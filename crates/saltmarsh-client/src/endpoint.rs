@@ -26,6 +26,7 @@ use crate::connection::{
     Address, ConnectionSettings, HttpClient, describe_error, is_connection_closed,
     is_connection_refused,
 };
+use crate::credential_files::WatchedFile;
 use crate::message::Lane;
 use crate::observer::Observation;
 use crate::{ClientError, Observer, Request, Response, TransportError};
@@ -47,6 +48,10 @@ pub(crate) struct Health {
 #[derive(Default)]
 struct LaneConnection {
     client: Option<PendingClient>,
+    /// The result of [`ConnectionSettings::get_changed_certificates`] before `client` was built.
+    certificates: Option<Arc<str>>,
+    /// Whether `client` must not be replaced, because its server is being verified.
+    is_pinned: bool,
     /// Since the last call of [`Endpoint::close_idle_connections`].
     was_used: bool,
 }
@@ -58,6 +63,8 @@ pub(crate) struct Endpoint {
     pub is_untrusted: bool,
     /// The address and the authorization header. A validator can publish an unusable URL.
     destination: Result<(Address, Option<HeaderValue>), String>,
+    /// The source of the token, whose later contents replace it.
+    token_file: Option<Arc<WatchedFile>>,
     /// Present if the server must prove its address on each connection.
     verifier: Option<SharedVerifier>,
     /// Why the latest connection did not get the token.
@@ -87,10 +94,14 @@ pub(crate) fn parse_destination(
             "a token requires https or a loopback address, but the URL is {url:?}"
         ));
     }
+    Ok((address, Some(build_authorization(token)?)))
+}
+
+fn build_authorization(token: &str) -> Result<HeaderValue, String> {
     let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
         .map_err(|_| "the token contains a control character")?;
     authorization.set_sensitive(true);
-    Ok((address, Some(authorization)))
+    Ok(authorization)
 }
 
 impl Endpoint {
@@ -106,6 +117,7 @@ impl Endpoint {
             url: url.to_owned(),
             is_untrusted: false,
             destination: parse_destination(url, token),
+            token_file: None,
             verifier: None,
             proof_error: Mutex::default(),
             settings,
@@ -116,6 +128,15 @@ impl Endpoint {
             last_timeout_at: Mutex::default(),
             health_failure: Mutex::default(),
         }
+    }
+
+    pub fn with_token_file(self, token_file: Option<Arc<WatchedFile>>) -> Self {
+        Self { token_file, ..self }
+    }
+
+    fn get_changed_authorization(&self) -> Option<HeaderValue> {
+        let is_valid = |token: &str| !token.is_empty() && build_authorization(token).is_ok();
+        build_authorization(&self.token_file.as_ref()?.get_changed_contents(is_valid)?).ok()
     }
 
     pub fn with_verifier(self, verifier: Option<SharedVerifier>) -> Self {
@@ -238,13 +259,20 @@ impl Endpoint {
             .destination
             .as_ref()
             .map_err(|reason| build_error(reason.clone()))?;
+        let authorization = self
+            .get_changed_authorization()
+            .or_else(|| authorization.clone());
         let started_at = Instant::now();
         // A verification that ended before this request, with any result, may be outdated.
         let mut may_reconnect = self.verifier.is_some();
         loop {
+            let certificates = self.settings.get_changed_certificates();
             let pending = {
                 let connection = &mut self.connections.lock()[request.lane as usize];
                 connection.was_used = true;
+                if connection.certificates != certificates && !connection.is_pinned {
+                    (connection.client, connection.certificates) = (None, certificates);
+                }
                 connection
                     .client
                     .get_or_insert_with(|| self.open_connection(address))

@@ -123,10 +123,10 @@ impl ClientError {
         }
     }
 
-    /// Whether a proxy answered 502, as that of a stopped validator does.
+    /// Whether a proxy answered as that of a stopped validator does.
     pub(crate) fn is_bad_gateway(&self) -> bool {
-        let expected = crate::message::build_proxy_error(502);
-        matches!(self, Self::Api { response, .. } if *response == expected)
+        matches!(self, Self::Api { response, .. } if response.code == ErrorCode::Unrecognized
+            && response.message.starts_with(crate::message::BAD_GATEWAY_PREFIX))
     }
 
     /// Whether a validator answered with an error that it would repeat.

@@ -14,6 +14,7 @@ mod chain_time;
 mod client;
 mod confirmation;
 mod connection;
+mod credential_files;
 mod dispatch;
 mod endpoint;
 mod epoch;
@@ -47,6 +48,7 @@ mod token_address;
 
 pub use chain_time::generate_batch_id;
 pub use client::Client;
+pub use credential_files::CredentialFiles;
 pub use error::{ClientError, ConfigError, SubmitError, TransportError};
 pub use feed::{Feed, FeedOptions};
 pub use keys::Signer;

@@ -18,6 +18,11 @@ const MAX_INTERACTIVE_RESPONSE_BYTES: usize = 32 << 20;
 /// page of 10,000 statement entries 120,000.
 const MAX_JSON_VALUE_COUNT: usize = 1_000_000;
 
+/// Starts the message of the error with which a proxy answers for a stopped validator.
+pub(crate) const BAD_GATEWAY_PREFIX: &str = "the proxy has no server: HTTP status ";
+/// HAProxy's default error page for a backend without a running server has it.
+const HAPROXY_OUTAGE_TEXT: &str = "No server is available to handle this request.";
+
 /// Each lane has its own TCP connection, so that a download never delays an acknowledgement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -124,7 +129,7 @@ impl Response {
         // A proxy in front of the validator answers in its own format.
         let response = self
             .parse_json()
-            .unwrap_or_else(|_| build_proxy_error(self.status));
+            .unwrap_or_else(|_| build_proxy_error(self.status, &self.body));
         Err(ClientError::Api {
             validator: self.validator,
             response,
@@ -149,7 +154,17 @@ impl Response {
     }
 }
 
-/// Returns the error for a response with `status` whose body is not in the API's format.
-pub(crate) fn build_proxy_error(status: u16) -> ErrorResponse {
+/// Returns the error for a response with `status` whose `body` is not in the API's format.
+///
+/// Other answers with 503, such as those of a rate limit, say nothing about the validator.
+fn build_proxy_error(status: u16, body: &[u8]) -> ErrorResponse {
+    let is_haproxy_outage =
+        status == 503 && String::from_utf8_lossy(body).contains(HAPROXY_OUTAGE_TEXT);
+    if status == 502 || is_haproxy_outage {
+        return ErrorResponse::new(
+            ErrorCode::Unrecognized,
+            format!("{BAD_GATEWAY_PREFIX}{status}"),
+        );
+    }
     ErrorResponse::new(ErrorCode::Unrecognized, format!("HTTP status {status}"))
 }

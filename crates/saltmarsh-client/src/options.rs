@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltmarsh_api::files::{
-    ClientFile, FileError, OPERATOR_TOKEN_FILE_NAME, read_json, read_secret_file, read_text,
+    ClientFile, EndpointEntry, FileError, OPERATOR_TOKEN_FILE_NAME, read_json,
 };
 use saltmarsh_types::{Genesis, ValidatorId};
 
-use crate::Observer;
 use crate::connection::Address;
+use crate::{CredentialFiles, Observer};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -22,6 +22,7 @@ pub struct ClientOptions {
     pub endpoints: Vec<EndpointOptions>,
     /// PEM certificates that replace the system's trusted roots for `https` endpoints.
     pub ca_certificates: Option<Vec<u8>>,
+    pub credential_files: CredentialFiles,
     /// How many validators must agree on a result without a proof; by default f + 1. A lower
     /// value assumes that fewer than this many of the endpoints are faulty.
     pub confirmation_count: Option<NonZeroUsize>,
@@ -38,6 +39,7 @@ impl Default for ClientOptions {
             verify_proofs: true,
             endpoints: Vec::new(),
             ca_certificates: None,
+            credential_files: CredentialFiles::default(),
             confirmation_count: None,
             read_timeout: Duration::from_secs(15),
             submit_timeout: Duration::from_secs(120),
@@ -59,25 +61,32 @@ pub struct EndpointOptions {
 impl ClientOptions {
     /// Returns the settings of `file`, reading the token and CA files that it names.
     pub fn from_file(file: &ClientFile) -> Result<Self, FileError> {
-        let mut endpoints = Vec::new();
-        for entry in &file.endpoints {
-            let token = entry
-                .token_file
-                .as_deref()
-                .map(read_secret_file)
-                .transpose()?;
+        let mut entries = file.endpoints.clone();
+        if entries.is_empty() {
+            entries = list_local_endpoints(&file.genesis_file)?;
+        }
+        let (mut endpoints, mut files) = (Vec::new(), CredentialFiles::default());
+        for EndpointEntry {
+            validator,
+            url,
+            token_file,
+        } in entries
+        {
+            let token = token_file.map(|path| files.read_token(validator, &path));
             endpoints.push(EndpointOptions {
-                validator: entry.validator,
-                url: entry.url.clone(),
-                token: token.map(|token| token.trim().to_owned()),
+                validator,
+                url,
+                token: token.transpose()?,
             });
         }
-        if endpoints.is_empty() {
-            endpoints = list_local_endpoints(&file.genesis_file)?;
-        }
+        let ca_certificates = file
+            .ca_file
+            .as_ref()
+            .map(|path| files.read_ca_certificates(path));
         Ok(Self {
             endpoints,
-            ca_certificates: file.ca_file.as_deref().map(read_file).transpose()?,
+            ca_certificates: ca_certificates.transpose()?,
+            credential_files: files,
             confirmation_count: file.confirmation_count,
             ..Self::default()
         })
@@ -86,18 +95,18 @@ impl ClientOptions {
 
 /// Returns the genesis validators with the token beside `genesis_file`, if it exists and all of them
 /// are on loopback, as in a development network. Otherwise the result is empty.
-fn list_local_endpoints(genesis_file: &Path) -> Result<Vec<EndpointOptions>, FileError> {
+fn list_local_endpoints(genesis_file: &Path) -> Result<Vec<EndpointEntry>, FileError> {
     let token_file = genesis_file.with_file_name(OPERATOR_TOKEN_FILE_NAME);
     if !token_file.exists() {
         return Ok(Vec::new());
     }
-    let (genesis, token) = (read_genesis(genesis_file)?, read_secret_file(&token_file)?);
+    let genesis = read_genesis(genesis_file)?;
     let endpoints = genesis.validator_set().members().iter().map(|member| {
         let address = Address::parse(&member.api_url).ok()?;
-        address.is_loopback().then(|| EndpointOptions {
+        address.is_loopback().then(|| EndpointEntry {
             validator: member.id,
             url: None,
-            token: Some(token.trim().to_owned()),
+            token_file: Some(token_file.clone()),
         })
     });
     Ok(endpoints.collect::<Option<_>>().unwrap_or_default())
@@ -106,8 +115,4 @@ fn list_local_endpoints(genesis_file: &Path) -> Result<Vec<EndpointOptions>, Fil
 /// Reads a genesis file in its JSON form.
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
     read_json(path)
-}
-
-fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
-    read_text(path).map(String::into_bytes)
 }

@@ -12,13 +12,12 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use http::StatusCode;
 use saltmarsh_api::{ErrorCode, paths};
 use saltmarsh_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::endpoint::Endpoint;
-use crate::{Client, Request};
+use crate::{Client, ClientError, Request};
 
 const MIN_REMAINING_COUNT: usize = 2;
 /// An endpoint that does not answer within this time is unreachable.
@@ -26,7 +25,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Outage {
-    /// Its host refuses connections, or its proxy answers 502.
+    /// Its host refuses connections, or its proxy answers that it has no server.
     Stopped,
     /// Includes `not_ready`, which a faulty peer can cause during catch-up.
     Unreachable,
@@ -38,14 +37,21 @@ async fn find_outage(endpoint: &Endpoint) -> Option<Outage> {
         return Some(Outage::Unreachable);
     }
     let (request, started_at) = (Request::new(paths::NETWORK, &[], ()), Instant::now());
-    let exchange = async { endpoint.start_request(&request).await?.read_body().await };
+    let exchange = async {
+        endpoint
+            .start_request(&request)
+            .await?
+            .read_body()
+            .await?
+            .check_status()
+    };
     match tokio::time::timeout(CHECK_TIMEOUT, exchange).await {
-        Ok(Ok(response)) if response.status == StatusCode::BAD_GATEWAY => Some(Outage::Stopped),
-        Ok(Ok(response)) => match response.check_status().err()?.code() {
-            Some(ErrorCode::NotReady | ErrorCode::Unrecognized) => Some(Outage::Unreachable),
-            _ => None,
-        },
+        Ok(Ok(_)) => None,
         Ok(Err(error)) if error.is_bad_gateway() => Some(Outage::Stopped),
+        Ok(Err(ClientError::Api { response, .. })) => {
+            matches!(response.code, ErrorCode::NotReady | ErrorCode::Unrecognized)
+                .then_some(Outage::Unreachable)
+        }
         Ok(Err(_)) if endpoint.has_refused_since(started_at) => Some(Outage::Stopped),
         Ok(Err(_)) => Some(Outage::Unreachable),
         Err(_) => {

@@ -10,10 +10,11 @@ use saltmarsh_types::{ValidatorId, ValidatorSet};
 use crate::connection::ConnectionSettings;
 use crate::endpoint::{Endpoint, SharedVerifier, parse_destination};
 use crate::token_address::TokenAddress;
-use crate::{ClientError, ClientOptions, ConfigError, EndpointOptions, Observer};
+use crate::{ClientError, ClientOptions, ConfigError, CredentialFiles, EndpointOptions, Observer};
 
 pub(crate) struct Pool {
     configured: Vec<EndpointOptions>,
+    credential_files: CredentialFiles,
     /// For the endpoints with a token and without a `url`.
     pub verifier: SharedVerifier,
     settings: Arc<ConnectionSettings>,
@@ -38,13 +39,21 @@ impl Pool {
                 entries.filter_map(|entry| entry.token.is_none().then_some(entry.validator)),
             );
         }
+        let (ca_certificates, credential_files) = (
+            options.ca_certificates.as_deref(),
+            options.credential_files.clone(),
+        );
         let pool = Self {
             inaccessible,
             verifier: SharedVerifier::default(),
             replacements: Mutex::default(),
             token_addresses: Mutex::default(),
             configured: options.endpoints.clone(),
-            settings: Arc::new(ConnectionSettings::new(options.ca_certificates.as_deref())?),
+            settings: Arc::new(ConnectionSettings::new(
+                ca_certificates,
+                credential_files.find_ca_file(ca_certificates),
+            )?),
+            credential_files,
             observer: options.observer.clone(),
             endpoints: RwLock::default(),
         };
@@ -69,6 +78,7 @@ impl Pool {
                 let (settings, observer) = (self.settings.clone(), self.observer.clone());
                 let needs_proof = token.is_some() && !self.has_configured_url(validator);
                 let endpoint = Endpoint::new(validator, url, token, settings, observer)
+                    .with_token_file(self.credential_files.find_token_file(validator, token))
                     .with_verifier(needs_proof.then(|| self.verifier.clone()));
                 Arc::new(match is_untrusted {
                     true => endpoint.into_untrusted(),

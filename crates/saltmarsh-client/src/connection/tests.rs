@@ -29,6 +29,7 @@ fn build_proxied_client(url: &str, proxy_address: SocketAddr) -> HttpClient {
     let proxy_url = format!("http://BANK\\user:password@{proxy_address} ");
     let settings = ConnectionSettings {
         roots: Arc::new(RootCertStore::empty()).into(),
+        ca_file: None,
         proxies: parse_proxies(|name| (name == "ALL_PROXY").then(|| proxy_url.clone())).unwrap(),
     };
     settings.build_client(&Address::parse(url).unwrap(), Reconnection::OnDemand)
@@ -104,7 +105,7 @@ async fn pings_a_silent_connection_within_30_seconds() {
     const PING_FRAME: u8 = 6;
     let (listener, address) = bind_listener().await;
     let url = format!("http://{address}");
-    let settings = ConnectionSettings::new(None).unwrap();
+    let settings = ConnectionSettings::new(None, None).unwrap();
     let client = settings.build_client(&Address::parse(&url).unwrap(), Reconnection::OnDemand);
     let mut stream = accept_request(&client, &url, &listener).await;
     stream.read_exact(&mut [0; PREFACE_BYTES]).await.unwrap();

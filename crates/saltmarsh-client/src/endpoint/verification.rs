@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use tokio::time::Instant;
 
-use super::Endpoint;
+use super::{Endpoint, LaneConnection};
 use crate::connection::{Address, HttpClient, Reconnection};
 use crate::message::Lane;
 use crate::{ClientError, TransportError};
@@ -64,8 +64,11 @@ impl Endpoint {
             self.build_probe(),
             self.settings.build_client(address, Reconnection::Never),
         );
-        probe.connections.lock()[Lane::Interactive as usize].client =
-            Some(wrap_client(client.clone()));
+        probe.connections.lock()[Lane::Interactive as usize] = LaneConnection {
+            client: Some(wrap_client(client.clone())),
+            is_pinned: true,
+            ..LaneConnection::default()
+        };
         let task = tokio::spawn(async move {
             let result = probe.run_verifier(&verifier).await;
             result

@@ -162,3 +162,21 @@ async fn absence_of_a_payment_needs_f_plus_one_validators_despite_a_stopped_one(
     let result = client.find_transfers(parse_reference("other")).await;
     assert!(result.is_err(), "{result:?}");
 }
+
+#[tokio::test]
+async fn only_the_503_of_a_proxy_without_a_server_counts_as_a_stopped_validator() {
+    let fixture = start_with_payment(7).await;
+    let body = "<h1>503 Service Unavailable</h1>\nNo server is available to handle this request.";
+    fixture
+        .network
+        .set_behavior([2, 3], Behavior::ProxyUnavailable(body));
+    assert_reads(&create_client(&fixture, build_options(&fixture, 4))).await;
+
+    let behavior = Behavior::ProxyUnavailable("<h1>503 Service Temporarily Unavailable</h1>");
+    fixture.network.set_behavior([2, 3], behavior);
+    fixture.network.set_behavior([0, 1], Behavior::FalseState);
+    let mut options = build_options(&fixture, 4);
+    options.read_timeout = Duration::from_secs(3);
+    let result = create_client(&fixture, options).get_account(PAYEE).await;
+    assert!(result.is_err(), "{result:?}");
+}

@@ -6,6 +6,7 @@ mod archive;
 mod authority;
 mod command_faults;
 mod compatibility;
+mod credentials;
 mod data_directory;
 mod disk_loss;
 mod find;

@@ -36,6 +36,8 @@ pub enum Behavior {
     Silent,
     /// Answers as the proxy of a stopped validator does.
     BadGateway,
+    /// Answers 503 with this body, as a proxy does.
+    ProxyUnavailable(&'static str),
     /// Accepts batches and drops them.
     DropBatches,
     /// Drops batches, never acknowledges one, and never answers a request for a finalization.

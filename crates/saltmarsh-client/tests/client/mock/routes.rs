@@ -254,6 +254,9 @@ async fn inject_faults(
             )
                 .into_response()
         }
+        (Behavior::ProxyUnavailable(body), _) => {
+            (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
+        }
         (Behavior::BadGateway, _) => StatusCode::BAD_GATEWAY.into_response(),
         (Behavior::LoseResponse, _) if request.uri().path() == paths::BATCHES => {
             next.run(request).await;
