@@ -12,6 +12,10 @@ use saltmarsh_storage::{File, FileSystem, Result};
 
 /// An operation that lasts longer counts as blocked.
 const MAX_OPERATION_DURATION: Duration = Duration::from_secs(2);
+/// Leaves the files for the blocks that still become final while submissions are refused.
+const MIN_FREE_INODES: u64 = 1024;
+/// A small file system needs only this fraction of its inodes.
+const MIN_FREE_INODE_DIVISOR: u64 = 8;
 
 struct Operation {
     name: &'static str,
@@ -30,6 +34,7 @@ pub(crate) struct DiskMonitor {
     /// At most one per thread, oldest first.
     operations: Mutex<BTreeMap<u64, Operation>>,
     was_blocked: AtomicBool,
+    inode_shortage: Mutex<Option<String>>,
 }
 
 impl DiskMonitor {
@@ -42,6 +47,20 @@ impl DiskMonitor {
             monitor: self.clone(),
             inner: file_system,
         })
+    }
+
+    /// A file system that allocates inodes on demand has a `total_count` of 0.
+    pub fn record_inode_counts(&self, free_count: u64, total_count: u64) {
+        let min_count = MIN_FREE_INODES.min(total_count / MIN_FREE_INODE_DIVISOR);
+        *self.inode_shortage.lock() = (free_count < min_count).then(|| {
+            format!(
+                "the data directory has {free_count} free inodes, expected at least {min_count}"
+            )
+        });
+    }
+
+    pub fn describe_inode_shortage(&self) -> Option<String> {
+        self.inode_shortage.lock().clone()
     }
 
     /// Describes the oldest blocked operation.
@@ -203,5 +222,29 @@ impl File for MonitoredFile {
 
     fn sync(&self) -> Result<()> {
         self.track_operation("sync", || self.inner.sync())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_an_inode_shortage_only_below_the_minimum() {
+        let monitor = DiskMonitor::default();
+        for (free_count, total_count, expected) in [
+            (1023, 1 << 20, true),
+            (1024, 1 << 20, false),
+            (24, 200, true),
+            (25, 200, false),
+            (0, 0, false),
+        ] {
+            monitor.record_inode_counts(free_count, total_count);
+            assert_eq!(
+                monitor.describe_inode_shortage().is_some(),
+                expected,
+                "{free_count} of {total_count}"
+            );
+        }
     }
 }

@@ -29,15 +29,16 @@ impl NodeState {
     pub fn has_space_for(&self, size_bytes: u64) -> bool {
         let min_free_bytes = self.config.storage.min_free_bytes;
         self.free_bytes.load(Ordering::Relaxed) >= min_free_bytes.saturating_add(size_bytes)
+            && self.disk.describe_inode_shortage().is_none()
     }
 
-    /// Returns the reason for refusing submissions, if free space is below the threshold.
+    /// Returns the reason for refusing submissions, if too few bytes or inodes are free.
     pub fn describe_low_disk_space(&self) -> Option<String> {
         let free_bytes = self.free_bytes.load(Ordering::Relaxed);
         let min_free_bytes = self.config.storage.min_free_bytes;
         (free_bytes < min_free_bytes).then(|| {
             format!("the data directory has {free_bytes} free bytes, below storage.min_free_bytes {min_free_bytes}")
-        })
+        }).or_else(|| self.disk.describe_inode_shortage())
     }
 
     /// Returns the state and the reason of a node that has no snapshot. It names no height.

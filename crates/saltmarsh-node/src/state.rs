@@ -190,6 +190,8 @@ impl NodeState {
         ))?;
         let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
         self.free_bytes.store(free_bytes, Ordering::Relaxed);
+        self.disk
+            .record_inode_counts(statistics.f_favail, statistics.f_files);
         Ok(())
     }
 }

@@ -166,3 +166,18 @@ fn concurrent_port_reservations_are_disjoint() {
         .collect();
     assert_eq!(ports.len(), 4000);
 }
+
+#[test]
+fn refuses_the_certificate_of_an_authority_as_its_own() {
+    let (network, directory) = generate_test_network(1, |_| {});
+    let mut parameters = rcgen::CertificateParams::new(["localhost".to_owned()]).unwrap();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let [chain_file, key_file] = ["tls.pem", "tls.key"].map(|name| directory.path().join(name));
+    std::fs::write(&chain_file, parameters.self_signed(&key).unwrap().pem()).unwrap();
+    saltmarsh_api::files::write_secret_file(&key_file, key.serialize_pem().as_bytes()).unwrap();
+    let mut config = NodeConfig::load(&network.layout.get_node_config_file(0)).unwrap();
+    (config.api.tls_certificate_file, config.api.tls_key_file) = (Some(chain_file), Some(key_file));
+    let message = start_node(config).err().unwrap().to_string();
+    assert!(message.contains("CA:FALSE"), "{message}");
+}

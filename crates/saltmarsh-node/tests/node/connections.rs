@@ -219,3 +219,26 @@ async fn event_stream_passes_nginx_with_its_default_settings() {
         events += &String::from_utf8_lossy(&stream.chunk().await.unwrap().unwrap());
     }
 }
+
+#[tokio::test]
+async fn answers_a_request_whose_client_has_closed_its_sending_side() {
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let (address, authorization) = (
+        cluster.load_config(0).api.listen_address,
+        &cluster.authorization,
+    );
+    for path in [paths::METRICS, paths::GENESIS].repeat(10) {
+        let (mut stream, mut response) =
+            (TcpStream::connect(address).await.unwrap(), String::new());
+        let request = format!(
+            "GET {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: {authorization}\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        timeout(TIMEOUT, stream.read_to_string(&mut response))
+            .await
+            .unwrap()
+            .unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{path}: {response:?}");
+    }
+}

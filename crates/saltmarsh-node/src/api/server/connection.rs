@@ -178,6 +178,9 @@ impl ConnectionHandler {
             let memory_bytes =
                 REQUEST_MEMORY_BYTES + head_bytes + HEADER_MEMORY_BYTES * request.headers().len();
             let permit = connection.admit_request(memory_bytes).map(Arc::new);
+            if let Some(permit) = permit.as_ref().filter(|_| !is_http2) {
+                credit.track_http1_request(permit);
+            }
             let request = request.map(Body::new).map(|body| match permit.clone() {
                 Some(permit) if is_http2 => Body::new(RequestBody { body, permit }),
                 _ => body,

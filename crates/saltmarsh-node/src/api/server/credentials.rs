@@ -154,9 +154,14 @@ fn load_tls(chain_file: &Path, key_file: &Path) -> Result<(TlsAcceptor, i64)> {
         .and_then(Iterator::collect)
         .map_err(|error| NodeError::from_invalid_file(chain_file, error))?;
     let mut expiry_unix_s = i64::MAX;
-    for certificate in &chain {
+    for (index, certificate) in chain.iter().enumerate() {
         let (_, certificate) = x509_parser::parse_x509_certificate(certificate)
             .map_err(|error| NodeError::from_invalid_file(chain_file, error))?;
+        if index == 0 && certificate.is_ca() {
+            let reason = "the first certificate has basicConstraints CA:TRUE, which the SDKs refuse \
+                for a server; with `openssl req -x509`, add `-addext basicConstraints=critical,CA:FALSE`";
+            return Err(NodeError::from_invalid_file(chain_file, reason));
+        }
         expiry_unix_s = expiry_unix_s.min(certificate.validity().not_after.timestamp());
     }
     let key = PrivateKeyDer::from_pem_slice(read_secret_file(key_file)?.as_bytes())

@@ -6,7 +6,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
-use crate::api::state::connections::Connection;
+use crate::api::state::connections::{Connection, RequestPermit};
 
 const CREDIT_PER_TURN_BYTES: isize = 16 << 10;
 /// A connection queues for its next turn below this credit, so a slow client never waits for one.
@@ -33,6 +33,9 @@ const ANONYMOUS_REQUEST_COST_BYTES: isize = 2 << 10;
 /// While its responses queue, a connection gets one turn per this many bytes that it accepts.
 const WRITTEN_BYTES_PER_TURN: usize = 64 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an HTTP/1.1 request continues after the end of the input. Its client may have closed only
+/// its sending side. The library's `half_close` would keep the requests of departed clients to their end.
+const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Balance {
@@ -77,6 +80,8 @@ impl Balance {
 
 pub struct ReadCredit {
     balance: Mutex<Balance>,
+    /// Alive until the response to the latest HTTP/1.1 request is sent.
+    http1_request: Mutex<Weak<RequestPermit>>,
     turn_request: Notify,
     low_budget: Notify,
 }
@@ -89,6 +94,7 @@ impl ReadCredit {
                 anonymous_bytes: Some(ANONYMOUS_BUDGET_BYTES),
                 ..Balance::default()
             }),
+            http1_request: Mutex::default(),
             turn_request: Notify::new(),
             low_budget: Notify::new(),
         })
@@ -98,6 +104,10 @@ impl ReadCredit {
         self.update_balance(|balance| {
             balance.charge_bytes(REQUEST_COST_BYTES, ANONYMOUS_REQUEST_COST_BYTES)
         });
+    }
+
+    pub fn track_http1_request(&self, permit: &Arc<RequestPermit>) {
+        *self.http1_request.lock() = Arc::downgrade(permit);
     }
 
     pub fn remove_anonymous_budget(&self) {
@@ -160,6 +170,7 @@ pub struct MeteredStream<S> {
     /// The time within the reads of bodies since it last ended a turn.
     body_read_duration: Duration,
     linger_timer: Option<Pin<Box<Sleep>>>,
+    half_close_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S> MeteredStream<S> {
@@ -170,6 +181,7 @@ impl<S> MeteredStream<S> {
             burst_started_at: None,
             body_read_duration: Duration::ZERO,
             linger_timer: None,
+            half_close_timer: None,
         }
     }
 }
@@ -183,8 +195,20 @@ impl<S: AsyncRead + Unpin> MeteredStream<S> {
     ) -> Poll<io::Result<usize>> {
         let max_bytes = max_bytes.min(MAX_READ_BYTES).min(buffer.remaining());
         let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
+        let result = ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix));
         let byte_count = prefix.filled().len();
+        let has_ended = match &result {
+            Ok(()) => byte_count == 0 && max_bytes > 0,
+            // TLS reports an end without `close_notify` in this way.
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        if has_ended && self.credit.http1_request.lock().strong_count() > 0 {
+            let timer = self
+                .half_close_timer
+                .get_or_insert_with(|| Box::pin(sleep(HALF_CLOSE_TIMEOUT)));
+            ready!(timer.as_mut().poll(context));
+        }
+        result?;
         buffer.advance(byte_count);
         Poll::Ready(Ok(byte_count))
     }
