@@ -90,7 +90,7 @@ impl IntoException for OutboxError {
             Self::UncertainResult { .. } => ("OutboxError", "uncertain_result", None),
             Self::ProtocolTooOld => ("OutboxError", "protocol_too_old", None),
             Self::OutdatedBatches { .. } => ("OutboxError", "outdated_batches", None),
-            Self::Aborted(_) | Self::Pending(_) => ("OutboxError", "aborted", None),
+            Self::Aborted(_) => ("OutboxError", "aborted", None),
             Self::ChainReplaced { .. } => ("OutboxError", "chain_replaced", None),
             Self::UnsignedRetry { key, .. } | Self::OldBatch { key, .. } => {
                 ("UnresolvedError", "unresolved", Some(key))

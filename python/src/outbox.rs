@@ -105,7 +105,6 @@ impl Outbox {
         let options = OutboxOptions {
             state_directory,
             accepted_pruned_height: accepted_pruned_height.map(Height),
-            ..OutboxOptions::default()
         };
         let executor = participant.executor.clone();
         let (reader, writer) = UnixStream::pair()?;

@@ -9,8 +9,8 @@ use parking_lot::{Mutex, RwLock};
 use rand::Rng;
 use saltmarsh_api::{BlockSelector, ReadQuery, paths};
 use saltmarsh_types::{
-    Decode, Epoch, Finalization, Genesis, Header, Height, ProofError, ProtocolVersion, Transition,
-    TransitionChain, ValidatorSet, VerifiedFinalization,
+    Decode, Epoch, Finalization, Genesis, Header, Height, ProofError, ProtocolVersion,
+    RestartHistory, Transition, TransitionChain, ValidatorSet, VerifiedFinalization,
 };
 
 use crate::certificate_slot::CertificateSlot;
@@ -31,6 +31,8 @@ pub(crate) struct Finality {
     /// Identifies this client to the validators that attach certificates to acknowledgements.
     pub session_id: u64,
     highest: Mutex<Option<Arc<VerifiedFinalization>>>,
+    /// The longest verified one that an outbox of this client has seen.
+    restarts: RwLock<Arc<RestartHistory>>,
 }
 
 impl Finality {
@@ -40,11 +42,35 @@ impl Finality {
             slots: Mutex::default(),
             session_id: create_generator().random(),
             highest: Mutex::default(),
+            restarts: RwLock::default(),
         }
     }
 
     pub fn get_chain(&self) -> TransitionChain {
         self.chain.read().clone()
+    }
+
+    pub fn get_restart_history(&self) -> Arc<RestartHistory> {
+        self.restarts.read().clone()
+    }
+
+    /// Refuses the later finalizations that the verified `history` shows to be reversed.
+    pub fn add_restart_history(&self, history: &RestartHistory) {
+        let mut restarts = self.restarts.write();
+        if history.extends(&restarts) {
+            *restarts = Arc::new(history.clone());
+        }
+    }
+
+    /// Whether `header` cannot descend from the restart block at or below its height.
+    fn is_reversed(&self, header: &Header) -> bool {
+        let restarts = self.restarts.read();
+        restarts
+            .find_record_at(header.height)
+            .is_some_and(|record| match header.height == record.height {
+                true => header.compute_digest() != record.block_digest,
+                false => (header.epoch, header.view) < (record.epoch, record.view),
+            })
     }
 
     pub fn get_validator_set(&self) -> ValidatorSet {
@@ -251,6 +277,12 @@ impl Client {
         finalization: &Finalization,
         response: &Response,
     ) -> Result<Arc<VerifiedFinalization>, ClientError> {
+        if self.shared.finality.is_reversed(&finalization.header) {
+            let height = finalization.header.height;
+            return Err(response.build_error(format!(
+                "a restart has reversed its block at height {height}"
+            )));
+        }
         self.follow_transitions(finalization.header.epoch, response)
             .await?;
         let verified = self
@@ -306,5 +338,43 @@ impl Client {
             self.start_url_update();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::View;
+    use saltmarsh_types::testing::{
+        TestConfig, TestNetwork, build_restart_record, certify_restart,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_block_from_the_restart_height_on_with_an_earlier_view_is_reversed() {
+        let genesis = TestNetwork::new(&TestConfig::default()).genesis;
+        let build_header = |height, view| Header {
+            height: Height(height),
+            view: View(view),
+            ..Header::default()
+        };
+        let empty = RestartHistory::default();
+        let record = build_restart_record(&empty, &build_header(5, 100));
+        let finality = Finality::new(genesis.clone());
+        finality.add_restart_history(&certify_restart(&empty, record, genesis.validator_set()));
+        finality.add_restart_history(&empty);
+        for (height, view, expected) in [
+            (4, 4, false),
+            (5, 5, true),
+            (5, 100, false),
+            (6, 6, true),
+            (6, 101, false),
+        ] {
+            assert_eq!(
+                finality.is_reversed(&build_header(height, view)),
+                expected,
+                "{height} {view}"
+            );
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream};
 use saltmarsh_api::files::{ClientFile, FileError};
 use saltmarsh_api::{Cursor, Execution, SupplyResponse};
-use saltmarsh_crypto::{Digest, PublicKey, Signature};
+use saltmarsh_crypto::{PublicKey, Signature};
 use saltmarsh_types::{
     AccountId, Batch, BatchContent, BatchId, BatchKey, Height, Operation, Outcome, ParticipantId,
     Reference, Transfer, build_possession_message,
@@ -119,19 +119,6 @@ impl Participant {
 
     pub fn public_key(&self) -> &PublicKey {
         self.signer.public_key()
-    }
-
-    /// Calls [`Signer::compute_keyed_digest`] on another thread, with the signer's timeout of 60 s.
-    pub async fn compute_keyed_digest(
-        &self,
-        input: &Digest,
-    ) -> Result<Option<Digest>, SubmitError> {
-        let (signer, input) = (self.signer.clone(), *input);
-        let compute_digest = move || {
-            let result = signer.compute_keyed_digest(&input);
-            result.map_err(|error| SubmitError::Signer(error.to_string()))
-        };
-        self.runner.run_signer(compute_digest).await
     }
 
     /// Signs `content`. Signing equal content under an equal `id` again gives the same batch

@@ -11,7 +11,7 @@ use saltmarsh_api::files::{
     FileError, parse_secret_key, read_secret_file, write_secret_file, write_secret_key,
 };
 pub use saltmarsh_crypto::Zeroizing;
-use saltmarsh_crypto::{Digest, PublicKey, SecretKey, Signature, hash_parts};
+use saltmarsh_crypto::{PublicKey, SecretKey, Signature};
 
 pub use self::pem::{format_public_key_pem, parse_public_key};
 pub use self::pkcs11::Pkcs11Signer;
@@ -30,16 +30,7 @@ pub trait Signer: Send + Sync + 'static {
     ///
     /// It may block, and several threads may call it at once.
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError>;
-
-    /// Returns a digest of `input` that only the holders of the secret key can compute, or `None`
-    /// if this signer never can. A failure that can be transient is an error.
-    fn compute_keyed_digest(&self, _input: &Digest) -> Result<Option<Digest>, SignerError> {
-        Ok(None)
-    }
 }
-
-/// No message of the protocol starts with it.
-const KEYED_DIGEST_TAG: &[u8; 8] = b"SM1:KEYD";
 
 impl Signer for SecretKey {
     fn public_key(&self) -> &PublicKey {
@@ -48,12 +39,6 @@ impl Signer for SecretKey {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         Ok(self.sign(message).into())
-    }
-
-    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SignerError> {
-        // The fixed length of `input` excludes length extension.
-        let digest = hash_parts(&[KEYED_DIGEST_TAG, &self.to_bytes(), &input.0]);
-        Ok(Some(digest))
     }
 }
 
@@ -64,10 +49,6 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, SignerError> {
         T::sign_message(self, message)
-    }
-
-    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>, SignerError> {
-        T::compute_keyed_digest(self, input)
     }
 }
 

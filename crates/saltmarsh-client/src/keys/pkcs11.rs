@@ -15,10 +15,9 @@ use cryptoki::session::{Session, UserType};
 use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
 use parking_lot::Mutex;
-use saltmarsh_crypto::{PublicKey, Scheme, hash_parts};
-use saltmarsh_types::Digest;
+use saltmarsh_crypto::{PublicKey, Scheme};
 
-use super::{KEYED_DIGEST_TAG, Pkcs11Uri, Signer, SignerError};
+use super::{Pkcs11Uri, Signer, SignerError};
 use crate::ConfigError;
 
 type Result<T, E = SignerError> = std::result::Result<T, E>;
@@ -83,20 +82,6 @@ impl Pkcs11Signer {
         });
         signer.map_err(|reason| ConfigError::Key(format!("cannot use the PKCS#11 key: {reason}")))
     }
-
-    fn create_signature(&self, message: &[u8], hedge_type: HedgeType) -> Result<Vec<u8>> {
-        let create_token = || self.template.lock().clone_without_session();
-        run_on_temporary_thread(|| {
-            self.token
-                .use_value(SESSION_TIMEOUT, create_token, |token| {
-                    let had_session = token.session.is_some();
-                    match token.sign_message(message, hedge_type) {
-                        Err(_) if had_session => token.sign_message(message, hedge_type),
-                        result => result,
-                    }
-                })
-        })
-    }
 }
 
 impl Signer for Pkcs11Signer {
@@ -105,36 +90,18 @@ impl Signer for Pkcs11Signer {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
-        self.create_signature(message, HedgeType::Preferred)
-    }
-
-    /// Hashes a deterministic signature, which is never published. A token may refuse to create one.
-    fn compute_keyed_digest(&self, input: &Digest) -> Result<Option<Digest>> {
-        hash_signature(input, |message, hedge_type| {
-            self.create_signature(message, hedge_type)
+        let create_token = || self.template.lock().clone_without_session();
+        run_on_temporary_thread(|| {
+            self.token
+                .use_value(SESSION_TIMEOUT, create_token, |token| {
+                    let had_session = token.session.is_some();
+                    match token.sign_message(message) {
+                        Err(_) if had_session => token.sign_message(message),
+                        result => result,
+                    }
+                })
         })
     }
-}
-
-fn hash_signature(
-    input: &Digest,
-    create_signature: impl Fn(&[u8], HedgeType) -> Result<Vec<u8>>,
-) -> Result<Option<Digest>> {
-    let message = [&KEYED_DIGEST_TAG[..], &input.0].concat();
-    let signature = sign_deterministically(|hedge_type| create_signature(&message, hedge_type))?;
-    Ok(signature.map(|signature| hash_parts(&[KEYED_DIGEST_TAG, &signature])))
-}
-
-/// Returns `None` if the token refuses a deterministic signature both before and after it has created
-/// a hedged one. Return codes cannot tell a refusal from an outage, because they differ by token.
-fn sign_deterministically(
-    mut create_signature: impl FnMut(HedgeType) -> Result<Vec<u8>>,
-) -> Result<Option<Vec<u8>>> {
-    if let Ok(signature) = create_signature(HedgeType::DeterministicRequired) {
-        return Ok(Some(signature));
-    }
-    create_signature(HedgeType::Preferred)?;
-    Ok(create_signature(HedgeType::DeterministicRequired).ok())
 }
 
 /// Returns the result of `operation` after its thread has run all thread-local destructors.
@@ -277,9 +244,9 @@ impl Token {
         }
     }
 
-    fn sign_message(&mut self, message: &[u8], hedge_type: HedgeType) -> Result<Vec<u8>> {
+    fn sign_message(&mut self, message: &[u8]) -> Result<Vec<u8>> {
         let (session, secret_key) = self.take_session()?;
-        let mechanism = Mechanism::MlDsa(SignAdditionalContext::new(hedge_type, None));
+        let mechanism = Mechanism::MlDsa(SignAdditionalContext::new(HedgeType::Preferred, None));
         let signature = session.sign(&mechanism, secret_key, message)?;
         self.session = Some((session, secret_key));
         Ok(signature)
@@ -329,59 +296,6 @@ mod tests {
         thread_local!(static MODULE_STATE: ModuleState = const { ModuleState });
         let result = run_on_temporary_thread(|| MODULE_STATE.with(|_| Ok(7)));
         assert_eq!((result.unwrap(), *IS_DESTROYED.lock()), (7, true));
-    }
-
-    #[test]
-    fn does_not_take_an_outage_for_a_refusal_of_deterministic_signatures() {
-        for (failure_count, is_supported, expected) in [
-            (0, true, Some(Some(vec![1]))),
-            (1, true, Some(Some(vec![1]))),
-            (2, true, None),
-            (0, false, Some(None)),
-        ] {
-            let mut call_count = 0;
-            let result = sign_deterministically(|hedge_type| {
-                call_count += 1;
-                let is_deterministic = matches!(hedge_type, HedgeType::DeterministicRequired);
-                match call_count <= failure_count || (is_deterministic && !is_supported) {
-                    true => Err("CKR_FUNCTION_FAILED".into()),
-                    false => Ok(vec![u8::from(is_deterministic)]),
-                }
-            });
-            assert_eq!(result.ok(), expected, "failure_count {failure_count}");
-        }
-    }
-
-    /// The references of a payment file's rows are derived from this digest. The token is a mock, whose
-    /// signature a fix must make deterministic.
-    #[test]
-    #[should_panic(expected = "the hosts generate different references")]
-    fn token_and_key_file_derive_the_same_digest() {
-        let key = saltmarsh_crypto::SecretKey::generate(Scheme::ml_dsa44());
-        let input = Digest([1; 32]);
-        let actual = hash_signature(&input, |message, _| Ok(key.sign(message).into()));
-        assert_eq!(
-            actual.unwrap(),
-            key.compute_keyed_digest(&input).unwrap(),
-            "the hosts generate different references"
-        );
-    }
-
-    /// Without a digest, the references of a payment file's rows are random.
-    #[test]
-    #[should_panic(expected = "the hosts generate different references")]
-    fn tokens_that_refuse_deterministic_signatures_derive_the_same_digest() {
-        let key = saltmarsh_crypto::SecretKey::generate(Scheme::ml_dsa44());
-        let create_signature = |message: &[u8], hedge_type| match hedge_type {
-            HedgeType::DeterministicRequired => Err("CKR_MECHANISM_PARAM_INVALID".into()),
-            _ => Ok(key.sign(message).into()),
-        };
-        let [first, second] =
-            [(); 2].map(|()| hash_signature(&Digest([1; 32]), create_signature).unwrap());
-        assert!(
-            first.is_some() && first == second,
-            "the hosts generate different references"
-        );
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use saltmarsh_api::{ClaimRequest, ErrorCode, NetworkResponse, ReadQuery, paths};
-use saltmarsh_types::{Digest, Header, Height, VerifiedFinalization, impl_struct_codec};
+use saltmarsh_types::{Digest, Height, RestartRecord, VerifiedFinalization, impl_struct_codec};
 use tokio::time::Instant;
 
 use super::payment::PaymentReceipt;
@@ -58,12 +58,13 @@ impl From<&PaymentReceipt> for Anchor {
     }
 }
 
-impl From<&Header> for Anchor {
-    fn from(header: &Header) -> Self {
+impl From<&RestartRecord> for Anchor {
+    /// No block time shows that a chain below this block is a shorter one, so a comparison waits for it.
+    fn from(record: &RestartRecord) -> Self {
         Self {
-            height: header.height,
-            timestamp_ms: header.timestamp_ms,
-            digest: Some(header.compute_digest()),
+            height: record.height,
+            timestamp_ms: u64::MAX,
+            digest: Some(record.block_digest),
         }
     }
 }
@@ -138,6 +139,7 @@ impl Comparison {
         self.reversed
             .extend(anchors.extract_if(.., |anchor| anchor.height > height));
         let (mut chunk_size, mut has_compared_payment) = (MAX_ANCHORS_PER_PROOF, false);
+        let restarts = client.shared.finality.get_restart_history();
         while !anchors.is_empty() {
             let start_index = anchors.len() - count_chunk_anchors(&anchors).min(chunk_size);
             let chunk = &anchors[start_index..];
@@ -149,10 +151,12 @@ impl Comparison {
                 Err(error) if error.code() != Some(ErrorCode::HistoryPruned) => return Err(error),
                 // A lost header must not keep the higher anchors from being compared.
                 Err(_) if chunk.len() > 1 => chunk_size = chunk.len() / 2,
-                // Without their headers, the earlier payments of an import share the result of its last one.
+                // Without their headers, the earlier payments of an import share the result of its last
+                // one, unless a restart can have reversed them.
                 Err(_)
                     if has_compared_payment
                         && self.reversed.is_empty()
+                        && restarts.find_record_at(chunk[0].height).is_none()
                         && !anchors.iter().any(Anchor::has_digest) =>
                 {
                     break;
@@ -176,18 +180,17 @@ impl Comparison {
         let proof = client.get_proof(&Vec::from_iter(claims)).await?.contents;
         self.tips.insert(proof.finalization().into());
         for &anchor in chunk {
-            let find_block = |height| {
-                proof.blocks().iter().find(|block| {
-                    (block.height(), block.timestamp_ms()) == (height, anchor.timestamp_ms)
-                })
+            let find_block = |height| proof.blocks().iter().find(|block| block.height() == height);
+            let has_time = |height| {
+                find_block(height).is_some_and(|block| block.timestamp_ms() == anchor.timestamp_ms)
             };
             match (find_block(anchor.height), anchor.digest) {
                 (Some(block), Some(digest)) if digest == block.digest() => {
                     self.matched_height = self.matched_height.max(anchor.height);
                 }
-                (Some(_), None) => {
-                    let parent = find_block(anchor.height.previous());
-                    self.ambiguous.extend(parent.map(|_| anchor));
+                (_, None) if has_time(anchor.height) => {
+                    self.ambiguous
+                        .extend(has_time(anchor.height.previous()).then_some(anchor));
                 }
                 _ => _ = self.reversed.insert(anchor),
             }

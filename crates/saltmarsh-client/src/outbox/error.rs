@@ -51,9 +51,9 @@ pub enum OutboxError {
     UncertainResult { height: Height },
     #[error("the chain counts other payments of this participant than the validators' feeds show")]
     IncompleteFeed,
-    /// The validators' chain lacks a block that this client has verified. Nothing more is paid.
+    /// The validators' chain lacks a block that this client has verified, or the latest restart block. Nothing more is paid.
     #[error(
-        "the network has reversed the final block at height {height}, as a restart with data loss does; create a new client and outbox, and repeat the payments since the restart block"
+        "the validators' chain lacks the final block at height {height}, as after a restart with data loss; create a new client and outbox, and repeat the payments since the restart block"
     )]
     ChainReplaced { height: Height },
     /// Terminal: the payment was not sent, because release 0.2.0 may have paid its reference.
@@ -87,9 +87,6 @@ pub enum OutboxError {
     /// The payment was waiting for a batch of other payments, which failed with this error.
     #[error("the payment was not sent, because an earlier batch failed: {0}")]
     Aborted(Box<Self>),
-    #[doc(hidden)]
-    #[error("{0}")]
-    Pending(Box<Self>),
     #[error(transparent)]
     Submit(#[from] SubmitError),
     #[error("batch {} may have executed or may still execute, and cannot be replaced: {cause}", key.id)]

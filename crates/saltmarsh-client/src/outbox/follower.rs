@@ -6,6 +6,7 @@
 
 mod queries;
 mod repair;
+mod restarts;
 mod verification;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -93,9 +94,9 @@ pub(super) struct Follower {
     accepted_height: Height,
     has_synchronized: AtomicBool,
     state: tokio::sync::Mutex<SyncState>,
-    opened_at: Instant,
     /// Held while the anchors are being proven. It is locked after `state`.
     verification: tokio::sync::Mutex<LastFailure>,
+    restarts_checked_at: parking_lot::Mutex<Option<Instant>>,
     /// Of a block that the client has verified and that the chain no longer has.
     reversed_height: OnceLock<Height>,
 }
@@ -114,8 +115,8 @@ impl Follower {
             accepted_height,
             has_synchronized: AtomicBool::new(false),
             state: tokio::sync::Mutex::default(),
-            opened_at: Instant::now(),
             verification: tokio::sync::Mutex::default(),
+            restarts_checked_at: parking_lot::Mutex::default(),
             reversed_height: OnceLock::new(),
         }
     }
@@ -271,14 +272,19 @@ impl Follower {
         Ok(true)
     }
 
+    /// Whether the client has `confirmation_count` honest endpoints, whichever validators are faulty.
+    fn can_outvote_faults(&self) -> bool {
+        let client = &self.client;
+        client.list_confirming_validators().len() >= 2 * client.get_confirmation_count() - 1
+    }
+
     /// Like [`Self::read_log_end`], but an overstated count is outvoted if the client has enough
     /// endpoints. Otherwise it would cause one repair after the other.
     async fn confirm_log_end(&self) -> Result<(Guard, Height), ClientError> {
-        let client = &self.client;
-        if client.list_confirming_validators().len() < 2 * client.get_confirmation_count() - 1 {
+        if !self.can_outvote_faults() {
             return self.read_log_end(true).await;
         }
-        let log = client.get_reference_log(self.signer).await?;
+        let log = self.client.get_reference_log(self.signer).await?;
         let end = Guard {
             height: log.finalized_height,
             reference_count: log.reference_count,

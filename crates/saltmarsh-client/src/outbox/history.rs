@@ -12,7 +12,7 @@ use std::path::Path;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use saltmarsh_api::files::{FileError, replace_private_file};
-use saltmarsh_types::{Guard, Height, Reference, ValidatorId};
+use saltmarsh_types::{Guard, Height, Reference, RestartHistory, ValidatorId};
 
 use super::anchor::{Anchor, KnownAnchors};
 use super::error::OutboxError;
@@ -461,6 +461,22 @@ impl History {
             replace_private_file(&marker_path, &[])?;
         }
         Ok(blocks)
+    }
+
+    pub fn read_restarts(&self) -> Result<RestartHistory, OutboxError> {
+        self.view.lock().reader.read_restarts()
+    }
+
+    /// Stores `restarts`, and drops the record's entries from `reversed_height` on.
+    pub fn apply_restarts(
+        &self,
+        restarts: &RestartHistory,
+        reversed_height: Option<Height>,
+        log_start: Height,
+    ) -> Result<(), OutboxError> {
+        let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
+        writer.apply_restarts(restarts, reversed_height, &anchors, log_start)?;
+        self.reset_view()
     }
 
     pub fn remove_blocks(&self, rollback: &Rollback, log_start: Height) -> Result<(), OutboxError> {

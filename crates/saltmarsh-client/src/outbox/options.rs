@@ -16,10 +16,6 @@ pub struct OutboxOptions {
     /// Declares that the references of this outbox's calls were unused up to this height. It permits
     /// payments although the record lacks pruned payments up to there.
     pub accepted_pruned_height: Option<Height>,
-    #[doc(hidden)]
-    pub is_durable: bool,
-    #[doc(hidden)]
-    pub accept_pruned_history: bool,
 }
 
 /// Returns `$SALTMARSH_STATE_DIRECTORY`, `$XDG_STATE_HOME/saltmarsh` or `~/.local/state/saltmarsh`.

@@ -255,18 +255,6 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
         run_command(arguments).assert_result(0, "");
     }
 
-    // Two hosts with the token generate the same references for a payment file.
-    let compute_digest = |uri: &str, byte| {
-        let signer = load_signer(Path::new(uri), || Ok(PASSPHRASE.to_owned().into())).unwrap();
-        let digest = signer.compute_keyed_digest(&saltmarsh_types::Digest([byte; 32]));
-        digest.unwrap().expect("the token has no keyed digest")
-    };
-    assert_eq!(compute_digest(&payments, 0), compute_digest(&payments, 0));
-    assert_ne!(compute_digest(&payments, 0), compute_digest(&payments, 1));
-    assert_ne!(compute_digest(&payments, 0), compute_digest(&authority, 0));
-    let journal = fs::read(network.get_path("rows.csv.journal")).unwrap();
-    assert!(String::from_utf8_lossy(&journal).contains(r#""has_shared_references":true"#));
-
     // Restarting the module ends its sessions, as a restart of an HSM does.
     let signer = load_signer(Path::new(&payments), || Ok(PASSPHRASE.to_owned().into())).unwrap();
     let restart_module = || {
@@ -282,7 +270,5 @@ fn signs_with_participant_authority_and_administration_keys_in_a_token() {
         let error = sign_and_verify(&signer, b"message").unwrap_err();
         assert!(error.to_string().contains("rejected the PIN"), "{error}");
     }
-    let result = signer.compute_keyed_digest(&saltmarsh_types::Digest([0; 32]));
-    assert!(result.is_err(), "expected an error, got {result:?}");
     run_with_passphrase(&network, "changed PIN", &arguments).assert_result(0, "ml-dsa-44:");
 }

@@ -39,14 +39,16 @@ impl Follower {
         let requested_at = Instant::now();
         let is_proven = |lookup: &Lookup| {
             let known = self.history.anchors.lock();
-            let (proven_at, max_age) = match lookup.results.iter().all(Vec::is_empty) {
-                true => (known.proven_at.or(Some(self.opened_at)), max_age),
-                false => (known.proven_at, MAX_PROOF_AGE_FOR_RESULTS),
+            let max_age = match lookup.results.iter().all(Vec::is_empty) {
+                true => max_age,
+                false => MAX_PROOF_AGE_FOR_RESULTS,
             };
             lookup.metadata.is_anchored
                 && known.unproven_height <= lookup.unproven_height
                 && known.contains_all(&lookup.metadata.tips)
-                && proven_at.is_some_and(|proven_at| requested_at - proven_at <= max_age)
+                && known
+                    .proven_at
+                    .is_some_and(|proven_at| requested_at - proven_at <= max_age)
         };
         loop {
             if let Some(&height) = self.reversed_height.get() {
@@ -73,6 +75,9 @@ impl Follower {
 
     /// Returns whether `lookup` is valid. Otherwise the record has been corrected.
     async fn prove_anchors(&self, lookup: &Lookup) -> Result<bool, OutboxError> {
+        if self.update_restarts(lookup).await? {
+            return Ok(false);
+        }
         let (requested_at, own_tips) = (Instant::now(), self.history.anchors.lock().tips.clone());
         let (anchors, mut comparison) = (&own_tips | &lookup.metadata.tips, Comparison::default());
         self.compare_anchors(&mut comparison, Vec::from_iter(anchors.clone()))
@@ -213,6 +218,7 @@ impl Follower {
     /// Compares the record's blocks with the chain, from the highest to one below all reversed ones.
     /// Unless `is_anchored`, the blocks can be of two chains, so none covers the lower ones but a tip.
     async fn remove_reversed_blocks(&self, lookup: &Lookup) -> Result<(), OutboxError> {
+        self.prove_restart_block().await?;
         let is_anchored = lookup.metadata.is_anchored;
         let (tips, blocks) = self
             .access_history(|history, log_start| history.list_blocks(log_start))

@@ -33,7 +33,7 @@ pub(in crate::outbox) struct Metadata {
     pub is_anchored: bool,
     pub tips: BTreeSet<Anchor>,
     /// Former tips at exponentially growing distances, which limit a rollback.
-    pub(super) ancestors: BTreeSet<Anchor>,
+    pub ancestors: BTreeSet<Anchor>,
     /// Of the files of imported payments that were added.
     pub import_ids: BTreeSet<u64>,
     /// See [`KnownAnchors::unproven_height`].

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, TransactionBehavior};
-use saltmarsh_types::Height;
+use saltmarsh_types::{Height, RestartHistory};
 
 use super::contents::ContentIndex;
-use super::rows::{Result, read_payment};
+use super::rows::{Result, read_payment, read_row, write_row};
 use super::{Progress, Record, Root};
 use crate::outbox::anchor::{Anchor, KnownAnchors};
 use crate::outbox::error::OutboxError;
-use crate::outbox::index::Index;
+use crate::outbox::index::{FilterCache, Index};
 use crate::outbox::payment::PaymentReceipt;
 
 /// Bounds the memory of an operation on all payments.
@@ -36,7 +36,79 @@ fn read_chunks(
         })
 }
 
+fn read_restarts(connection: &Connection) -> Result<RestartHistory> {
+    match connection
+        .prepare_cached("SELECT id FROM restarts")?
+        .exists([])?
+    {
+        true => read_row(
+            connection,
+            "SELECT checksum, data FROM restarts WHERE id = ?1",
+            0,
+        ),
+        false => Ok(RestartHistory::default()),
+    }
+}
+
 impl Record {
+    /// Returns the restarts that the record has applied.
+    pub fn read_restarts(&mut self) -> Result<RestartHistory, OutboxError> {
+        self.run_transaction(TransactionBehavior::Deferred, |connection, _, _| {
+            read_restarts(connection)
+        })
+    }
+
+    /// Stores `restarts`, and drops the entries from `reversed_height` on. Does nothing if another
+    /// process has already stored them.
+    pub fn apply_restarts(
+        &mut self,
+        restarts: &RestartHistory,
+        reversed_height: Option<Height>,
+        known: &KnownAnchors,
+        log_start: Height,
+    ) -> Result<(), OutboxError> {
+        self.run_transaction(
+            TransactionBehavior::Immediate,
+            |connection, root, filters| {
+                if read_restarts(connection)?
+                    .records()
+                    .starts_with(restarts.records())
+                {
+                    return Ok(());
+                }
+                write_row(
+                    connection,
+                    "REPLACE INTO restarts VALUES (?1, ?2, ?3)",
+                    0,
+                    restarts,
+                )?;
+                // Each block of a record without anchors is compared with the chain instead.
+                if let Some(height) = reversed_height.filter(|_| root.metadata.is_anchored) {
+                    root.rewind_progress(connection, height.previous(), log_start)?;
+                    let mut last_block = None;
+                    root.retain_payments(connection, filters, |payment| {
+                        let block =
+                            Some(Anchor::from(payment)).filter(|block| block.height < height);
+                        last_block = last_block.max(block);
+                        block.is_some()
+                    })?;
+                    let metadata = &mut root.metadata;
+                    metadata.tips.retain(|anchor| anchor.height < height);
+                    metadata.ancestors.retain(|anchor| anchor.height < height);
+                    // A restart without a record can have reversed the remaining blocks.
+                    metadata.tips.extend(metadata.ancestors.last().copied());
+                    metadata.tips.extend(last_block);
+                    metadata.unproven_height = metadata.unproven_height.min(height.previous());
+                    // Imported payments can be of either chain, so they are added and compared again.
+                    metadata.import_ids.clear();
+                    metadata.gap_scans.clear();
+                }
+                root.metadata.add_anchors(known);
+                root.write_rows(connection)
+            },
+        )
+    }
+
     /// Returns the tips, and every block that the record names. `visit_chunk` gets all payments.
     pub fn list_blocks(
         &mut self,
@@ -72,16 +144,9 @@ impl Record {
                     false => root.progress = Progress::default(),
                 }
                 if !rollback.reversed.is_empty() {
-                    connection.execute("DELETE FROM runs", [])?;
-                    (root.index, root.contents) = (Index::default(), ContentIndex::default());
-                    // A payment never gets a higher ID, so no unread one is overwritten.
-                    for chunk in read_chunks(connection, std::mem::take(&mut root.payment_count)) {
-                        let mut chunk = chunk?;
-                        chunk.retain(|payment| !rollback.reversed.contains(&payment.into()));
-                        root.insert_payments(connection, filters, &chunk)?;
-                    }
-                    let sql = "DELETE FROM payments WHERE id >= ?1";
-                    connection.execute(sql, [root.payment_count.cast_signed()])?;
+                    root.retain_payments(connection, filters, |payment| {
+                        !rollback.reversed.contains(&payment.into())
+                    })?;
                 }
                 let metadata = &mut root.metadata;
                 metadata.is_anchored = true;
@@ -96,6 +161,26 @@ impl Record {
 }
 
 impl Root {
+    /// Removes the other payments, and builds the indexes again.
+    fn retain_payments(
+        &mut self,
+        connection: &Connection,
+        filters: &mut FilterCache,
+        mut should_retain: impl FnMut(&PaymentReceipt) -> bool,
+    ) -> Result<()> {
+        connection.execute("DELETE FROM runs", [])?;
+        (self.index, self.contents) = (Index::default(), ContentIndex::default());
+        // A payment never gets a higher ID, so no unread one is overwritten.
+        for chunk in read_chunks(connection, std::mem::take(&mut self.payment_count)) {
+            let mut chunk = chunk?;
+            chunk.retain(&mut should_retain);
+            self.insert_payments(connection, filters, &chunk)?;
+        }
+        let sql = "DELETE FROM payments WHERE id >= ?1";
+        connection.execute(sql, [self.payment_count.cast_signed()])?;
+        Ok(())
+    }
+
     fn rewind_progress(
         &mut self,
         connection: &Connection,

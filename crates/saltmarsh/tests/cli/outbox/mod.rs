@@ -8,6 +8,7 @@ mod payments;
 mod queries;
 mod records;
 mod rejections;
+mod restarts;
 pub mod reversals;
 mod stalls;
 mod suspension;

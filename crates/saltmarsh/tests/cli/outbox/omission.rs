@@ -77,7 +77,7 @@ pub async fn start_proxy<F: Future<Output = ProxyResult> + Send + 'static>(
 /// Whether the request asks only for the validator's status or for certified headers and validator sets.
 fn is_chain_request(path: &str, body: &[u8]) -> bool {
     match path.rsplit_once('/').unwrap() {
-        ("/health", "ready") | ("/v1", "network" | "transitions") => true,
+        ("/health", "ready") | ("/v1", "network" | "restarts" | "transitions") => true,
         ("/v1/finalizations" | "/v1/transitions" | "/v1/proofs/blocks", _) => true,
         ("/v1", "proofs") => serde_json::from_slice(body).is_ok_and(|BundleRequest { claims }| {
             claims

@@ -162,6 +162,19 @@ async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_panic_in_a_task_closes_the_outbox() {
+    let network = start_network(1, ProtocolVersion::V3);
+    let outbox = open_hooked_outbox(&network, || panic!("injected failure")).await;
+    for number in [0, 1] {
+        let result = timeout(TIMEOUT, outbox.send_payment(build_payment(number))).await;
+        assert_eq!(result, Ok(Err(OutboxError::Closed)));
+    }
+    outbox.close().await.unwrap();
+    pay_numbers(&open_outbox(&network, "host").await, 0..1).await;
+    assert_paid_once(&network, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reports_a_signer_that_is_slower_than_the_guard_window() {
     let (network, outbox, is_slow) = open_slow_outbox().await;
     repeat_payment(&outbox, 0, Some("outdated on arrival")).await;

@@ -1,0 +1,138 @@
+//! Applies the network's restart records to the payment record.
+//!
+//! A survivor of a reversed chain can prove the anchors of that chain. The records state which chain
+//! is current, and where it begins. Without a record, the comparison of anchors still finds a reversal.
+
+use std::time::Duration;
+
+use saltmarsh_api::ErrorCode;
+use saltmarsh_types::RestartHistory;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Follower;
+use crate::ClientError;
+use crate::epoch::GRACE_PERIOD;
+use crate::outbox::anchor::{Anchor, Comparison, read_latest_height};
+use crate::outbox::error::OutboxError;
+use crate::outbox::history::Lookup;
+
+/// A proof of the anchors asks for the records again after this time.
+const MAX_CHECK_AGE: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Follower {
+    /// Stores new restart records, and drops the entries that they reverse. Returns whether there were
+    /// any, in which case `lookup` is outdated.
+    pub(super) async fn update_restarts(&self, lookup: &Lookup) -> Result<bool, OutboxError> {
+        let requested_at = Instant::now();
+        let checked_at = *self.restarts_checked_at.lock();
+        if checked_at.is_some_and(|checked_at| requested_at - checked_at <= MAX_CHECK_AGE) {
+            return Ok(false);
+        }
+        let finality = &self.client.shared.finality;
+        let stored = self.access_history(|history, _| history.read_restarts());
+        let stored = stored.await?;
+        finality.add_restart_history(&stored);
+        let latest = self.fetch_restarts(&finality.get_restart_history()).await?;
+        finality.add_restart_history(&latest);
+        let has_new_records = latest.records() != stored.records();
+        if has_new_records {
+            self.apply_restarts(lookup, &stored, latest).await?;
+        }
+        *self.restarts_checked_at.lock() = Some(requested_at);
+        Ok(has_new_records)
+    }
+
+    /// Returns the latest history, which is `known` or extends it.
+    ///
+    /// One validator can hide a record, so this needs `confirmation_count` answers. A client whose
+    /// endpoints cannot supply those despite f faults continues with `known` instead.
+    async fn fetch_restarts(&self, known: &RestartHistory) -> Result<RestartHistory, ClientError> {
+        let (client, started_at) = (&self.client, Instant::now());
+        let (read_timeout, mut has_failed) = (client.shared.options.read_timeout, false);
+        loop {
+            let is_required = self.can_outvote_faults();
+            let fetch = client.fetch_restart_history(known, client.genesis().validator_set());
+            let error = match timeout(
+                if is_required {
+                    read_timeout
+                } else {
+                    GRACE_PERIOD
+                },
+                fetch,
+            )
+            .await
+            {
+                Ok(Ok(latest)) => return Ok(latest),
+                Ok(Err(error)) => error,
+                Err(_) => client
+                    .shared
+                    .dispatch
+                    .pool
+                    .build_timeout_error(read_timeout, None),
+            };
+            let is_invalid = matches!(error, ClientError::InvalidResponse { .. });
+            match has_failed {
+                true if !is_required && !is_invalid => return Ok(known.clone()),
+                true if started_at.elapsed() > read_timeout => return Err(error),
+                true => sleep(RETRY_DELAY).await,
+                false => has_failed = true,
+            }
+            // Unlike the fetch, this read waits for the end of an outage.
+            read_latest_height(client, false).await?;
+        }
+    }
+
+    async fn apply_restarts(
+        &self,
+        lookup: &Lookup,
+        stored: &RestartHistory,
+        latest: RestartHistory,
+    ) -> Result<(), OutboxError> {
+        self.prove_restart_block().await?;
+        // An earlier release can have continued the record after a restart, so its anchors decide
+        // which restarts it predates.
+        let mut anchors = Vec::from_iter(&lookup.metadata.tips | &lookup.metadata.ancestors);
+        anchors.retain(Anchor::has_digest);
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(&self.client, anchors).await {
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {}
+            result => result?,
+        }
+        let last_reversed = comparison.reversed.last().map(|anchor| anchor.height);
+        let unproven_heights = comparison.matched_height.next()
+            ..=comparison
+                .lost_height
+                .max(last_reversed.unwrap_or_default());
+        let new_records = latest.list_records_after(stored.get_incarnation());
+        let heights = new_records.unwrap_or(latest.records()).iter();
+        let heights = heights.map(|record| record.height);
+        let reversed_height = heights
+            .filter(|height| unproven_heights.contains(height))
+            .min();
+        self.history.anchors.lock().tips.extend(comparison.tips);
+        self.access_history(move |history, log_start| {
+            history.apply_restarts(&latest, reversed_height, log_start)
+        })
+        .await
+    }
+
+    /// Fails if the validators serve a chain without the latest restart block. Their statements about
+    /// reversed blocks would then be those of a reversed chain.
+    pub(super) async fn prove_restart_block(&self) -> Result<(), OutboxError> {
+        let restarts = self.client.shared.finality.get_restart_history();
+        let anchors = Vec::from_iter(restarts.records().last().map(Anchor::from));
+        let mut comparison = Comparison::default();
+        match comparison.add_anchors(&self.client, anchors).await {
+            // One validator cannot cause this error.
+            Err(error) if error.code() == Some(ErrorCode::HistoryPruned) => {}
+            result => result?,
+        }
+        if let Some(anchor) = comparison.reversed.first() {
+            let height = anchor.height;
+            return Err(OutboxError::ChainReplaced { height });
+        }
+        self.history.anchors.lock().tips.extend(comparison.tips);
+        Ok(())
+    }
+}
