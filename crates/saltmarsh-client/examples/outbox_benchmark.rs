@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use futures_util::StreamExt;
-use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment};
+use saltmarsh_client::outbox::{ContentQuery, Outbox, OutboxOptions, Payment};
 use saltmarsh_client::{AccountId, Participant, Reference, Transfer};
 
 /// The batching interval of `--mode direct`, which gives about as many batches as an outbox sends.
@@ -21,6 +21,8 @@ enum Mode {
     Bulk,
     /// One `find_payments`, which first rebuilds a missing record
     Rebuild,
+    /// The queries of a small payment file, whose window covers the whole record
+    Query,
 }
 
 #[derive(Parser)]
@@ -107,6 +109,17 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let started_at = Instant::now();
     match arguments.mode {
         Mode::Rebuild => {}
+        Mode::Query => {
+            let status = outbox.update_record().await?;
+            let queries = Vec::from_iter((0..100).map(|index| ContentQuery {
+                content: generate_payment().content(),
+                is_derived_only: index % 2 == 0,
+            }));
+            let registration_count = outbox.list_registrations(&status).await?.len();
+            let matches = outbox.find_equal_payments(&status, queries, 0, |_| true);
+            let match_count = matches.await?.len();
+            println!("{registration_count} registrations, {match_count} matches");
+        }
         Mode::Bulk => {
             let payments = (0..arguments.rate * arguments.duration_s).map(|_| generate_payment());
             let results = outbox.send_payments(payments);

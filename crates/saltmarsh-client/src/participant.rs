@@ -54,7 +54,7 @@ impl TransferReceipt {
 /// A client with a signing key.
 ///
 /// Each method that submits uses new batch IDs, so calling it twice pays twice. An
-/// [`Outbox`](crate::outbox::Outbox) pays each reference once, and survives a crash.
+/// [`Outbox`](crate::outbox::Outbox) pays each reference once, so a call can be repeated after a crash.
 #[derive(Clone)]
 pub struct Participant {
     client: Client,
