@@ -15,6 +15,11 @@ fn build_exception(
     key: Option<BatchKey>,
 ) -> PyErr {
     let arguments = (message.to_string(), code, key.map(|key| key.id.to_string()));
+    create_exception(class_name, arguments)
+}
+
+/// `arguments` are the message, the code and the batch ID.
+fn create_exception(class_name: &str, arguments: (String, &str, Option<String>)) -> PyErr {
     Python::attach(|py| {
         py.import("saltmarsh.errors")
             .and_then(|module| module.call_method1(class_name, arguments))
@@ -84,7 +89,14 @@ impl IntoException for OutboxError {
                 ("ReferenceConflictError", "reference_conflict", Some(key))
             }
             Self::HistoryPruned { .. } => ("OutboxError", "history_pruned", None),
-            Self::HistoryUnavailable { .. } => ("OutboxError", "history_unavailable", None),
+            Self::LegacyMatch { batch_id } => {
+                let arguments = (self.to_string(), "legacy_match", Some(batch_id.to_string()));
+                return create_exception("ReferenceConflictError", arguments);
+            }
+            Self::UnmigratedQueue { .. } => ("OutboxError", "unmigrated_queue", None),
+            Self::HistoryUnavailable { .. } | Self::UnreferencedUnavailable(_) => {
+                ("OutboxError", "history_unavailable", None)
+            }
             Self::Record { .. } => ("OutboxError", "storage", None),
             Self::FutureHeight { .. } => ("OutboxError", "future_height", None),
             Self::UncertainResult { .. } => ("OutboxError", "uncertain_result", None),

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use saltmarsh_api::{ClaimRequest, ErrorCode, NetworkResponse, ReadQuery, paths};
-use saltmarsh_types::{Digest, Height, RestartRecord, VerifiedFinalization, impl_struct_codec};
+use saltmarsh_types::{
+    Digest, Header, Height, RestartRecord, VerifiedFinalization, impl_struct_codec,
+};
 use tokio::time::Instant;
 
 use super::payment::PaymentReceipt;
@@ -25,8 +27,8 @@ const LAG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A final block, with which a cache can tell whether it is of the validators' current chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Anchor {
-    pub(super) height: Height,
+pub(super) struct Anchor {
+    pub height: Height,
     timestamp_ms: u64,
     /// `None` for a block that is known only from a receipt.
     digest: Option<Digest>,
@@ -58,6 +60,16 @@ impl From<&PaymentReceipt> for Anchor {
     }
 }
 
+impl From<&Header> for Anchor {
+    fn from(header: &Header) -> Self {
+        Self {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            digest: Some(header.compute_digest()),
+        }
+    }
+}
+
 impl From<&RestartRecord> for Anchor {
     /// No block time shows that a chain below this block is a shorter one, so a comparison waits for it.
     fn from(record: &RestartRecord) -> Self {
@@ -70,12 +82,6 @@ impl From<&RestartRecord> for Anchor {
 }
 
 impl Anchor {
-    /// Returns the latest block that `client` has verified.
-    pub fn from_client(client: &Client) -> Option<Self> {
-        let latest = client.shared.finality.get_latest_finalization();
-        latest.as_deref().map(Self::from)
-    }
-
     /// Returns whether the validators prove that their chain has this block.
     pub async fn is_on_chain(self, client: &Client) -> Result<bool, ClientError> {
         let mut comparison = Comparison::default();
@@ -85,7 +91,7 @@ impl Anchor {
         }
     }
 
-    pub(super) fn has_digest(&self) -> bool {
+    pub fn has_digest(&self) -> bool {
         self.digest.is_some()
     }
 }

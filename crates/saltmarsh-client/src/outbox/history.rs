@@ -3,22 +3,26 @@
 //! Invariant: a lookup's guard counts exactly the payments that the same lookup searched. So if
 //! the record is replaced, deleted or shared, the guard changes with it, and the chain judges it.
 
+mod imported;
+mod queries;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use saltmarsh_api::files::{FileError, replace_private_file};
 use saltmarsh_types::{Guard, Height, Reference, RestartHistory, ValidatorId};
 
-use super::anchor::{Anchor, KnownAnchors};
+use super::anchor::KnownAnchors;
 use super::error::OutboxError;
 use super::imports::ImportDirectory;
 use super::payment::PaymentReceipt;
-use super::record::{ContentSearch, GapScan, Metadata, Progress, Record, Rollback, Snapshot};
+use super::record::{GapScan, Metadata, Progress, Record, Rollback, Snapshot};
 use crate::reference::find_former_reference;
 
 /// Of a file in the [`ImportDirectory`] with final payments.
@@ -60,12 +64,6 @@ struct View {
     accepted_guard: Guard,
     /// The record's salt and number of imports when it last had all of them.
     complete_imports: Option<([u8; 32], usize)>,
-}
-
-fn derive_import_id(path: &Path) -> u64 {
-    let name = path.file_name().unwrap_or_default();
-    let digest = saltmarsh_crypto::hash_bytes(name.as_encoded_bytes());
-    u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
 }
 
 /// Returns the position at `height`, given the one at `start` and the size of each later block.
@@ -163,81 +161,6 @@ impl History {
             salt: snapshot.salt,
             metadata: snapshot.metadata,
         })
-    }
-
-    /// Runs `query` on the record, and then shows it the payments in memory, some of which can be in the
-    /// record too. `query` returns the record's position. The result is the height up to which it has
-    /// seen all payments.
-    fn query_payments<T>(
-        &self,
-        state: &mut T,
-        query: impl FnOnce(&mut Record, &mut T) -> Result<Guard, OutboxError>,
-        visit_payment: impl Fn(&mut T, &PaymentReceipt),
-    ) -> Result<Height, OutboxError> {
-        // The lock keeps payments from moving from the view to the record.
-        let mut writer = self.writer.lock();
-        let stored_height = query(&mut writer, state)?.height;
-        let view = self.view.lock();
-        for payment in view.blocks.values().flat_map(BTreeMap::values) {
-            visit_payment(state, payment);
-        }
-        Ok(match stored_height >= view.base_height {
-            true => stored_height.max(view.complete_height),
-            false => stored_height,
-        })
-    }
-
-    /// Returns the height up to which `search` has seen all payments.
-    pub fn search_contents(&self, search: &mut ContentSearch) -> Result<Height, OutboxError> {
-        self.query_payments(search, Record::search_contents, ContentSearch::add_payment)
-    }
-
-    /// Sets `payments` to the registrations. Returns the height up to which they are complete.
-    pub fn list_registrations(
-        &self,
-        payments: &mut Vec<PaymentReceipt>,
-    ) -> Result<Height, OutboxError> {
-        self.collect_payments(
-            payments,
-            Record::list_registrations,
-            PaymentReceipt::is_registration,
-        )
-    }
-
-    /// Sets `payments` to those from `min_height` for which `is_match` holds. Returns the height up to
-    /// which they are complete.
-    pub fn list_payments(
-        &self,
-        min_height: Height,
-        is_match: impl Fn(&PaymentReceipt) -> bool,
-        payments: &mut Vec<PaymentReceipt>,
-    ) -> Result<Height, OutboxError> {
-        let is_match = |found: &PaymentReceipt| found.height() >= min_height && is_match(found);
-        self.collect_payments(
-            payments,
-            |record| record.list_payments(min_height, is_match),
-            is_match,
-        )
-    }
-
-    /// Sets `payments` to the result of `query` and the matches in memory, in the order of the chain.
-    fn collect_payments(
-        &self,
-        payments: &mut Vec<PaymentReceipt>,
-        query: impl FnOnce(&mut Record) -> Result<(Vec<PaymentReceipt>, Guard), OutboxError>,
-        is_match: impl Fn(&PaymentReceipt) -> bool,
-    ) -> Result<Height, OutboxError> {
-        let query = |record: &mut Record, payments: &mut Vec<_>| {
-            let position;
-            (*payments, position) = query(record)?;
-            Ok(position)
-        };
-        let height = self.query_payments(payments, query, |payments, payment| {
-            payments.extend(Some(payment).filter(|payment| is_match(payment)));
-        })?;
-        payments.sort_by_key(|found| (found.receipt.cursor, found.payment.reference));
-        payments.dedup();
-        Ok(height)
     }
 
     /// `payments` are verified, and `accepted_guard` is that of the batch in which they executed.
@@ -403,66 +326,6 @@ impl History {
         view.read_record(&[]).map(drop)
     }
 
-    pub fn import_payments(&self, payments: &[PaymentReceipt]) -> Result<(), OutboxError> {
-        if !payments.is_empty() {
-            let result = self.imports.write_items(PAYMENTS_EXTENSION, payments);
-            result.map_err(|error| error.add_path(&self.imports.path))?;
-        }
-        self.load_imports()
-    }
-
-    /// Adds the imported payments that the record lacks.
-    fn load_imports(&self) -> Result<(), OutboxError> {
-        let mut writer = self.writer.lock();
-        // A record has no lasting salt before its first write.
-        writer.add_payments(&[], |_, _| {})?;
-        loop {
-            let Snapshot { metadata, salt, .. } = writer.find_payments(&[])?;
-            let mut paths = self.imports.list_files(PAYMENTS_EXTENSION)?;
-            paths.retain(|path| !metadata.import_ids.contains(&derive_import_id(path)));
-            if paths.is_empty() {
-                self.view.lock().complete_imports = Some((salt, metadata.import_ids.len()));
-                return Ok(());
-            }
-            for path in paths {
-                let payments: Vec<PaymentReceipt> = self.imports.read_items(&path)?;
-                writer.add_payments(&payments, |_, metadata| {
-                    metadata.import_ids.insert(derive_import_id(&path));
-                    // The payments can be of two chains, so the highest block does not cover the others.
-                    metadata.tips.extend(payments.iter().map(Anchor::from));
-                })?;
-            }
-        }
-    }
-
-    /// Returns the record's tips, and every block that it names.
-    ///
-    /// The first call also saves the imports that release 0.3.0 kept only in the record, beside
-    /// links to their directories. They are among the payments below `log_start`.
-    pub fn list_blocks(
-        &self,
-        log_start: Height,
-    ) -> Result<(BTreeSet<Anchor>, BTreeSet<Anchor>), OutboxError> {
-        let exists = |path: &Path| {
-            path.try_exists()
-                .map_err(|error| FileError::io("read", path, error))
-        };
-        let marker_path = self.imports.path.join("saved-from-record");
-        let should_save =
-            exists(&self.imports.path.with_extension("imports"))? && !exists(&marker_path)?;
-        let blocks = self.writer.lock().list_blocks(|mut payments| {
-            if should_save {
-                payments.retain(|payment| payment.height() < log_start);
-                self.imports.write_items(PAYMENTS_EXTENSION, &payments)?;
-            }
-            Ok(())
-        })?;
-        if should_save && exists(&self.imports.path)? {
-            replace_private_file(&marker_path, &[])?;
-        }
-        Ok(blocks)
-    }
-
     pub fn read_restarts(&self) -> Result<RestartHistory, OutboxError> {
         self.view.lock().reader.read_restarts()
     }
@@ -483,55 +346,5 @@ impl History {
         let (mut writer, anchors) = (self.writer.lock(), self.anchors.lock().clone());
         writer.remove_blocks(rollback, &anchors, log_start)?;
         self.reset_view()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use saltmarsh_types::{Digest, NetworkId, ParticipantId};
-
-    use super::*;
-
-    #[test]
-    fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
-        let directory = tempfile::tempdir().unwrap();
-        let imports = ImportDirectory {
-            path: directory.path().join("imports"),
-            owner: (NetworkId(Digest([0; 32])), ParticipantId(0)),
-        };
-        let history = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
-        let log_start = Height(1);
-        let salt = history.find_payments(&[], log_start).unwrap().salt;
-        history
-            .edit_record(salt, log_start, |progress| {
-                progress.position.height = Height(20)
-            })
-            .unwrap();
-        let payment = PaymentReceipt {
-            payment: crate::outbox::payment::Payment {
-                reference: crate::parse_reference("INV-1"),
-                payer: saltmarsh_types::AccountId(0),
-                payee: saltmarsh_types::AccountId(1),
-                amount: 1,
-            },
-            receipt: crate::TransferReceipt {
-                batch_key: saltmarsh_types::BatchKey {
-                    id: saltmarsh_types::BatchId::new(0, [0; 10]),
-                    participant: ParticipantId(0),
-                },
-                index: 0,
-                cursor: saltmarsh_api::Cursor::from_height(Height(30)),
-                timestamp_ms: 0,
-                outcome: saltmarsh_types::Outcome::Settled,
-            },
-            is_repeated: true,
-        };
-        // The range of an empty map is not checked.
-        history.add_payments(&[payment], None);
-        let end = Guard {
-            height: Height(10),
-            reference_count: 1,
-        };
-        assert_eq!(history.complete_by_count(end, log_start), Ok(false));
     }
 }

@@ -17,7 +17,6 @@ mod history;
 mod imports;
 mod index;
 mod legacy;
-mod obsolete;
 mod options;
 mod payment;
 mod pending;
@@ -36,7 +35,6 @@ use saltmarsh_types::{BatchId, Height, Reference};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
-pub use anchor::Anchor;
 use database::run_blocking;
 pub use error::{OutboxError, PaymentResult};
 use follower::{Follower, SyncTarget};

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use saltmarsh_api::files::read_secret_key;
 use saltmarsh_api::{BundleRequest, ClaimRequest, paths};
 use saltmarsh_client::outbox::OutboxError;
+use saltmarsh_node::KeyDirectory;
 use saltmarsh_types::testing::build_restart_record;
 use saltmarsh_types::{Encode, Height, RestartHistory, ValidatorIndex};
 
@@ -23,17 +23,9 @@ async fn sign_restart(network: &Network) -> RestartHistory {
         .unwrap();
     let header = proof.contents.finalization().header();
     let record = build_restart_record(&RestartHistory::default(), header);
-    let key_path = network
-        .generated
-        .layout
-        .get_key_directory(0)
-        .join("voting.key");
+    let keys = KeyDirectory::new(network.generated.layout.get_key_directory(0)).read_latest_keys();
     let validators = client.genesis().validator_set();
-    let signature = record.sign(
-        validators,
-        ValidatorIndex(0),
-        &read_secret_key(&key_path).unwrap(),
-    );
+    let signature = record.sign(validators, ValidatorIndex(0), &keys.unwrap().voting_key);
     RestartHistory::assemble(vec![record], validators, [signature]).unwrap()
 }
 

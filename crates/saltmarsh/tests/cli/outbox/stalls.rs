@@ -7,7 +7,10 @@ use std::time::Duration;
 use saltmarsh_api::files::ClientFile;
 use saltmarsh_client::keys::{SignerError, load_signer};
 use saltmarsh_client::outbox::OutboxError;
-use saltmarsh_client::{Client, ClientOptions, ParticipantId, PublicKey, Scheme, Signer};
+use saltmarsh_client::{
+    Client, ClientOptions, Exchange, Observer, ParticipantId, PublicKey, Response, Scheme, Signer,
+    TransportError,
+};
 use saltmarsh_types::testing::derive_key;
 use tokio::time::timeout;
 
@@ -161,10 +164,34 @@ async fn pays_while_another_host_pays_faster_than_it_reads_the_feed() {
     );
 }
 
+/// Panics in the task that requests the restart records.
+struct PanickingObserver;
+
+impl Observer for PanickingObserver {
+    fn observe_request(&self, exchange: &Exchange<'_>) {
+        assert_ne!(
+            exchange.request.route,
+            saltmarsh_api::paths::RESTARTS,
+            "injected failure"
+        );
+    }
+
+    fn observe_response(&self, _: &Exchange<'_>, _: Result<&Response, &TransportError>) {}
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_panic_in_a_task_closes_the_outbox() {
     let network = start_network(1, ProtocolVersion::V3);
-    let outbox = open_hooked_outbox(&network, || panic!("injected failure")).await;
+    let config_path = network.get_path("client.toml");
+    let options = ClientOptions {
+        observer: Some(Arc::new(PanickingObserver)),
+        ..ClientOptions::from_file(&ClientFile::read(&config_path).unwrap()).unwrap()
+    };
+    let genesis = load_participant(&network, 0).client().genesis().clone();
+    let participant =
+        Participant::from_client(Client::new(genesis, options).unwrap(), &config_path);
+    let options = build_options(network.get_path("host"));
+    let outbox = Outbox::open(participant.unwrap(), options).await.unwrap();
     for number in [0, 1] {
         let result = timeout(TIMEOUT, outbox.send_payment(build_payment(number))).await;
         assert_eq!(result, Ok(Err(OutboxError::Closed)));

@@ -1,0 +1,46 @@
+use saltmarsh_types::{Digest, NetworkId, ParticipantId};
+
+use super::*;
+
+#[test]
+fn a_position_above_the_end_of_the_log_with_a_lower_count_is_incomplete() {
+    let directory = tempfile::tempdir().unwrap();
+    let imports = ImportDirectory {
+        path: directory.path().join("imports"),
+        owner: (NetworkId(Digest([0; 32])), ParticipantId(0)),
+    };
+    let history = History::open(&directory.path().join("record.sqlite"), imports).unwrap();
+    let log_start = Height(1);
+    let salt = history.find_payments(&[], log_start).unwrap().salt;
+    history
+        .edit_record(salt, log_start, |progress| {
+            progress.position.height = Height(20)
+        })
+        .unwrap();
+    let payment = PaymentReceipt {
+        payment: crate::outbox::payment::Payment {
+            reference: crate::parse_reference("INV-1"),
+            payer: saltmarsh_types::AccountId(0),
+            payee: saltmarsh_types::AccountId(1),
+            amount: 1,
+        },
+        receipt: crate::TransferReceipt {
+            batch_key: saltmarsh_types::BatchKey {
+                id: saltmarsh_types::BatchId::new(0, [0; 10]),
+                participant: ParticipantId(0),
+            },
+            index: 0,
+            cursor: saltmarsh_api::Cursor::from_height(Height(30)),
+            timestamp_ms: 0,
+            outcome: saltmarsh_types::Outcome::Settled,
+        },
+        is_repeated: true,
+    };
+    // The range of an empty map is not checked.
+    history.add_payments(&[payment], None);
+    let end = Guard {
+        height: Height(10),
+        reference_count: 1,
+    };
+    assert_eq!(history.complete_by_count(end, log_start), Ok(false));
+}
