@@ -115,6 +115,14 @@ add_operator_token() {
     printf 'network/validators/%s/keys\n' {0..6} | xargs -n 1 cp -p network/operator.token
 }
 
+# Without `url`, the new client sends no token to an old validator, which cannot sign its address.
+add_endpoint_urls() {
+    local validator
+    for validator in {0..6}; do
+        sed -i "/^validator = $validator\$/a url = \"http://$host:$((base_port + 2 * validator + 1))\"" network/client.toml
+    done
+}
+
 # Creates a history with a checkpoint, a snapshot and two epochs, and proofs and a backup of it.
 start_old_network() {
     # Only the table `network` is used.
@@ -145,6 +153,7 @@ END
     run_logged "${old_program%/*}/saltmarsh-bench" generate workload.toml --hosts "$host" \
         --base-port $base_port --output-directory network
     add_operator_token
+    add_endpoint_urls
     control_validators "$old_program" init all
     control_validators "$old_program" start all
     wait_until_all_vote

@@ -111,13 +111,16 @@ fn list_transfers(
     file: &OldFile,
     used_keys: &mut HashSet<Reference>,
 ) -> Result<Vec<OldTransfer>> {
-    let (end_to_end_column, mut transfers) =
-        (find_end_to_end_column(&file.detail_names), Vec::new());
+    let end_to_end_column = file
+        .detail_names
+        .as_deref()
+        .and_then(find_end_to_end_column);
+    let mut transfers = Vec::new();
     let rows = stored.batch.transfers().iter().zip(&stored.row_indexes);
     for (index, (transfer, &row_index)) in (0..).zip(rows) {
         let generated = generate_reference(version.first_reference, row_index);
         let mut keys = vec![transfer.reference.unwrap_or(generated)];
-        if transfer.reference.is_none() && !file.rows.is_empty() {
+        if transfer.reference.is_none() && file.detail_names.is_some() {
             let row = file
                 .rows
                 .get(row_index)

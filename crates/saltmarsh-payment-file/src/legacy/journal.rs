@@ -199,8 +199,9 @@ impl Version {
 
     /// Whether a batch of this version can have executed at `height` or below.
     pub fn can_have_batch_at(&self, height: Height) -> bool {
-        (!self.records_batches && height > self.previous_height)
-            || (self.sent_batches.values()).any(|&final_height| final_height < height)
+        // A journal from a backup can lack the later batches, or all of them.
+        let first_height = (self.sent_batches.values().min()).filter(|_| self.records_batches);
+        height > *first_height.unwrap_or(&self.previous_height)
     }
 
     /// Whether the batch that executed at `height` can be one of this version.

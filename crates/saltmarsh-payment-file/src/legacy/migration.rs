@@ -26,6 +26,9 @@ pub struct Report {
     /// The sum of the remaining rows in minor units.
     #[serde(skip)]
     pub remaining_total: u128,
+    /// Whether a row without a known result has turned out to be a duplicate or a conflict.
+    #[serde(skip)]
+    pub has_used_references: bool,
     pub remaining_file: Option<PathBuf>,
     pub status_file: Option<PathBuf>,
     /// Why it has no rows, or what to check in them.
@@ -164,7 +167,6 @@ impl Migration {
             queue.path.display(),
             rows.len()
         );
-        // The outbox's own rules cover an unknown payment when the application repeats it.
         self.outbox.legacy().mark_queue(queue).await?;
         Ok(report)
     }
@@ -207,6 +209,8 @@ impl Migration {
         let mut report = Report::default();
         for (row, verdict) in rows.iter().zip(&verdicts) {
             *report.rows.entry(verdict.status).or_default() += 1;
+            report.has_used_references |= row.claim == Claim::Open
+                && matches!(verdict.status, Status::Duplicate | Status::Conflict);
             if verdict.status == Status::Remaining {
                 report.remaining_total += u128::from(row.payment.amount);
             }

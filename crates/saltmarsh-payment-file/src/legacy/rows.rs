@@ -1,6 +1,7 @@
 //! The rows of an old payment file. A journal of release 0.4.0 has them. Earlier journals have only their
 //! digest, so the rows come from the results or the payment file, and must match that digest.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -56,7 +57,8 @@ pub struct OldRow {
 #[derive(Default)]
 pub struct OldFile {
     pub rows: Vec<OldRow>,
-    pub detail_names: Vec<String>,
+    /// `None` unless the details are known to be those that the earlier release read.
+    pub detail_names: Option<Vec<String>>,
 }
 
 impl OldFile {
@@ -102,119 +104,171 @@ impl OldFile {
             .map(|record| parse_manifest_row(&record?).context("a stored row is invalid"));
         Ok(Self {
             rows: rows.collect::<Result<_>>()?,
-            detail_names: detail_names.into(),
+            detail_names: Some(detail_names.into()),
         })
     }
 
-    /// Returns `None` unless the file at `path` has the payments of `version`, in any order.
+    /// Returns `None` unless an earlier release wrote the file at `path` for `version`. It can be sorted.
     fn read_results(path: &Path, version: &Version) -> Option<Self> {
         let contents = read_bytes(path, MAX_RESULTS_BYTES).ok()?;
         let text = encoding_rs::UTF_8.decode(&contents).0;
-        let columns = &RESULTS_COLUMNS[..RESULTS_COLUMN_COUNT];
         let mut table = Table::find_header(&text, |table| {
-            table
-                .record
-                .iter()
-                .take(columns.len())
-                .eq(columns.iter().copied())
+            let names = table.record.iter().zip(RESULTS_COLUMNS);
+            names
+                .take_while(|(name, expected)| name == expected)
+                .count()
+                == RESULTS_COLUMN_COUNT
         })?;
-        let detail_names =
-            Vec::from_iter(table.record.iter().skip(columns.len()).map(String::from));
+        let names = table.record.iter().skip(RESULTS_COLUMN_COUNT);
+        let detail_names = Vec::from_iter(names.map(String::from));
         let mut rows = Vec::new();
         while table.read_record().ok()? {
-            let [
-                line,
-                status,
-                reason,
-                payer,
-                payee,
-                amount,
-                reference,
-                batch_id,
-            ] = std::array::from_fn(|index| table.get_field(index));
-            let outcome = serde_json::from_value(reason.into()).ok();
-            let claim = match (status, batch_id.parse().ok(), outcome) {
-                ("skipped", ..) => continue,
+            if table.get_field(1) != "skipped" {
+                rows.push(ResultsRow::parse_row(&table, detail_names.len())?);
+            }
+        }
+        rows.sort_by_key(|row| row.line_number);
+        let is_own = |reference: &Reference| {
+            find_first_reference(*reference) != Some(version.first_reference)
+        };
+        let transfers = rows.iter().map(|row| Transfer {
+            reference: row.transfer.reference.filter(is_own),
+            ..row.transfer
+        });
+        // Results that a later release restored have the references that release 0.1.0 or 0.2.0 ignored.
+        if match_digest(transfers, version)? == DigestMatch::WithoutReferences
+            && !version.has_ignored_columns()
+        {
+            return None;
+        }
+        let ignored_references =
+            list_ignored_references(&rows, &detail_names).filter(|_| version.has_ignored_columns());
+        let rows = rows.into_iter().enumerate().map(|(index, row)| {
+            let ignored = ignored_references
+                .as_ref()
+                .and_then(|references| references[index]);
+            let generated = generate_reference(version.first_reference, index);
+            OldRow {
+                payment: build_payment(
+                    &row.transfer,
+                    row.transfer.reference.or(ignored).unwrap_or(generated),
+                ),
+                claim: row.claim,
+                execution_time_ms: 0,
+                details: row.details,
+            }
+        });
+        Some(Self {
+            rows: rows.collect(),
+            detail_names: Some(detail_names),
+        })
+    }
+
+    /// The digest covers no date and no other column, so `input` can be the next period's equal file.
+    /// Its details are therefore only copied to the export.
+    fn from_input(input: &PaymentFile, version: &Version) -> Option<Self> {
+        let digest_match = match_digest(input.rows.iter().map(|row| row.transfer), version)?;
+        let rows = input.rows.iter().enumerate().map(|(index, row)| {
+            let own =
+                (row.transfer.reference).filter(|_| digest_match == DigestMatch::WithReferences);
+            let generated = generate_reference(version.first_reference, index);
+            OldRow {
+                payment: build_payment(&row.transfer, own.unwrap_or(generated)),
+                claim: Claim::Open,
+                execution_time_ms: 0,
+                details: input.list_source_fields(index).map(String::from).collect(),
+            }
+        });
+        Some(Self {
+            rows: rows.collect(),
+            detail_names: None,
+        })
+    }
+}
+
+struct ResultsRow {
+    line_number: usize,
+    /// It has the reference that was or would be sent, if any.
+    transfer: Transfer,
+    claim: Claim,
+    details: Vec<String>,
+}
+
+impl ResultsRow {
+    fn parse_row(table: &Table<'_>, detail_count: usize) -> Option<Self> {
+        let [
+            line,
+            status,
+            reason,
+            payer,
+            payee,
+            amount,
+            reference,
+            batch_id,
+        ] = std::array::from_fn(|index| table.get_field(index));
+        let outcome = serde_json::from_value(reason.into()).ok();
+        let details = (RESULTS_COLUMN_COUNT..).take(detail_count);
+        Some(Self {
+            line_number: line.parse().ok()?,
+            transfer: Transfer {
+                payer: payer.parse().ok()?,
+                payee: payee.parse().ok()?,
+                amount: amount.parse().ok()?,
+                reference: reference.parse().ok(),
+            },
+            claim: match (status, batch_id.parse().ok(), outcome) {
                 ("rejected", Some(batch_id), Some(outcome)) => {
                     Claim::Rejected(Rejection { batch_id, outcome })
                 }
                 ("rejected" | "unconfirmed", ..) => Claim::Unpaid,
                 (_, Some(batch_id), _) => Claim::Sent(batch_id),
                 _ => Claim::Open,
-            };
-            let is_own = |reference: &Reference| {
-                find_first_reference(*reference) != Some(version.first_reference)
-            };
-            let transfer = Transfer {
-                payer: payer.parse().ok()?,
-                payee: payee.parse().ok()?,
-                amount: amount.parse().ok()?,
-                reference: reference.parse().ok().filter(is_own),
-            };
-            let details = (0..detail_names.len())
-                .map(|index| unescape_formula(table.get_field(columns.len() + index)).into());
-            rows.push((
-                line.parse::<usize>().ok()?,
-                (transfer, claim, 0, details.collect()),
-            ));
-        }
-        rows.sort_by_key(|(line_number, _)| *line_number);
-        Self::verify_rows(
-            rows.into_iter().map(|(_, row)| row).collect(),
-            detail_names,
-            version,
-        )
-    }
-
-    fn from_input(input: &PaymentFile, version: &Version) -> Option<Self> {
-        let rows = input.rows.iter().enumerate().map(|(index, row)| {
-            let details = input.list_source_fields(index).map(String::from).collect();
-            (
-                row.transfer,
-                Claim::Open,
-                row.execution_time.earliest_ms,
-                details,
-            )
-        });
-        Self::verify_rows(rows.collect(), input.source_names.clone(), version)
-    }
-
-    /// Each row has its transfer with its own reference, its claim, its execution time and its details.
-    fn verify_rows(
-        rows: Vec<(Transfer, Claim, u64, Vec<String>)>,
-        detail_names: Vec<String>,
-        version: &Version,
-    ) -> Option<Self> {
-        let transfers = rows.iter().map(|row| row.0);
-        // Releases 0.1.0 and 0.2.0 ignored most reference columns.
-        let unreferenced = transfers.clone().map(|transfer| Transfer {
-            reference: None,
-            ..transfer
-        });
-        let digest = version.payments_digest;
-        if compute_digest(transfers) != digest && compute_digest(unreferenced) != digest {
-            return None;
-        }
-        let column =
-            find_end_to_end_column(&detail_names).filter(|_| version.has_ignored_columns());
-        let rows = rows.into_iter().enumerate().map(
-            |(index, (transfer, claim, execution_time_ms, details))| {
-                let ignored = column.and_then(|column| parse_ignored_reference(&details[column]));
-                let reference = (transfer.reference.or(ignored))
-                    .unwrap_or_else(|| generate_reference(version.first_reference, index));
-                OldRow {
-                    payment: build_payment(&transfer, reference),
-                    claim,
-                    execution_time_ms,
-                    details,
-                }
             },
-        );
-        Some(Self {
-            rows: rows.collect(),
-            detail_names,
+            details: details
+                .map(|index| unescape_formula(table.get_field(index)).into())
+                .collect(),
         })
     }
+}
+
+/// Returns the `EndToEndId` of each row, unless the column is absent or repeats a value. Release 0.4.0
+/// could pay such a file only with generated references.
+fn list_ignored_references(
+    rows: &[ResultsRow],
+    detail_names: &[String],
+) -> Option<Vec<Option<Reference>>> {
+    let (column, mut seen) = (find_end_to_end_column(detail_names)?, HashSet::new());
+    let references = Vec::from_iter(
+        rows.iter()
+            .map(|row| parse_ignored_reference(&row.details[column])),
+    );
+    let is_unique = references
+        .iter()
+        .flatten()
+        .all(|&reference| seen.insert(reference));
+    is_unique.then_some(references)
+}
+
+#[derive(PartialEq, Eq)]
+enum DigestMatch {
+    WithReferences,
+    /// The run ignored the reference column.
+    WithoutReferences,
+}
+
+fn match_digest(
+    transfers: impl Iterator<Item = Transfer> + Clone,
+    version: &Version,
+) -> Option<DigestMatch> {
+    if compute_digest(transfers.clone()) == version.payments_digest {
+        return Some(DigestMatch::WithReferences);
+    }
+    let unreferenced = transfers.map(|transfer| Transfer {
+        reference: None,
+        ..transfer
+    });
+    (compute_digest(unreferenced) == version.payments_digest)
+        .then_some(DigestMatch::WithoutReferences)
 }
 
 /// Releases since 0.3.0 take this column as the reference without a mapping.

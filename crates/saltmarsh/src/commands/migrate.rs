@@ -42,6 +42,7 @@ struct Summary<'a> {
     has_failed: bool,
     has_unknown_rows: bool,
     has_withheld_rows: bool,
+    has_used_references: bool,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
@@ -70,6 +71,7 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         has_failed: false,
         has_unknown_rows: false,
         has_withheld_rows: false,
+        has_used_references: false,
     };
     for path in &journals {
         summary.add_result(path, migration.migrate_journal(path).await)?;
@@ -95,6 +97,7 @@ impl Summary<'_> {
         };
         self.has_unknown_rows |= report.has_status(Status::Unknown);
         self.has_withheld_rows |= report.has_status(Status::Withheld);
+        self.has_used_references |= report.has_used_references;
         if !self.output.json {
             self.print_report(&name, &report)?;
         }
@@ -138,19 +141,19 @@ impl Summary<'_> {
                 "error: the withheld rows have the payer, payee and amount of other payments, and were not exported; the files of statuses name those. If the rows are new payments, add --allow-duplicate. If they are paid, move their journal to another directory"
             );
         }
-        Ok(match self {
-            Self {
-                has_failed: true, ..
-            } => ExitCode::FAILURE,
-            Self {
-                has_unknown_rows: true,
-                ..
-            } => exit::UNRESOLVED.into(),
-            Self {
-                has_withheld_rows: true,
-                ..
-            } => exit::USED_REFERENCES.into(),
-            _ => ExitCode::SUCCESS,
+        if self.has_used_references {
+            print_diagnostic!(
+                "error: some unfinished rows are duplicates or conflicts, and were not exported; the files of statuses name the payments that have their references. If a row is another payment, pay it under a new reference"
+            );
+        }
+        Ok(if self.has_failed {
+            ExitCode::FAILURE
+        } else if self.has_unknown_rows {
+            exit::UNRESOLVED.into()
+        } else if self.has_withheld_rows || self.has_used_references {
+            exit::USED_REFERENCES.into()
+        } else {
+            ExitCode::SUCCESS
         })
     }
 }

@@ -3,10 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
+use saltmarsh_types::Height;
 use serde_json::json;
 
 use super::Fixture;
 use crate::migration::{list_paid_amounts, pay_file, read_statuses, upgrade_protocol};
+use crate::outbox::omission::{serve_pruned_history, start_proxy};
 use crate::outbox::reversals::set_clock_offset;
 use crate::support::{Output, STATE_DIRECTORY, build_command};
 
@@ -20,6 +22,7 @@ impl Fixture {
             return fixture.start_validator();
         }
         // Payments wait until the batches from before the upgrade have expired, so it gets an earlier time.
+        // Without libfaketime, the first payment takes up to 85 s.
         set_clock_offset(&mut fixture.cluster, &fixture.directory, "-1h");
         let mut fixture = fixture.start_validator();
         fixture.wait_for_new_block();
@@ -408,4 +411,48 @@ fn withholds_the_rows_of_an_unfinished_file_whose_copy_was_paid() {
     fixture.remove_files(".remaining.csv");
     let report = fixture.get_json("migrate . --allow-duplicate");
     assert_eq!(report["./interrupted.csv.journal"]["rows"]["remaining"], 2);
+}
+
+/// The run had `--ignore-column EndToEndId`, which its journal does not record.
+#[test]
+fn takes_no_reference_from_a_column_that_the_run_did_not_send() {
+    let fixture = Fixture::start("0.3.0");
+    fs::remove_file(fixture.directory.join("payments.results.csv")).unwrap();
+    fixture.edit_file("payments.csv", |text| text.replace("note", "EndToEndId"));
+    fixture.get_json("migrate .");
+    assert_eq!(
+        read_statuses(&fixture.directory, "payments"),
+        "settled settled"
+    );
+}
+
+#[test]
+fn does_not_export_a_row_that_a_pruned_block_can_have_paid() {
+    let fixture = Fixture::start("0.4.0-payment-files");
+    let height = fixture.get_json("transfer --from 0 --to 0 --amount 0")["height"]
+        .as_u64()
+        .unwrap();
+    let url = fixture.ports.list_endpoints()[0].get_api_url();
+    let (runtime, validator_url) = (tokio::runtime::Runtime::new().unwrap(), url.clone());
+    let proxy = start_proxy(move |request| {
+        serve_pruned_history(validator_url.clone(), request, Height(height))
+    });
+    let proxy_url = runtime.block_on(proxy);
+    fixture.edit_file("client.toml", |text| text.replace(&url, &proxy_url));
+    fixture.remove_state();
+    fixture
+        .run_command("migrate .")
+        .assert_result(1, "--accept-pruned-history");
+    let report = fixture.run_command(&format!(
+        "migrate . --accept-pruned-history {height} --json"
+    ));
+    assert_eq!(
+        report.parse_json(4)["./interrupted.csv.journal"]["rows"],
+        json!({ "unknown": 4000 })
+    );
+    assert!(!fixture.directory.join("interrupted.remaining.csv").exists());
+
+    fixture.edit_file("client.toml", |text| text.replace(&proxy_url, &url));
+    fixture.get_json("migrate .");
+    fixture.finish_interrupted_files(4000);
 }

@@ -86,7 +86,7 @@ fn sends_nothing_from_a_restored_queue_and_exports_no_payment_with_a_result() {
     fixture
         .run_command(NEW_PAYMENT)
         .assert_result(1, "saltmarsh migrate");
-    let report = &fixture.get_json("migrate .")["queue"];
+    let report = &fixture.run_command("migrate . --json").parse_json(8)["queue"];
     assert_eq!(
         report["rows"],
         json!({ "settled": 1, "conflict": 1, "rejected": 1 })

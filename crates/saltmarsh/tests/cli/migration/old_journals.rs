@@ -206,3 +206,50 @@ fn recognizes_a_paid_row_of_an_export_that_begins_with_the_columns_of_results() 
     let report = pay_file(network.directory.path(), arguments).parse_json(8);
     assert_eq!(report["rows"]["duplicate_count"], 1);
 }
+
+#[tokio::test]
+async fn loses_no_row_whose_ignored_reference_recurs() {
+    let network = start_after_old_run(1, "EndToEndId", &["Total", "=B", "Total", "=B"]).await;
+    let directory = network.directory.path();
+    network.get_json("migrate .");
+    pay_file(directory, "old.remaining.csv --run-id rest").assert_result(0, "");
+    assert_eq!(list_paid_amounts(directory, 700), [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+async fn fails_if_another_payment_has_the_reference_of_an_unsent_row() {
+    let network = start_after_old_run(1, "EndToEndId", &["A", "B", "C"]).await;
+    network.get_json("transfer --from 2 --to 700 --amount 3 --reference C");
+    network
+        .run_command("migrate .")
+        .assert_result(8, "duplicates or conflicts");
+    assert_eq!(
+        read_statuses(network.directory.path(), "old"),
+        "settled settled duplicate"
+    );
+}
+
+/// The next period's file has the name, the accounts and the amounts of the old one.
+#[tokio::test]
+async fn imports_no_reference_from_a_later_file_or_its_results() {
+    let network = start_after_old_run(1, "EndToEndId", &["A", "B"]).await;
+    let directory = network.directory.path();
+    fs::remove_file(network.get_path("old.results.csv")).unwrap();
+    for (run_id, references) in [("february", ["C", "D"]), ("march", ["E", "F"])] {
+        write_rows(
+            &network,
+            "old",
+            "EndToEndId",
+            &Vec::from_iter(references.into_iter().enumerate()),
+        );
+        for expected_code in [0, 9] {
+            network.get_json("migrate .");
+            pay_file(
+                directory,
+                &format!("old.csv --run-id {run_id} --allow-duplicate"),
+            )
+            .assert_result(expected_code, "");
+        }
+    }
+    assert_eq!(list_paid_amounts(directory, 700), [1, 1, 1, 2, 2, 2]);
+}
