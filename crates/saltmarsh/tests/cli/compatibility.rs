@@ -33,9 +33,9 @@ fn format_recorded_transfer(amount: u64) -> String {
 }
 
 /// A copy of one network of the archive.
-struct Fixture {
-    cluster: LocalCluster,
-    directory: PathBuf,
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    pub directory: PathBuf,
     ports: PortReservation,
     _root: TempDir,
 }
@@ -66,7 +66,7 @@ impl Fixture {
     }
 
     /// Starts the validator of `single/`. Only its configuration files change.
-    fn start(release: &str) -> Self {
+    pub fn start(release: &str) -> Self {
         Self::extract(release, "single").start_validator()
     }
 
@@ -137,7 +137,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn get_json(&self, arguments: &str) -> Value {
+    pub fn get_json(&self, arguments: &str) -> Value {
         run_command(&self.directory, &format!("{arguments} --json")).parse_json(0)
     }
 

@@ -1,6 +1,17 @@
 //! Users' sequences with payment files, on a model and on real processes.
 
+mod duplicates;
+mod exports;
+mod files;
+mod history;
+mod identity;
+mod interruptions;
+mod limits;
 mod model;
+mod oracle;
+mod proxy;
+mod seeded;
+mod testbed;
 
 use std::ops::Range;
 

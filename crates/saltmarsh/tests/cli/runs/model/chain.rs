@@ -80,7 +80,7 @@ impl Entry {
 pub struct Batch {
     pub payments: Vec<(Reference, Content)>,
     pub tag: Tag,
-    /// The batch fails if an entry above this height has one of its references.
+    /// A payment has no effect if an entry above this height has its reference.
     pub guard_height: usize,
     pub origin: Origin,
 }
@@ -115,13 +115,11 @@ impl Chain {
 
     pub fn execute_batch(&mut self, pending_index: usize) {
         let (_, batch) = self.pending_batches.remove(pending_index);
-        let is_outdated = (self.entries.iter().skip(batch.guard_height))
-            .any(|entry| (batch.payments.iter()).any(|payment| payment.0 == entry.reference));
-        if is_outdated {
-            return;
-        }
         for (reference, content) in batch.payments {
-            self.append_entry(reference, content, batch.tag).origin = batch.origin;
+            let mut later_entries = self.entries.iter().skip(batch.guard_height);
+            if later_entries.all(|entry| entry.reference != reference) {
+                self.append_entry(reference, content, batch.tag).origin = batch.origin;
+            }
         }
     }
 

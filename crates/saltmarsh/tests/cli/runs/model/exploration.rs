@@ -59,6 +59,7 @@ impl Exploration {
         if self.random.random_ratio(1, 3) {
             command.run_id = new_id;
         }
+        command.batch_row_count = 2;
         command.skips_duplicates = self.random.random_ratio(1, 3);
         command.allows_duplicate = self.random.random_ratio(1, 8);
         command.retries_rejected = self.random.random_ratio(1, 3);

@@ -6,9 +6,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use super::Rule;
 use super::chain::{Batch, Chain, Content, Entry, Origin, Record, Reference, Tag};
 
-/// Is small, so that files span several batches.
-const BATCH_ROW_COUNT: usize = 2;
-
 /// The order of the fields is the sort order of a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Row {
@@ -22,6 +19,7 @@ pub struct Command {
     pub run_id: u64,
     pub rows: Vec<Row>,
     pub window_hours: u64,
+    pub batch_row_count: usize,
     pub is_check: bool,
     pub skips_duplicates: bool,
     pub allows_duplicate: bool,
@@ -35,6 +33,7 @@ impl Command {
             run_id,
             rows: rows.to_vec(),
             window_hours: 120,
+            batch_row_count: 1000,
             is_check: false,
             skips_duplicates: false,
             allows_duplicate: false,
@@ -161,20 +160,24 @@ impl Invocation {
         }
     }
 
+    pub fn is_waiting(&self, chain: &Chain) -> bool {
+        (chain.pending_batches.iter()).any(|batch| Some(batch.0) == self.pending_batch_id)
+    }
+
     /// Returns the outcome if the invocation has ended.
     pub fn run_step(&mut self, chain: &mut Chain, record: &mut Record) -> Option<Outcome> {
-        if (chain.pending_batches.iter()).any(|batch| Some(batch.0) == self.pending_batch_id) {
+        if self.is_waiting(chain) {
             return None;
         }
         record.update_from(chain);
         self.entries = record.list_entries(chain);
         let registration = self.find_registration();
-        let is_reversed = self.phase == Phase::Send
+        let is_reversed = self.registration_id.is_some()
             && registration.map(|entry| entry.1.id) != self.registration_id
             && chain.has_rule(Rule::StopAfterReversal);
+        let failure = Outcome::without_results(if self.has_sent_row { 4 } else { 1 });
         if is_reversed || !self.check_gap(chain, record) {
-            let exit_code = if self.has_sent_row { 4 } else { 1 };
-            return Some(Outcome::without_results(exit_code));
+            return Some(failure);
         }
         match (self.phase, registration) {
             (Phase::Check, _) => return self.check_run(chain, record),
@@ -189,11 +192,11 @@ impl Invocation {
             }
             (Phase::Register, Some((_, entry))) => {
                 if entry.tag != self.get_registration_tag() || !self.select_rows(chain, record) {
-                    return Some(Outcome::without_results(1));
+                    return Some(failure);
                 }
                 (self.phase, self.registration_id) = (Phase::Send, Some(entry.id));
             }
-            (Phase::Send, _) => return self.send_rows(chain),
+            (Phase::Send, _) => return self.send_rows(chain, record),
         }
         None
     }
@@ -240,14 +243,13 @@ impl Invocation {
             record.accepted_height = Some(height);
             return gap_end <= height && registration.is_none_or(|entry| entry.0 > gap_end);
         }
-        let is_final = |history: &History| {
-            history.settlement.is_some()
-                || (!chain.has_rule(Rule::RefuseReportWithGap)
-                    && history.latest_own_rejection.is_some()
-                    && !self.command.retries_rejected)
-        };
+        let needs_no_attempt = registration.is_some()
+            && !self.command.retries_rejected
+            && (self.list_histories(chain).iter()).all(|history| {
+                history.settlement.is_some() || history.latest_own_rejection.is_some()
+            });
         (!chain.has_rule(Rule::AcceptGapPerInvocation) && record.accepted_height >= Some(gap_end))
-            || (registration.is_some() && self.list_histories(chain).iter().all(is_final))
+            || (!chain.has_rule(Rule::RefuseReportWithGap) && needs_no_attempt)
     }
 
     fn check_run(&mut self, chain: &Chain, record: &Record) -> Option<Outcome> {
@@ -315,10 +317,9 @@ impl Invocation {
                         && entry.reference.get_run_id() == reference.get_run_id()
                 })
         };
-        let has_reference = row.reference.is_some_and(|reference| {
-            let mut rejections = entries().filter(|entry| !entry.is_settled);
-            !is_copied(reference)
-                && !rejections.any(|entry| entry.reference == reference && is_legacy(entry))
+        let has_reference = row.reference.is_some_and(|reference| !is_copied(reference));
+        let has_legacy_rejection = entries().any(|entry| {
+            Some(entry.reference) == row.reference && !entry.is_settled && is_legacy(entry)
         });
         let source_run_id =
             (row.reference).map_or(Some(self.command.run_id), Reference::get_run_id);
@@ -327,7 +328,7 @@ impl Invocation {
             (entry.is_settled && entry.content == row.content)
                 && entry.tag != Tag::Run(self.command.run_id)
                 && (source_run_id.is_none() || source_run_id != entry.reference.get_run_id())
-                && (!has_reference || is_derived)
+                && (!has_reference || has_legacy_rejection || is_derived)
         });
         let is_paid = latest_equal.is_some_and(|entry| {
             entry.time_hours >= window_start
@@ -339,7 +340,7 @@ impl Invocation {
             matches!(entry.tag, Tag::Registration { digest, .. } if digest == self.origin.digest)
                 && entry.time_hours >= window_start
         });
-        is_paid || (!has_reference && is_registered)
+        is_paid || (row.reference.is_none() && is_registered)
     }
 
     fn submit_batch(&mut self, chain: &mut Chain, payments: Vec<(Reference, Content)>, tag: Tag) {
@@ -351,7 +352,7 @@ impl Invocation {
         }));
     }
 
-    fn send_rows(&mut self, chain: &mut Chain) -> Option<Outcome> {
+    fn send_rows(&mut self, chain: &mut Chain, record: &Record) -> Option<Outcome> {
         let (histories, references) = (self.list_histories(chain), self.command.list_references());
         self.requests.retain(|&(index, rejected_id)| {
             let history = &histories[index];
@@ -359,12 +360,14 @@ impl Invocation {
                 && (history.latest_rejection).is_none_or(|id| Some(id) == rejected_id)
         });
         if self.requests.is_empty() {
-            return Some(self.report_results(chain));
+            // A row is still open if another run's rejection came before its attempt.
+            self.select_rows(chain, record);
+            self.phase = Phase::Register;
+            return (self.requests.is_empty()).then(|| self.report_results(chain));
         }
-        let mut payments: Vec<_> = (self.requests.iter().take(BATCH_ROW_COUNT))
+        let payments = (self.requests.iter().take(self.command.batch_row_count))
             .map(|&(index, _)| (references[index], self.command.rows[index].content))
             .collect();
-        payments.dedup_by_key(|payment| payment.0);
         self.submit_batch(chain, payments, Tag::Run(self.command.run_id));
         self.has_sent_row = true;
         None

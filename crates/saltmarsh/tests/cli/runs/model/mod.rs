@@ -9,7 +9,7 @@ mod invariants;
 mod invocation;
 mod scenarios;
 
-pub use chain::{Chain, Content, Entry, Record, Reference, Tag};
+pub use chain::{Batch, Chain, Content, Entry, Record, Reference, Tag};
 pub use invocation::{Command, Invocation, Outcome, Row, Status};
 
 /// The rules that a simpler design lacked. The exploration omits each one, and expects a violation.
@@ -25,7 +25,7 @@ pub enum Rule {
     ExpireReversedBatches,
     /// An accepted gap in the record must be accepted again by each invocation.
     AcceptGapPerInvocation,
-    /// A gap refuses an invocation with unpaid rows, even if it would make no attempt.
+    /// A gap refuses an invocation even if it would make no attempt.
     RefuseReportWithGap,
     /// A gap inside the duplicate window counts as a match.
     RefuseGapInWindow,

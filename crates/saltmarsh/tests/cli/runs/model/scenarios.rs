@@ -76,7 +76,8 @@ fn finishes_a_killed_run_after_another_run_took_a_reference() {
         &mut Chain::default(),
         [1, 2, 3, 4].map(|number| build_row(number, Some(number))),
     );
-    let command = Command::new(1, &rows);
+    let mut command = Command::new(1, &rows);
+    command.batch_row_count = 2;
     let mut killed = Invocation::new(command.clone(), chain);
     while chain.entries.len() < 2 {
         killed.run_step(chain, &mut Record::default());

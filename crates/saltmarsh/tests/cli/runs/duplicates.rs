@@ -1,0 +1,143 @@
+//! The duplicate check refuses payments that return under a new run ID.
+
+use super::testbed::{MONTH_HOURS, Testbed};
+
+#[test]
+fn refuses_any_copy_inside_the_window() {
+    let (mut testbed, rows) = (Testbed::start(), "0,700,1,,Invoice 17,|0,700,2,,Rent,");
+    testbed.pay_rows("a/1.csv may", rows).assert_result(0, "");
+    let batch_id = testbed.read_results("a/1.csv")[0]["batch_id"].clone();
+    testbed.advance_time(119);
+    for copied_rows in [
+        rows,
+        // One amount is corrected.
+        "0,700,1,,Invoice 17,|0,700,3,,Rent,",
+        "0,700,4,,Fee,|0,700,2,,Rent of May,2020-05-31",
+        "0,700,1,INV-17,,",
+    ] {
+        for arguments in ["a/1.csv copy --check", "b/2.csv copy --skip-duplicates"] {
+            let output = testbed.pay_rows(arguments, copied_rows);
+            output.assert_result(1, "--allow-duplicate");
+            output.assert_result(1, &batch_id);
+        }
+    }
+    testbed.assert_paid(700, &[1, 2]);
+    testbed
+        .pay_rows("b/2.csv copy --allow-duplicate", rows)
+        .assert_result(0, "");
+    testbed.pay_rows("a/2.csv copy", rows).assert_result(9, "");
+    testbed.assert_paid(700, &[1, 1, 2, 2]);
+}
+
+#[test]
+fn refuses_an_export_that_lists_a_retried_row_again() {
+    let (mut testbed, row) = (Testbed::start(), "1,700,1,,Rent,2020-01-31");
+    testbed.drain_account(1);
+    testbed.pay_rows("a/1.csv monday", row).assert_result(3, "");
+    testbed.fund_account(1);
+    testbed.advance_time(MONTH_HOURS);
+    testbed
+        .pay_rows("a/1.csv monday --retry-rejected", row)
+        .assert_result(0, "");
+    for rows in [
+        row,
+        "1,700,1,,Rent,",
+        "1,700,1,,Overdue by 3 days,2020-03-31|0,700,2,,Fee,",
+    ] {
+        testbed
+            .pay_rows("b/2.csv tuesday", rows)
+            .assert_result(1, "line 2");
+    }
+    testbed.assert_paid(700, &[1]);
+}
+
+#[test]
+fn refuses_a_retry_or_resumption_weeks_after_another_run_paid_the_row() {
+    let mut testbed = Testbed::start();
+    testbed.drain_account(1);
+    let files = [
+        ("a/1.csv rejected --retry-rejected", "1,700,1,,Invoice 1,"),
+        ("a/2.csv referenced --retry-rejected", "1,700,2,INV-2,,"),
+        ("a/3.csv killed", "1,700,4,INV-4,,"),
+    ];
+    for (arguments, row) in &files[..2] {
+        testbed.pay_rows(arguments, row).assert_result(3, "");
+    }
+    testbed.kill_run(files[2].0, files[2].1);
+    testbed.fund_account(1);
+    let export = "1,700,1,,Reminder,2020-02-28|1,700,2,,,|1,700,4,,,";
+    testbed
+        .pay_rows("b/export.csv export", export)
+        .assert_result(0, "");
+    testbed.advance_time(MONTH_HOURS);
+    for (arguments, row) in files {
+        testbed
+            .pay_rows(arguments, row)
+            .assert_result(1, "--allow-duplicate");
+    }
+    testbed.assert_paid(700, &[1, 2, 4]);
+}
+
+#[test]
+fn pays_one_of_two_copies_of_a_rejected_row_from_the_results_of_two_runs() {
+    let testbed = Testbed::start();
+    testbed.drain_account(1);
+    let copies = [
+        ("monday", "1,700,1,,,"),
+        ("tuesday", "1,700,1,,,|0,700,2,,,"),
+    ]
+    .map(|(run_id, rows)| {
+        testbed
+            .pay_rows(&format!("a/1.csv {run_id}"), rows)
+            .assert_result(3, "");
+        format!(
+            "1,700,1,{},,",
+            testbed.read_results("a/1.csv")[0]["reference"]
+        )
+    });
+    testbed.fund_account(1);
+    testbed
+        .pay_rows("b/1.csv retry-1", &copies[0])
+        .assert_result(0, "");
+    testbed
+        .pay_rows("b/2.csv retry-2", &copies[1])
+        .assert_result(1, "--allow-duplicate");
+    testbed.assert_paid(700, &[1, 2]);
+}
+
+#[test]
+fn pays_recurring_rows_that_are_outside_the_window() {
+    let mut testbed = Testbed::start();
+    let pay_day = |testbed: &Testbed, day: u32| {
+        let arguments = format!("a/daily.csv day-{day} --duplicate-window-hours 12");
+        testbed
+            .pay_rows(&arguments, "1,700,1,,Employee 17,")
+            .exit_code
+    };
+    let format_week = |week: u32| format!("1,701,1,,Employee 17,2020-01-{}", 6 + 7 * week);
+    testbed.drain_account(1);
+    assert_eq!(pay_day(&testbed, 0), 3);
+    testbed
+        .pay_rows("a/1.csv week-1", "1,701,1,,Employee 17,")
+        .assert_result(3, "");
+    testbed
+        .pay_rows("a/2.csv invoices", "0,702,1,INV-1,,")
+        .assert_result(0, "");
+    testbed.fund_account(1);
+    (testbed.pay_rows("a/1.csv week-1 --retry-rejected", "1,701,1,,Employee 17,"))
+        .assert_result(0, "");
+    for day in 1..3 {
+        testbed.advance_time(24);
+        assert_eq!(pay_day(&testbed, day), 0);
+    }
+    testbed.advance_time(73);
+    testbed
+        .pay_rows("b/1.csv week-2", &format_week(2))
+        .assert_result(0, "");
+    testbed
+        .pay_rows("a/3.csv unreferenced", "0,702,1,,,")
+        .assert_result(0, "");
+    testbed.assert_paid(700, &[1, 1]);
+    testbed.assert_paid(701, &[1, 1]);
+    testbed.assert_paid(702, &[1, 1]);
+}
