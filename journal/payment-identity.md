@@ -43,6 +43,7 @@ The first design was checked by reasoning only. Reading it against the outbox, a
 | Two run IDs can share a tag: about 2 in 100,000 after 100,000 runs. A `duplicate` would read `settled`. | A new run is refused if a registration has its tag. |
 | The stored acceptance of pruned history would let a host pay any pruned run again. | Each invocation needs the option. |
 | A record can have a rejection whose successful retry is pruned. | A run that was registered before the gap's end is refused, unless every row has a settlement. |
+| The registration was only in memory while rows were sent. After a kill and pruning, the same host took the run for new, and paid it again with the option. A test on real processes found that. | The record is synced before the first row is signed. |
 | Only the registration can be pruned, and later rows visible. | An unregistered run with an attempt of its tag is refused. |
 | A truthful acceptance still hides a copy from the duplicate check. | A gap that ends inside the window, or at an unknown time, needs `--allow-duplicate`. |
 | An invocation that outlives a restart with data loss could send rows after its registration was reversed. | The outbox fails every call once its client has seen a reversed block. |

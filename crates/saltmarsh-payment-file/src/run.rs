@@ -131,9 +131,16 @@ impl<'a> Run<'a> {
 
     /// Binds the run ID to the payments, unless it is registered already.
     pub async fn register_payments(&mut self) -> Result<()> {
-        if self.is_registered() {
-            return Ok(());
+        if !self.is_registered() {
+            self.send_registration().await?;
+            // Of two runs that passed the first check together, the later one now sees the earlier one.
+            self.check_payments().await?;
         }
+        // After a crash and pruning, only the stored registration shows that the run may have paid.
+        Ok(self.outbox.save_record().await?)
+    }
+
+    async fn send_registration(&mut self) -> Result<()> {
         let (client, reference) = (
             self.participant.client(),
             self.rows.identity.registration_reference,
@@ -160,12 +167,10 @@ impl<'a> Run<'a> {
             (self.outbox).send_tagged_payments([request], self.rows.identity.digest_tag());
         let result = pin!(results).next().await.ok_or(OutboxError::Closed)?;
         match get_attempt(result)? {
-            found if found.is_registration() => self.adopt_registration(found)?,
-            found if found.is_settled() => return Err(RunError::RunIdCollision),
-            found => return Err(RunError::RegistrationRejected(found.receipt.outcome)),
+            found if found.is_registration() => self.adopt_registration(found),
+            found if found.is_settled() => Err(RunError::RunIdCollision),
+            found => Err(RunError::RegistrationRejected(found.receipt.outcome)),
         }
-        // Of two runs that passed the first check together, the later one now sees the earlier one.
-        self.check_payments().await
     }
 
     /// Sends each open row, and calls `report_progress` when one becomes final. It returns the first

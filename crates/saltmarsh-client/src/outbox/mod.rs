@@ -235,6 +235,12 @@ impl Outbox {
         })
     }
 
+    /// Writes the payments up to the last [`Self::update_record`] to the disk. They are then known after
+    /// a crash, also if the validators have pruned them.
+    pub async fn save_record(&self) -> Result<(), OutboxError> {
+        self.follower().flush_payments(0).await
+    }
+
     /// Returns each reference's result, and pays nothing. A reference without a result may have a
     /// batch in flight.
     pub async fn find_payments(

@@ -31,9 +31,9 @@ pub(super) use metadata::{GapScan, Metadata};
 pub(super) use rollback::{PAYMENTS_PER_CHUNK, Rollback};
 use rows::{Result, read_payment, read_row, write_row};
 
-/// A power loss may undo the last transactions, which the chain then supplies again.
+/// Each transaction is synced, because the validators may have pruned its payments after a power loss.
 const SCHEMA: &str = "
-    PRAGMA synchronous = NORMAL;
+    PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS root (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS payments (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
     CREATE TABLE IF NOT EXISTS runs (id INTEGER PRIMARY KEY, checksum INTEGER, data BLOB) STRICT;
