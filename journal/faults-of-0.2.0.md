@@ -6,9 +6,9 @@ A3, B1, B2, E1 and F5 also failed, but on an unknown option, field or file.
 
 | Row | Test | Result on aac3101 |
 |---|---|---|
-| A1 | `pays_or_refuses_the_next_payroll_but_never_reports_it_as_settled_earlier` | Exit code 0, and the second payroll is unpaid |
+| A1 | `refuses_a_new_run_whose_references_recur` | Exit code 0, and the second payroll is unpaid |
 | A2 | `every_unknown_column_and_title_needs_a_decision_that_the_draft_leaves_open` † five inputs, through the program | All five settle |
-| A3 | `pays_a_text_reference_once_from_a_sorted_copy_without_the_record` †, `pays_a_sorted_copy_once_although_the_old_run_ignored_its_references` † | 0 of 2 paid rows are recognized |
+| A3 | `pays_a_text_reference_once_from_a_sorted_copy_without_the_record` † | 0 of 2 paid rows are recognized |
 | A4 | `the_command_pays_once_after_each_kind_of_damage` † | A second batch after the record is deleted |
 | A5 | `two_workers_sign_expired_payments_again_and_pay_them_once` † the Python README's recipe in two threads | 20 transfers for 10 instructions |
 | A6 | `batch_succeeds_only_for_a_settled_batch`, `accepts_only_the_expected_payment_and_names_a_retired_set`, `the_cli_pays_once_with_a_wrong_clock_and_while_block_time_is_ahead`; `detects_every_cut_that_changes_the_last_payment` † one input, through the program | Exit code 0 in each; 1.25 settles |

@@ -15,7 +15,7 @@ pub const UNRESOLVED: u8 = 4;
 pub const OUTPUT_INCOMPLETE: u8 = 5;
 /// The batch did not execute, and never will.
 pub const EXPIRED: u8 = 6;
-/// No final transfer has the reference.
+/// The signer has no final transfer with the reference.
 pub const NOT_FOUND: u8 = 7;
 /// Rows of a file were not paid by their run, because other payments have their references.
 pub const USED_REFERENCES: u8 = 8;
@@ -34,7 +34,7 @@ Exit codes:
      `saltmarsh batch BATCH_ID --wait`
   5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
-  7  `saltmarsh find`: no final transfer has the reference
+  7  `saltmarsh find`: the signer has no final transfer with the reference
   8  `saltmarsh transfer --file`: other payments have the references of some rows
   9  `saltmarsh transfer --file`: every row was paid before this command";
 

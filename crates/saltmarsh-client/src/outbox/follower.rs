@@ -154,6 +154,18 @@ impl Follower {
             .await
     }
 
+    /// Waits for a write of the record if the payments in memory have outrun those writes.
+    pub async fn limit_unsaved_payments(&self) {
+        let limit = self.access_history(|history, log_start| {
+            match history.count_unsaved_references() > 2 * FLUSH_PAYMENT_COUNT {
+                true => history.flush_payments(2 * FLUSH_PAYMENT_COUNT, log_start),
+                false => Ok(()),
+            }
+        });
+        // A payment that depends on the record reports its failure.
+        let _ = limit.await;
+    }
+
     pub async fn flush_payments(&self, min_count: usize) -> Result<(), OutboxError> {
         self.access_history(move |history, log_start| history.flush_payments(min_count, log_start))
             .await

@@ -240,6 +240,10 @@ impl History {
         Ok(is_complete)
     }
 
+    pub fn count_unsaved_references(&self) -> usize {
+        self.view.lock().results.len()
+    }
+
     /// Moves the payments of the complete range to the record, if it has at least `min_count`.
     pub fn flush_payments(&self, min_count: usize, log_start: Height) -> Result<(), OutboxError> {
         let mut writer = self.writer.lock();

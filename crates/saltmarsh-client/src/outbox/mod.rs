@@ -215,6 +215,10 @@ impl Outbox {
         stream::iter(requests)
             .map(Into::into)
             .chunks(PAYMENTS_PER_BATCH)
+            .then(move |chunk| async move {
+                self.follower().limit_unsaved_payments().await;
+                chunk
+            })
             .map(move |chunk| join_all(pending.add_requests(&chunk, batch_tag)))
             .buffered(MAX_BUFFERED_BATCHES)
             .flat_map(stream::iter)
