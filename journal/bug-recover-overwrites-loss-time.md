@@ -12,3 +12,5 @@ And if fast clocks were corrected between `plan` and `sign`, those validators co
 **Cost.** The milder bug is open again. It gives a false warning of data loss, until that validator starts with a correct clock.
 
 **Tests.** `report_with_a_slow_clock_does_not_lower_the_loss_time`, `agreed_restart_block_can_be_signed_after_clocks_are_corrected`.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

@@ -41,3 +41,5 @@ for which a validator must stop. A peer that sends one therefore still stops an 
 **Tests.** `validator_that_returns_with_a_reversed_chain_stops_only_itself`, `restart_with_data_loss_is_above_every_view_of_the_reversed_chain`,
 `restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views`,
 `reversed_chain_leaves_the_archive_and_its_validator_writes_nothing_more`, `passes_an_archive_whose_last_windows_a_restart_has_reversed`.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

@@ -21,3 +21,5 @@ returning disk of the first restart made the current validators exit.
 
 **Second finding.** An independent test of the fix, by a model, showed that all such restarts got one view from 8.7 years after the genesis on. The bound on
 the elapsed time had been chosen for the time since the last block. It is now 139 years: `restart_view_still_grows_decades_after_the_genesis`.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

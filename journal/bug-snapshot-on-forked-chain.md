@@ -27,3 +27,5 @@ answers as one that must rejoin. `peers_without_the_header_cause_no_snapshot_on_
 Without the condition on the WAL, the last one fails because no snapshot is installed.
 
 A setting with which an operator pins the right chain could resolve the open cases. It was not tried.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

@@ -26,3 +26,5 @@ could sign either block. With `--accept-data-loss`, `sign` now also accepts the 
 
 **Test.** `report_of_an_abandoned_restart_does_not_count_as_intact`. The helper `replace_disk` of those tests omitted the start of
 step 1, and now opens the new directory once in its place.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

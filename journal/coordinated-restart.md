@@ -55,3 +55,5 @@ in the same epoch. A stalled validator now also requests finalizations of peers 
 With four processes it exits 3.2 s after its start. Probing every 3 s regardless let two false claimants
 raise the requests of a 40 s stall to 52, against a test limit of 50, so an answered claim is not probed
 again. If every peer's key rotation was reversed, no connection forms, and the survivor only reports a stall.
+
+The [restart record](restart-record.md) has since replaced parts of this, with their tests.

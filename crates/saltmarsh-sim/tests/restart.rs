@@ -487,6 +487,22 @@ fn wrong_clock_of_one_reporter_does_not_change_the_restart_view() {
     }
 }
 
+/// The quorum of two needs its vote, which it could not give with a lost WAL (R4).
+#[test]
+fn validator_that_joins_after_a_restart_keeps_its_new_wal() {
+    let mut cluster = Cluster::start_default(1);
+    cluster.wait_for_height(TIMEOUT, &[0], Height(3));
+    let header = cluster.restart_network(&[0]).unwrap().unwrap();
+    cluster.add_node(ValidatorId(1));
+    cluster.start_all_nodes();
+    cluster.wait_for_height(TIMEOUT, &[0], header.height);
+    let change = build_membership_change(cluster.test_network().validators(), &[], 1, None);
+    let batch = change.build_batch(build_batch_id(header.timestamp_ms, 0));
+    cluster.submit_batch(0, &batch.unwrap()).unwrap().unwrap();
+    cluster.wait_for_height(TIMEOUT, &[0, 1], Height(header.height.0 + 10));
+    assert_eq!(cluster.chain().get_latest_validator_set().quorum(), 2);
+}
+
 /// The first restart has clocks that are a day ahead, and only the keys remember it.
 #[test]
 fn restart_passes_the_view_of_the_previous_record() {

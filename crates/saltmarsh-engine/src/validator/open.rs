@@ -6,7 +6,7 @@ use saltmarsh_consensus::{Counters, Record, VoteHistory};
 use saltmarsh_ledger::{Ledger, Mempool, SnapshotManifest};
 use saltmarsh_storage::{
     BlockStore, EvidenceStore, FileSystem, PinnedSnapshot, SnapshotStore, StorageError, Wal,
-    WalPolicy, apply_restart_history, reject_newer_format,
+    WalPolicy, apply_restart_history, read_restart_history, reject_newer_format,
 };
 use saltmarsh_types::{Decode, Genesis};
 
@@ -28,13 +28,7 @@ pub fn open_engine(
     now: Now,
 ) -> Result<Engine, EngineError> {
     let network_id = *config.genesis.network_id();
-    apply_restart_history(
-        file_system.clone(),
-        &config.genesis,
-        config.block_store,
-        &config.restart_history,
-        WalPolicy::SetAside,
-    )?;
+    adopt_restart_history(&config, &file_system)?;
     // Formats are checked before the first write, so a directory of a later release stays unchanged.
     let scanned_wal = Wal::scan(
         file_system.clone(),
@@ -119,6 +113,38 @@ pub fn open_engine(
         archiver,
         services,
     })
+}
+
+/// Makes the data directory name the restart records of `config`, unless it has them all (R8).
+fn adopt_restart_history(
+    config: &EngineConfig,
+    file_system: &Arc<dyn FileSystem>,
+) -> Result<(), StorageError> {
+    let (network_id, history) = (*config.genesis.network_id(), &config.restart_history);
+    let stored = read_restart_history(file_system, network_id)?;
+    if stored.records().starts_with(history.records()) {
+        return Ok(());
+    }
+    // A validator that joins later has signed nothing, and may be needed for a quorum at once.
+    let wal = Wal::scan(
+        file_system.clone(),
+        network_id,
+        config.wal_owner,
+        config.wal,
+    )?;
+    let wal_policy = match wal.list_records().next() {
+        None => WalPolicy::Keep,
+        Some(_) => WalPolicy::SetAside,
+    };
+    drop(wal);
+    apply_restart_history(
+        file_system.clone(),
+        &config.genesis,
+        config.block_store,
+        history,
+        wal_policy,
+    )?;
+    Ok(())
 }
 
 /// Returns the committed snapshots, latest first.

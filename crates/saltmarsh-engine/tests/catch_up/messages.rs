@@ -32,6 +32,7 @@ fn generate_message() -> impl Strategy<Value = SyncMessage> {
                     has_payloads,
                 }),
                 Request::Manifest(height),
+                Request::Restarts,
                 Request::Chunk {
                     height,
                     index: number,
@@ -42,6 +43,7 @@ fn generate_message() -> impl Strategy<Value = SyncMessage> {
                 Response::Transition(items[0].clone()),
                 Response::Manifest(items[0].clone()),
                 Response::Chunk(items[0].clone()),
+                Response::Restarts(items[0].clone()),
                 Response::Range {
                     items,
                     path: vec![Digest::default(); number as usize % 4],
