@@ -47,3 +47,15 @@ Under parts, each reference in the results is of version 8, so the refusal cover
 them with `has_version_8_references`, and keeps the references of release 0.4.0. No path changes a reference silently.
 
 The comparison is limited to the hyphenated form. One in 64 hexadecimal hashes of 32 digits also has that version and variant.
+
+## Measurements
+
+The parser of release 0.4.0 and this one read a million rows and then refused them for `--expect-rows 1`. Both were release builds, run
+alternately three times on a loaded machine.
+
+| Rows | CPU time, 0.4.0 | CPU time, now | Peak memory, 0.4.0 | Peak memory, now |
+|---|---|---|---|---|
+| With a note | 2.6 to 2.8 s | 0.7 to 0.9 s | 143 MiB | 129 MiB |
+| With a note, a date and a text reference | 4.9 to 6.0 s | 2.7 to 3.8 s | 262 MiB | 258 MiB |
+
+Both parsers gave the same digest for a file with text, numeric and UUID references, without parts and under three mappings with parts.
