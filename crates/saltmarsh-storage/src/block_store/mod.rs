@@ -25,10 +25,10 @@ mod read;
 mod recheck;
 pub(crate) mod reference_index;
 mod restart_history;
-mod reversal;
 mod reversed_files;
 mod segment;
 mod slot_file;
+mod transitions;
 mod truncation;
 
 use std::collections::BTreeMap;

@@ -184,6 +184,10 @@ fn survivor_regains_the_pruned_blocks_below_the_restart_from_the_reversed_window
     let survivor = survivor.apply_history(&history);
     assert_eq!(survivor.store.get_tip(), BLOCKS[RESTART_HEIGHT - 1].header);
     assert_eq!(
+        list_files_in(&survivor.file_system, "archived-blocks/000000001"),
+        []
+    );
+    assert_eq!(
         survivor
             .append_restart(&RestartHistory::default(), 5000, false)
             .records(),

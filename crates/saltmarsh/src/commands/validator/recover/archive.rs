@@ -85,7 +85,7 @@ pub fn read_archive_status(
             {
                 continue;
             }
-            // A chain that an earlier restart has reversed is behind in view or in time.
+            // A restart by an earlier release can leave reversed windows, which are behind in view or in time.
             if header.view > plan.certified_view()
                 && header.timestamp_ms >= plan.last_timestamp_ms()
             {
