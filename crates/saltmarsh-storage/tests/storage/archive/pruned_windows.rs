@@ -253,7 +253,6 @@ fn restarted_writer_repairs_the_certificates_of_an_epoch_in_a_pruned_window() {
         objects.edit_objects(suffix, |contents| flip_bit(contents, 100));
         assert!(*objects.objects.lock() != expected);
         fixture.index_and_prune();
-        objects.remove_objects("replaced/");
         assert!(*objects.objects.lock() == expected, "{suffix}");
     }
 }
