@@ -51,6 +51,26 @@ The duplicate check of a payment file asks for the latest payment with a payer, 
 | A second key in the record's merge tree | Rejected. Millions of payments can have equal content, and would share one bucket. |
 | **A summary of 4 bytes per payment, newest first** | Chosen. It is one sequential write per 4,096 payments. |
 
+## Measurements
+
+`outbox_benchmark` of release 0.4.0 and of commit 25a799fa ran alternately on one record, in release builds, against four local validators.
+The 32 cores had a load average of 40 to 67 throughout.
+
+| Measurement | 0.4.0 | Without the queue |
+|---|---|---|
+| A million payments in bulk | 2.9, 3.7, 5.1 s | 3.1, 3.4, 4.0 s |
+| Their CPU time | 11.1, 13.4, 14.0 s | 10.1, 11.2, 12.4 s |
+| Their peak RSS | 236, 311, 375 MiB | 404, 402, 413 MiB |
+| p50 of 50,000 individual payments per second, for 4 s | 111, 115, 124, 209 ms | 181, 134, 125, 162 ms |
+| Their p99 | 203, 248, 338, 455 ms | 444, 276, 260, 798 ms |
+| Registrations and 100 contents, among 10 million payments | | 301, 170, 170 ms |
+| Building the index of 1, 3, 5 and 6.5 million payments | | 0.7, 2.4, 4.0, 6.4 s |
+
+The memory was a regression: payments were acknowledged faster than the record was written. Bulk calls now wait for that write. With it, a
+development build peaked at 181 to 207 MiB, and took 10 to 14 s at a load average of 61 to 66. No release build was timed again.
+
+The latencies show only the load. Two runs of 10 s had p99 of 0.1 and 1.1 s before, and 2.1 and 0.3 s after. They need an idle machine.
+
 ## Restart records
 
 The plan was to replace the record's anchors with restart records. That fails open twice: a server can hide a record, and restarts by earlier
@@ -68,3 +88,4 @@ no longer share the result of a later one across a restart.
 ## Tests
 
 `crates/saltmarsh/tests/cli/outbox/`: `rejections.rs`, `gaps.rs`, `queries.rs` and `restarts.rs`.
+Without the restart records, the tests of the survivor and of the lost headers fail.
