@@ -35,7 +35,8 @@ Exit codes:
   5  the transfer or operation settled, but its report or proof could not be written
   6  `saltmarsh batch`: the batch expired without executing
   7  `saltmarsh find`: the signer has no final transfer with the reference
-  8  `saltmarsh transfer --file`: other payments have the references of some rows
+  8  `saltmarsh transfer --file`: other payments have the references of some rows;
+     `saltmarsh migrate`: some rows can repeat other payments, and were not exported
   9  `saltmarsh transfer --file`: every row was paid before this command";
 
 /// The context of a failed read, before which a proposal of the authority may have executed.

@@ -132,6 +132,17 @@ async fn old_transfers_are_read_once_and_outlive_their_blocks() {
     send_reference(&network, "A").assert_result(1, MATCH_ERROR);
     write_pruning_config(&network, 0, 0).await;
     send_reference(&network, "A --config proxy.toml").assert_result(1, MATCH_ERROR);
+
+    // Release 0.4.0 stored them in the same format.
+    let mut entries = network.get_path(STATE_DIRECTORY).read_dir().unwrap();
+    let path = entries
+        .next()
+        .unwrap()
+        .unwrap()
+        .path()
+        .join("participant-0.legacy-transfers");
+    fs::rename(&path, path.with_extension("unreferenced")).unwrap();
+    send_reference(&network, "A --config proxy.toml").assert_result(1, MATCH_ERROR);
 }
 
 #[tokio::test(flavor = "multi_thread")]
