@@ -42,6 +42,8 @@ Only the chosen column was built.
   A reference from the payment file now counts only if the digest covers it. Results of release 0.5.0 are not read either.
 - **An ignored `EndToEndId` identifies a row.** If all rows have one value, every unsent row became a conflict, with exit code 0. A column that repeats a
   value now gives no references, and a newly found duplicate or conflict gives exit code 8.
+- **An accepted gap still needs every validator's answer.** One faulty validator, or a lost archive, then kept a new host from paying. With an accepted
+  gap, the others now get one timeout. The incomplete list is not stored, so the next process asks again.
 
 ## Checks
 

@@ -94,7 +94,7 @@ impl IntoException for OutboxError {
                 return create_exception("ReferenceConflictError", arguments);
             }
             Self::UnmigratedQueue { .. } => ("OutboxError", "unmigrated_queue", None),
-            Self::HistoryUnavailable { .. } | Self::UnreferencedUnavailable(_) => {
+            Self::HistoryUnavailable { .. } | Self::UnreferencedUnavailable { .. } => {
                 ("OutboxError", "history_unavailable", None)
             }
             Self::Record { .. } => ("OutboxError", "storage", None),

@@ -71,9 +71,9 @@ pub enum OutboxError {
     )]
     LegacyMatch { batch_id: BatchId },
     #[error(
-        "cannot read the transfers from before protocol version 3, and a validator that does not answer may be the only one that has them; repeat the call when it answers, or omit its endpoint: {0}"
+        "cannot read the transfers from before protocol version 3, and a validator that does not answer may be the only one that has them: {cause}; repeat the call when it answers; if the references are newer than block {gap_end}, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
     )]
-    UnreferencedUnavailable(ClientError),
+    UnreferencedUnavailable { gap_end: Height, cause: ClientError },
     #[error(
         "the queue {} can have unfinished payments of an earlier release; run `saltmarsh migrate DIRECTORY` with this state directory (SALTMARSH_STATE_DIRECTORY), which exports them to DIRECTORY",
         path.display()

@@ -14,6 +14,7 @@ use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
     BatchId, Decode, DecodeError, Encode, Height, ParticipantId, ProtocolVersion, Reader, Transfer,
 };
+use tokio::time::{Instant, timeout_at};
 
 use crate::outbox::anchor::Anchor;
 use crate::outbox::database::run_blocking;
@@ -151,12 +152,23 @@ pub(super) async fn load_transfers(
     if cache.anchor == anchor {
         return Ok(cache.index_transfers());
     }
-    let (entries, gap_end) = read_entries(client, signer, height).await?;
+    let accepted_height = match (old_cache.anchor, old_cache.gap_end_ms) == (anchor, 0) {
+        true => height,
+        false => accepted_height,
+    };
+    let Scan {
+        entries,
+        gap_end,
+        failure,
+    } = read_entries(client, signer, height, accepted_height).await;
+    if gap_end > accepted_height {
+        return Err(match failure {
+            Some(cause) => OutboxError::UnreferencedUnavailable { gap_end, cause },
+            None => OutboxError::HistoryPruned { gap_end },
+        });
+    }
     let mut transfers = Vec::from_iter(entries.into_values());
     if gap_end > Height(0) {
-        if gap_end > accepted_height && (old_cache.anchor, old_cache.gap_end_ms) != (anchor, 0) {
-            return Err(OutboxError::HistoryPruned { gap_end });
-        }
         transfers.extend(old_cache.transfers);
     }
     let cache = Cache {
@@ -165,18 +177,31 @@ pub(super) async fn load_transfers(
         transfers,
         anchor,
     };
+    if failure.is_some() {
+        // The next process asks the missing validator again.
+        return Ok(cache.index_transfers());
+    }
     run_blocking(move || cache.write_file(&path).map(|()| cache.index_transfers())).await
 }
 
 type Entries = BTreeMap<Cursor, UnreferencedTransfer>;
 
-/// Returns the transfers up to `end_height`, and the last height that fewer than f + 1 validators
-/// have supplied, or 0.
+struct Scan {
+    entries: Entries,
+    /// The last height that fewer than f + 1 validators have supplied, or 0.
+    gap_end: Height,
+    /// The error of a validator that can have blocks of the gap.
+    failure: Option<ClientError>,
+}
+
+/// Reads the transfers up to `end_height`. Once no gap can exceed `accepted_height`, the remaining
+/// validators get one read timeout.
 async fn read_entries(
     client: &Client,
     signer: ParticipantId,
     end_height: Height,
-) -> Result<(Entries, Height), OutboxError> {
+    accepted_height: Height,
+) -> Scan {
     let (members, mut validators) = (client.validator_set(), client.list_validators());
     validators.retain(|&validator| members.find_member(validator).is_some());
     let confirmation_count = client.get_confirmation_count();
@@ -191,7 +216,11 @@ async fn read_entries(
     let (cursor, mut entries) = (Cursor::from_height(Height(1)), Entries::new());
     let mut feed = open_feed(client, cursor, validators.len() >= confirmation_count);
     let Err(mut last_error) = scan_feed(&mut feed, signer, end_height, &mut entries).await else {
-        return Ok((entries, Height(0)));
+        return Scan {
+            entries,
+            gap_end: Height(0),
+            failure: None,
+        };
     };
     // A claim of pruning and an empty page can both be false, so each validator supplies all that it has.
     let mut scans = FuturesUnordered::from_iter(validators.iter().map(|&validator| {
@@ -199,14 +228,25 @@ async fn read_entries(
         scan_available_blocks(feed, signer, end_height)
     }));
     let (mut usable_count, mut gap_ends) = (validators.len(), Vec::new());
-    let count_complete =
-        |gap_ends: &[Height]| gap_ends.iter().filter(|height| height.0 == 0).count();
-    while count_complete(&gap_ends) < confirmation_count
-        && let Some((found, result)) = scans.next().await
-    {
+    let (timeout, mut gap_end, mut deadline) =
+        (client.shared.options.read_timeout, end_height, None);
+    while gap_end > Height(0) {
+        let next_scan = match gap_end <= accepted_height {
+            true => {
+                timeout_at(
+                    *deadline.get_or_insert(Instant::now() + timeout),
+                    scans.next(),
+                )
+                .await
+            }
+            false => Ok(scans.next().await),
+        };
+        let Ok(Some((found, result))) = next_scan else {
+            break;
+        };
         entries.extend(found);
         match result {
-            Ok(gap_end) => gap_ends.push(gap_end),
+            Ok(height) => gap_ends.push(height),
             Err(error) => {
                 let is_refused = matches!(
                     error.code(),
@@ -216,15 +256,16 @@ async fn read_entries(
                 last_error = error;
             }
         }
+        gap_ends.sort_unstable();
+        gap_end = *gap_ends
+            .get(usable_count.clamp(1, confirmation_count) - 1)
+            .unwrap_or(&end_height);
     }
-    let required_count = usable_count.clamp(1, confirmation_count);
-    gap_ends.sort_unstable();
-    match gap_ends.get(required_count - 1) {
-        // A validator that does not answer can be the only one that has the pruned blocks.
-        Some(&gap_end) if gap_end == Height(0) || gap_ends.len() == usable_count => {
-            Ok((entries, gap_end))
-        }
-        _ => Err(OutboxError::UnreferencedUnavailable(last_error)),
+    let is_final = gap_end == Height(0) || gap_ends.len() >= usable_count.max(1);
+    Scan {
+        entries,
+        gap_end,
+        failure: (!is_final).then_some(last_error),
     }
 }
 

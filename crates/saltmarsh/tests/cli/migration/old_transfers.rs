@@ -149,10 +149,17 @@ async fn old_transfers_are_read_once_and_outlive_their_blocks() {
 async fn an_outage_of_the_only_validator_with_the_history_hides_no_old_transfer() {
     let network = start_after_old_run(4, "EndToEndId", &["A", "B"]).await;
     let height = write_pruning_config(&network, 1, 0).await;
-    let arguments = format!("A --config proxy.toml --accept-pruned-history {height} --timeout-s 3");
-    send_reference(&network, &arguments).assert_result(1, "may be the only one that has");
+    let options = "--config proxy.toml";
+    send_reference(&network, &format!("A {options}"))
+        .assert_result(1, "may be the only one that has");
+    // The acceptance permits paying during the outage, and does not outlast it.
+    send_reference(
+        &network,
+        &format!("C {options} --accept-pruned-history {height}"),
+    )
+    .assert_result(0, "");
     send_reference(&network, "A").assert_result(1, MATCH_ERROR);
-    assert_eq!(list_paid_amounts(network.directory.path(), 700), [1, 2]);
+    assert_eq!(list_paid_amounts(network.directory.path(), 700), [1, 1, 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
