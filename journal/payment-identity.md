@@ -48,6 +48,26 @@ The first design was checked by reasoning only. Reading it against the outbox, a
 | A truthful acceptance still hides a copy from the duplicate check. | A gap that ends inside the window, or at an unknown time, needs `--allow-duplicate`. |
 | An invocation that outlives a restart with data loss could send rows after its registration was reversed. | The outbox fails every call once its client has seen a reversed block. |
 
+## Time and memory
+
+Release builds ran alternately with release 0.4.0, against four local validators at a block interval of 50 ms. Rows had random accounts and amounts, and a note.
+The machine has 32 cores and was shared, so CPU time is the better comparison. Each range is over three runs, unless the row says otherwise.
+
+| A million rows | Load average | Release 0.4.0 | Runs |
+|---|---|---|---|
+| No references, first version | 28 to 51 | 11.5 to 12.6 s, 16.3 to 17.3 s of CPU, 375 to 425 MiB | 9.2 to 10.4 s, 13.6 to 14.2 s, 481 to 561 MiB |
+| UUIDs, first version | 32 to 41 | 14.1 to 21.9 s, 18.8 to 24.3 s, 464 to 504 MiB | 10.2 to 11.4 s, 13.2 to 14.1 s, 470 to 559 MiB |
+| Repeating either paid file, first version, six runs | 28 to 49 | 13.5 to 17.0 s, 12.6 to 16.3 s, 271 to 283 MiB | 10.2 to 12.9 s, 9.8 to 11.1 s, 194 to 235 MiB |
+| No references, final version | 60 to 68 | 21.0 to 25.6 s, 17.1 to 19.6 s, 361 to 378 MiB | 18.8 to 20.7 s, 17.0 to 18.7 s, 396 to 421 MiB |
+| UUIDs, final version, one run | 56 to 59 | 37.1 s, 27.9 s, 466 MiB | 21.9 s, 19.7 s, 396 MiB |
+
+The first version's memory grew while it sent, because the chain settled rows faster than the record stored them. A bulk call now waits while more than 131,072
+references are unsaved. The final version also has the check for payments of earlier releases. **A file without references still needs more memory than with release 0.4.0.**
+In one trace, the duplicate check reached 328 MiB, and memory then grew from 221 to 367 MiB during sending. The cause of that growth is unknown.
+
+With ten million payments in the record, all inside the duplicate window, the first version paid 100 rows in 0.36 to 0.51 s over eight runs, at a load average of 41 to 48.
+Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUIDs, for which it searched no payments.
+
 ## What remains
 
 - Equal rows without references are interchangeable. If one of two is rejected, sorting the file can swap their statuses, and thus their notes in the results.

@@ -45,7 +45,6 @@ fn pays_a_new_run_but_not_an_old_one_after_the_validator_has_pruned() {
 }
 
 #[test]
-#[should_panic(expected = "the payments to account 700")]
 fn refuses_a_killed_run_after_pruning_despite_the_accepted_height() {
     let (testbed, row) = (Testbed::start(), "0,700,1,,,");
     testbed.release_batches(testbed.kill_run("a/1.csv may", row));
