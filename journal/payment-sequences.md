@@ -2,7 +2,7 @@
 
 Release 0.4.0 inferred a payment's identity, and each fix of that inference caused another double payment. Runs replace it with a declared
 identity. Their rules had been checked by reasoning only, so they were modelled before the old code was deleted.
-The model and the tests were written from the rules, without reading the implementation. They are in `crates/saltmarsh/tests/cli/runs/`.
+The model and the tests were written from the rules and the announced interface, before the implementation was read. They are in `crates/saltmarsh/tests/cli/runs/`.
 
 ## The model
 
@@ -51,6 +51,45 @@ exit codes and the statuses. A needless refusal therefore fails like a double pa
 
 The proxy emulates pruning in that test. One fixed test uses a validator that really prunes.
 `RUN_SEQUENCE_SEEDS=START..END` selects other seeds for the model and for the processes.
+
+### What they found
+
+| Fault | Test |
+|---|---|
+| A batch of a reversed chain paid its reference a second time, until the restart block's time expired such batches. | `executes_no_batch_of_a_reversed_chain` |
+| A run's registration was only in memory while its rows were sent. After a kill and pruning, the same host did not know it, and `--accept-pruned-history` paid the rows again. The registration is now synced first. | `refuses_a_killed_run_after_pruning_despite_the_accepted_height` |
+
+The model could not find the second fault, because its records are always durable. It came from porting an old reproduction.
+
+The program and the model disagreed twice, and the model was changed both times. The program refuses an unaccepted gap even if every row is known to be settled.
+It also does not compare registrations for a row whose reference has a legacy rejection, which is safe because equal files then send that same reference.
+One apparent fault was the proxy's: it reported that a validator had all blocks, although that validator had pruned some.
+
+### Campaign
+
+The model passed 300,000 seeds of 400 steps. On real processes, 18 seeds and 12 seeds after an upgrade had no disagreement.
+With other builds running on the machine, a seed took 26 to 31 s, or 14 to 17 s after an upgrade.
+Five of the 18 lacked some expected event. Races change a sequence, so a fixed seed cannot guarantee its events. The test now adds seeds until all have occurred.
+
+Faults were then planted in the program, one at a time. The column "Seeded" is for seeds 0 and 1.
+
+| Planted fault | Fixed test fails | Seeded test fails |
+|---|---|---|
+| `settled` ignores the run tag | Yes | Yes |
+| Only a reference's latest rejection is read | Yes | Yes |
+| No second check after the registration | Yes | Yes |
+| The digest tag is not compared | Yes | Yes |
+| Rows are not sorted | Yes | Yes |
+| The digest omits dates | Yes | Yes |
+| A gap inside the window is ignored | Yes | Yes |
+| Paid references do not refuse a new run | Yes | Yes |
+| Rejected rows are always retried | Yes | Yes |
+| Equal registrations are not compared | No, so `refuses_a_copy_of_a_run_whose_rows_are_in_flight` was added | Yes |
+| A retry accepts any rejection | Yes | No |
+| The window starts at the latest block, not at the registration | Yes | No |
+| Legacy payments are not checked | Not run | Yes, after an upgrade |
+
+A fourteenth fault, which skipped the refusal of a gap, made both tests run into the campaign's timeout without a verdict.
 
 ## The known issues of release 0.4.0
 

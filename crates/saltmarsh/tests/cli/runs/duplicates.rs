@@ -30,6 +30,17 @@ fn refuses_any_copy_inside_the_window() {
 }
 
 #[test]
+fn refuses_a_copy_of_a_run_whose_rows_are_in_flight() {
+    let (testbed, row) = (Testbed::start(), "0,700,1,,,");
+    let batches = testbed.kill_run("a/1.csv may", row);
+    testbed
+        .pay_rows("b/1.csv copy", row)
+        .assert_result(1, "--allow-duplicate");
+    testbed.release_batches(batches);
+    testbed.assert_paid(700, &[1]);
+}
+
+#[test]
 fn refuses_an_export_that_lists_a_retried_row_again() {
     let (mut testbed, row) = (Testbed::start(), "1,700,1,,Rent,2020-01-31");
     testbed.drain_account(1);

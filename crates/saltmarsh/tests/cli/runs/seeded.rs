@@ -1,16 +1,17 @@
 //! Random sequences of what users do to payment files, on real processes.
 //! `RUN_SEQUENCE_SEEDS=START..END` selects other seeds.
 
+mod upgrade;
+
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::files::{FIRST_LEGACY_NUMBER, get_date_hours};
-use super::model::{Chain, Command, Content, Record, Reference, Row, Tag};
-use super::oracle::{HOST_NAMES, Oracle, get_content};
+use super::files::get_date_hours;
+use super::model::{Chain, Command, Content, Record, Reference, Row};
+use super::oracle::{HOST_NAMES, Oracle};
 use super::select_seeds;
 use super::testbed::{MONTH_HOURS, Testbed};
 
@@ -331,17 +332,19 @@ fn list_unpaid_rows(chain: &Chain, command: &Command) -> Vec<Row> {
     .collect()
 }
 
-/// Asserts that the sequences together had each of `expected_events`.
-fn run_sequences(
-    default_seeds: Range<u64>,
-    expected_events: &[&str],
-    run_sequence: impl Fn(u64) -> Sequence,
-) {
-    let events = select_seeds(default_seeds).flat_map(|seed| run_sequence(seed).oracle.events);
-    let events = BTreeSet::from_iter(events);
-    for &expected in expected_events {
-        assert!(events.contains(expected), "no {expected:?} in {events:?}");
+/// Runs the selected seeds. Races change a sequence, so further seeds follow until each of
+/// `expected_events` has occurred.
+fn run_sequences(expected_events: &[&str], run_sequence: impl Fn(u64) -> Sequence) {
+    const MAX_EXTRA_SEED_COUNT: u64 = 8;
+    let (seeds, mut missing_events) = (select_seeds(0..1), expected_events.to_vec());
+    for seed in seeds.start..seeds.end + MAX_EXTRA_SEED_COUNT {
+        let events = run_sequence(seed).oracle.events;
+        missing_events.retain(|&event| !events.contains(event));
+        if missing_events.is_empty() && seed + 1 >= seeds.end {
+            return;
+        }
     }
+    panic!("{missing_events:?} never occurred");
 }
 
 #[test]
@@ -363,7 +366,7 @@ fn agrees_with_the_model_and_the_feed() {
         "simultaneous batches",
         "copy of unpaid rows",
     ];
-    run_sequences(0..2, &expected_events, |seed| {
+    run_sequences(&expected_events, |seed| {
         let mut sequence = Sequence::new(Testbed::start(), seed);
         sequence.back_up_state();
         sequence.run_round();
@@ -371,69 +374,6 @@ fn agrees_with_the_model_and_the_feed() {
         sequence.run_round();
         sequence.back_up_state();
         sequence.prune_blocks();
-        sequence.run_round();
-        sequence
-    });
-}
-
-/// Migrates the files of release 0.4.0, and adds their payments and five of the files to the model.
-fn start_upgraded_sequence(seed: u64) -> Sequence {
-    let mut fixture = crate::compatibility::Fixture::start("0.4.0-payment-files");
-    fixture.get_json("migrate .");
-    fixture.cluster.stop_all();
-    let mut sequence = Sequence::new(Testbed::start_in(fixture.directory.clone(), fixture), seed);
-    let oracle = &mut sequence.oracle;
-    oracle.testbed.run_tool("mkdir a");
-    oracle.testbed.run_tool("mv state a/state");
-    // These have thousands of rows.
-    oracle.omitted_payees = &[704, 705];
-    let feed = oracle.list_attempts();
-    for (number, actual) in (FIRST_LEGACY_NUMBER..).zip(&feed) {
-        let is_retry = |(_, uuid): &(_, &String)| **uuid == actual.reference.unwrap().to_string();
-        let known = oracle.names.references.iter().find(is_retry);
-        let reference = known.map_or(Reference::Own(number), |(reference, _)| *reference);
-        let entry = oracle
-            .chain
-            .append_entry(reference, get_content(actual), Tag::Absent);
-        (entry.time_hours, entry.is_settled) =
-            (get_date_hours(0) + 48, actual.outcome.is_settled());
-        assert!(oracle.names.match_entry(entry, actual));
-    }
-    oracle.chain.unfunded_payers.extend([1, 2]);
-    for (payee, has_references) in [
-        (701, false),
-        (702, false),
-        (706, true),
-        (707, false),
-        (708, true),
-    ] {
-        let entries =
-            (sequence.oracle.chain.entries.iter()).filter(|entry| entry.content.payee == payee);
-        let rows = Vec::from_iter(entries.map(|entry| Row {
-            content: entry.content,
-            reference: has_references.then_some(entry.reference),
-            execution_time_hours: None,
-        }));
-        let command = Command::new(sequence.allocate_number(), &rows);
-        sequence.commands.push(command);
-    }
-    sequence
-}
-
-#[test]
-fn agrees_with_the_model_after_an_upgrade() {
-    run_sequences(0..1, &["exit code 1", "duplicate", "settled"], |seed| {
-        let mut sequence = start_upgraded_sequence(seed);
-        sequence.back_up_state();
-        for file in sequence.commands.clone() {
-            let (host_index, edited) = (
-                sequence.oracle.random.random_range(0..2),
-                sequence.edit_file(file.clone()),
-            );
-            let edited = sequence.add_options(edited);
-            sequence.oracle.run_commands(&[(host_index, file)]);
-            sequence.oracle.run_commands(&[(1 - host_index, edited)]);
-        }
         sequence.run_round();
         sequence
     });
