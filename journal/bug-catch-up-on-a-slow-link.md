@@ -19,5 +19,5 @@ On real processes with 25 validators, the two cases now take 20 s, and 17 s with
 A lead of the test with a faulty validator was confirmed in the same code: the fastest peer could answer every request for a checkpoint's finalization with
 another one, and so use up the attempts. Such an answer now ranks it last.
 
-**Tests.** `saltmarsh-sim/tests/slow_links.rs`, `blocks_that_are_left_to_catch_up_cause_no_subscription_and_no_request` and
+**Tests.** `saltmarsh-sim/tests/sim/slow_links.rs`, `blocks_that_are_left_to_catch_up_cause_no_subscription_and_no_request` and
 `fastest_peer_cannot_use_up_the_requests_for_a_checkpoint_finalization`.

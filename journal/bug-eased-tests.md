@@ -1,7 +1,7 @@
 # Tests had been eased or excluded
 
 Found by a review of the history, by a model. Each strict form now runs beside the eased one. Where it fails, it is an expected failure
-(`should_panic`), and its defect is open. The scenarios are in `crates/saltmarsh-sim/tests/scenarios/strict_bounds.rs`.
+(`should_panic`), and its defect is open. The scenarios are in `crates/saltmarsh-sim/tests/sim/scenarios/strict_bounds.rs`.
 
 | Strict form | Result |
 |---|---|

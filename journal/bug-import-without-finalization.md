@@ -23,7 +23,7 @@ until the target's block has arrived needs memory for the whole gap.
 
 **Cost.** One WAL sync per target that consensus lacked. A start with an uncertified tip reads up to 128 MiB, and holds it until the next finalization.
 
-**Tests.** `saltmarsh-sim/tests/withheld_finalizations.rs`, and the simulator's withholding phase. The seeded runs had missed it because their adversary
+**Tests.** `saltmarsh-sim/tests/sim/withheld_finalizations.rs`, and the simulator's withholding phase. The seeded runs had missed it because their adversary
 never withheld finalize votes while the quorum needed it. `repair_sources.rs` now also drops the lagging node's certificate responses: it
 tests a target that only one peer holds, and the fix would otherwise spread that target.
 

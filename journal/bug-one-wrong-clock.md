@@ -35,7 +35,7 @@ Validators still advertise their own clocks, so monitoring names the wrong one, 
 and D is faulty and does not vote, a batch with an ID of time t needs C's vote for a timestamp near t. If C and D are correct, D's votes are delayed, A is fast and B is faulty, that vote
 finalizes a block that expires every correct batch. C receives the same messages in both cases.
 
-**Tests.** `saltmarsh-sim/tests/wrong_clocks.rs`, and `timestamp_beyond_the_skew_gets_a_vote_once_q_minus_1_and_f_plus_2_peers_advertise_that_time`.
+**Tests.** `saltmarsh-sim/tests/sim/wrong_clocks.rs`, and `timestamp_beyond_the_skew_gets_a_vote_once_q_minus_1_and_f_plus_2_peers_advertise_that_time`.
 The expected failure `transfers_become_final_while_one_of_four_validators_confirms_a_needed_slow_clock` shows the remaining limit.
 
 ## A leader whose clock is behind

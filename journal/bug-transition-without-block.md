@@ -16,4 +16,4 @@ reversed it, and the first version of this fix would have stopped such a network
 holder of the block learns of the transition from its retirement notice, and may still serve catch-up. Keeping old keys current would instead let a stolen,
 rotated key speak for its validator at every lagging peer.
 
-**Tests.** `epoch_ends_with_a_transition_whose_block_no_peer_serves` and `epoch_ends_with_a_transition_that_was_stored_before_a_restart` in `saltmarsh-sim/tests/withheld_finalizations.rs`. The simulator now models the retirement notice.
+**Tests.** `epoch_ends_with_a_transition_whose_block_no_peer_serves` and `epoch_ends_with_a_transition_that_was_stored_before_a_restart` in `saltmarsh-sim/tests/sim/withheld_finalizations.rs`. The simulator now models the retirement notice.

@@ -53,7 +53,7 @@ without its finalization. Imports now end at the target. The test is
 A code change can make a seed pass merely by changing its run, so the traces were compared with and
 without the fixes. In all 12, the first new event is the missing request: a `block_request` for the
 candidate whose bound was lowered, or a request for the lower finalization. All 12 then pass.
-`crates/saltmarsh-sim/tests/repair_sources.rs` scripts both stalls.
+`crates/saltmarsh-sim/tests/sim/repair_sources.rs` scripts both stalls.
 
 With only these fixes (`d37075b`), seeds 1,000,000 to 1,019,999 had no P5 failure. A quorum resumed in
 0.7 s at p50, 3.2 s at p99 and 11.55 s at most. Seed 1018700 exceeded the WAL size bound. At the old

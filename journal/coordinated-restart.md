@@ -39,7 +39,7 @@ downloads the chain without voting, so the procedure starts by running it.
   Abstaining would stall as in option 3, so a lost signer now journals a nullify vote, and V2 permits no
   notarize vote after it in that view. `--accept-data-loss` waives the f + 1, and with it this guarantee.
 - A signer cannot withdraw its vote, so operators compare the digest before signing.
-- The exhaustive models do not cover this procedure. `saltmarsh-sim/tests/restart.rs` and
+- The exhaustive models do not cover this procedure. `saltmarsh-sim/tests/sim/restart.rs` and
   `saltmarsh/tests/cli/disk_loss.rs` do.
 
 ## A signer that starts too early

@@ -25,7 +25,7 @@ loaded machine.
 
 ## Defects found
 
-Each is now a script in `crates/saltmarsh-sim/tests/regressions.rs`.
+Each is now a script in `crates/saltmarsh-sim/tests/sim/regressions.rs`.
 
 | Defect | Effect |
 |---|---|

@@ -12,7 +12,7 @@ adapted to this design and has a test. Paths are below `crates/`.
 | 5 | tendermint/tendermint#6729 | A slow subscriber receives 4,000 credits | `saltmarsh-node/tests/node/feed.rs`: `slow_reconnecting_consumer_gets_each_of_4000_credits_once` |
 | 6 | cosmos/cosmos-sdk#13621 | Many workers pay from one account | `saltmarsh/tests/cli/recovery.rs`: `concurrent_clients_spend_one_account_in_any_order` |
 | 7 | tendermint/tendermint#3418 | The data directory is deleted and the key kept | Same file: `validator_whose_data_directory_was_deleted_completes_no_quorum_until_it_has_recovered`; `saltmarsh-consensus`: `lost_validator_neither_votes_nor_answers_for_two_terms` |
-| 8 | solana-labs/solana#10015 | The disk fills under load | `saltmarsh-sim/tests/known_failures.rs`: `full_disk_under_load_stops_a_validator_until_space_is_freed_and_loses_no_batch`; `saltmarsh-node/tests/node/recovery.rs`: `low_disk_space_refuses_submissions_but_not_reads`, `write_error_stops_the_node` |
+| 8 | solana-labs/solana#10015 | The disk fills under load | `saltmarsh-sim/tests/sim/known_failures.rs`: `full_disk_under_load_stops_a_validator_until_space_is_freed_and_loses_no_batch`; `saltmarsh-node/tests/node/recovery.rs`: `low_disk_space_refuses_submissions_but_not_reads`, `write_error_stops_the_node` |
 | 9 | etcd-io/etcd#14303 | An old backup is restored behind a client's cursor | `saltmarsh/tests/cli/recovery.rs`: `restored_backup_answers_no_read_below_the_height_that_a_client_has_seen` |
 | 10 | tendermint/tendermint#1729 | More than f validators stop | `saltmarsh-node/tests/node/recovery.rs`: `stalled_validator_fails_readiness_and_keeps_batches_pending` |
 | 11 | cosmos/cosmos-sdk#9304 | One genesis contribution is invalid | `saltmarsh/tests/governance/ceremony.rs`: `names_the_invalid_file` |

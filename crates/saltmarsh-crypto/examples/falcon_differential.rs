@@ -2,7 +2,7 @@
 //!
 //! Usage: `falcon_differential [MUTATED_COUNT] [THREAD_COUNT]`. The defaults are 10,000,000 and 4.
 
-#[path = "../tests/support/falcon_cases.rs"]
+#[path = "../tests/crypto/falcon_cases.rs"]
 mod falcon_cases;
 
 use std::num::NonZeroUsize;

@@ -1,15 +1,12 @@
 //! Every Falcon backend that this processor supports must agree with the library.
 
-#[path = "support/falcon_cases.rs"]
-mod falcon_cases;
-#[path = "support/vectors.rs"]
-mod vectors;
-
 use saltmarsh_crypto::{FalconBackend, PublicKey, Scheme, SecretKey, VerifyItem};
+
+use crate::{falcon_cases, vectors};
 
 #[test]
 fn backends_agree_with_the_vectors_at_every_batch_size() {
-    let vectors = vectors::parse_vectors(include_str!("data/falcon-vectors.jsonl"));
+    let vectors = vectors::parse_vectors(include_str!("../data/falcon-vectors.jsonl"));
     let keys: Vec<_> = vectors
         .iter()
         .map(|vector| PublicKey::decode(Scheme::falcon512(), &vector.public_key).unwrap())

@@ -1,17 +1,15 @@
 //! Behavior common to the built-in signature schemes.
 
-#[path = "support/vectors.rs"]
-mod vectors;
-
 use std::collections::BTreeSet;
 
 use rand::prelude::*;
 use saltmarsh_crypto::{PublicKey, Scheme, SecretKey, VerifyItem, hash_bytes, verify_batch};
-use vectors::parse_vectors;
 
-const FALCON_VECTORS: &str = include_str!("data/falcon-vectors.jsonl");
-const FALCON_1024_VECTORS: &str = include_str!("data/falcon-1024-vectors.jsonl");
-const ML_DSA_VECTORS: &str = include_str!("data/ml-dsa-vectors.jsonl");
+use crate::vectors::parse_vectors;
+
+const FALCON_VECTORS: &str = include_str!("../data/falcon-vectors.jsonl");
+const FALCON_1024_VECTORS: &str = include_str!("../data/falcon-1024-vectors.jsonl");
+const ML_DSA_VECTORS: &str = include_str!("../data/ml-dsa-vectors.jsonl");
 
 fn create_keys() -> [SecretKey; 3] {
     [

@@ -1,0 +1,17 @@
+//! Tests of whole networks in virtual time.
+
+mod censorship;
+mod disturbances;
+mod durability;
+mod known_failures;
+mod leaders;
+mod regressions;
+mod repair_sources;
+mod restart;
+mod scenarios;
+mod scripting;
+mod sdk;
+mod seeds;
+mod slow_links;
+mod withheld_finalizations;
+mod wrong_clocks;
