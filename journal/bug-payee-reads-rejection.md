@@ -15,7 +15,13 @@ Headers count settled and rejected transfers together.
 
 **During an upgrade,** a validator of release 0.4.0 still returns these entries. The SDK drops them from a participant's feed, so that the result does not depend on which validators answer.
 
-**Limit.** The account index lists every block that names an account. A page that ends at its work limit, or before an unavailable block, can thus reveal that some rejected transfer in that block named the reader's account.
-It reveals no signer, amount or outcome.
+**The end of a page.** The account index lists every block that names an account, and a page ended just before the next listed block.
+A statement with `limit=1` thus gave the height of each rejection. A page now ends after its last visible block, or at a bound of an index window.
+Blocks without a visible match have their own work limit, and a scan for an account skips no unavailable block.
+
+Removing rejections from the index was the alternative. Signers and operators would then have to read every block, and the archived index files would still have them.
+Not counting such blocks at all would let another signer make a page arbitrarily slow.
+
+**Limit.** The duration of a page still depends on those blocks. So does its end after 256 MiB of them, or after a read error.
 
 **Tests.** `crates/saltmarsh-node/tests/node/rejections.rs`.

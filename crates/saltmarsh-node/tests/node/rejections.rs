@@ -4,7 +4,7 @@ use reqwest::header::ACCEPT;
 use reqwest::{RequestBuilder, StatusCode};
 use saltmarsh_api::{
     BINARY_CONTENT_TYPE, BundleRequest, ClaimRequest, ErrorCode, ErrorResponse, FeedPage,
-    ProvenFeedPage, paths,
+    ProvenFeedPage, StatementResponse, paths,
 };
 use saltmarsh_types::testing::build_transfer;
 use saltmarsh_types::{Batch, ClaimedReceipts, Transfer};
@@ -133,4 +133,24 @@ async fn rejection_is_refused_like_a_batch_that_does_not_exist() {
             assert_eq!(request.send().await.unwrap().status(), StatusCode::OK);
         }
     }
+}
+
+#[tokio::test]
+async fn end_of_a_page_reveals_no_block_with_a_rejection() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let (operator, payee) = (build_operator(&cluster), build_participant(&cluster, 1));
+    let mut heights = Vec::new();
+    // A payment to account 10, one to another account, and a rejected one to account 10.
+    for transfer in [TRANSFERS[0], (0, 1, 1), TRANSFERS[1]] {
+        let batch = cluster.sign_batch(&[transfer]);
+        heights.push(operator.finalize_batch(&batch).await.height);
+    }
+    let request = payee.build_get(paths::STATEMENT, &[&10]);
+    // This builds the filters with which later scans skip blocks.
+    fetch_bytes(request.try_clone().unwrap()).await;
+    let page: StatementResponse = fetch_json(request.query(&[("limit", 1)])).await;
+    assert_eq!(
+        (page.to_height, page.next_height),
+        (heights[0], Some(heights[0].next()))
+    );
 }

@@ -25,7 +25,9 @@ use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::services::context::RequestContext;
 use crate::api::services::history::{ChainReader, authorize_account, authorize_signer};
 use crate::api::services::prover::{CLAIM_MEMORY_BYTES, Prover};
-use crate::api::services::scan::{BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, list_entries};
+use crate::api::services::scan::{
+    BlockScan, MAX_PAGE_SCAN_BYTES, check_page_limit, is_selected, list_entries,
+};
 use crate::api::services::visibility::may_see_transfer;
 use crate::api::state::capacity::Permit;
 
@@ -303,13 +305,7 @@ fn is_match(
     outcome: Outcome,
 ) -> bool {
     let is_visible = |scope| may_see_transfer(scope, reader.state(), signer, transfer, outcome);
-    let accounts = [transfer.payer, transfer.payee];
-    query
-        .account
-        .is_none_or(|account| accounts.contains(&account))
-        && query
-            .reference
-            .is_none_or(|reference| transfer.reference == Some(reference))
+    is_selected(query.account, query.reference, transfer)
         && (outcome.is_settled() || query.include_rejected == Some(true))
         && query
             .participant

@@ -17,6 +17,7 @@ use tokio::task::yield_now;
 
 use super::context::RequestContext;
 use super::history::ChainReader;
+use super::visibility::may_see_transfer;
 use crate::api::error::{ApiError, ApiResult, check_range};
 use crate::api::state::worker_pool::JobClass;
 
@@ -61,6 +62,9 @@ impl ChainReader {
 
 /// Reads the blocks of a range in ascending order, and counts the work. With an account or a
 /// reference, it skips blocks that are known not to name it. An unavailable block is an error.
+///
+/// A block is *hidden* if it names them only in transfers that the access token may not see, or not
+/// at all. Where a scan ends must not reveal such a block, so those have a work limit of their own.
 pub struct BlockScan<'a> {
     reader: &'a ChainReader,
     account: Option<AccountId>,
@@ -68,6 +72,11 @@ pub struct BlockScan<'a> {
     /// The heights to read before `remaining_heights`.
     candidates: VecDeque<Height>,
     remaining_heights: Range<Height>,
+    /// Where the scan can end: after a visible block, or at a bound of the index.
+    next_height: Height,
+    /// The work until `next_height` last advanced, without `hidden_bytes`.
+    visible_bytes: u64,
+    hidden_bytes: u64,
     scanned_bytes: u64,
 }
 
@@ -83,7 +92,10 @@ impl<'a> BlockScan<'a> {
             account,
             reference: None,
             candidates: VecDeque::new(),
+            next_height: heights.start,
             remaining_heights: heights,
+            visible_bytes: 0,
+            hidden_bytes: 0,
             scanned_bytes: 0,
         }
     }
@@ -92,12 +104,14 @@ impl<'a> BlockScan<'a> {
         Self { reference, ..self }
     }
 
-    /// Returns the lowest height that was neither returned nor skipped. An error does not change it.
+    /// Returns the height at which a later scan continues. After an error, it is that of the failed block.
     pub fn get_next_height(&self) -> Height {
-        *self
-            .candidates
-            .front()
-            .unwrap_or(&self.remaining_heights.start)
+        self.next_height
+    }
+
+    fn advance_height(&mut self, next_height: Height) {
+        self.next_height = next_height;
+        self.visible_bytes = self.scanned_bytes - self.hidden_bytes;
     }
 
     pub fn scanned_bytes(&self) -> u64 {
@@ -109,16 +123,17 @@ impl<'a> BlockScan<'a> {
         &mut self,
         max_bytes: u64,
     ) -> ApiResult<Option<Arc<ExecutedBlock>>> {
-        while self.scanned_bytes < max_bytes {
-            if !self.reader.is_recent(self.get_next_height()) {
+        while self.visible_bytes.max(self.hidden_bytes) < max_bytes {
+            let candidate = self.candidates.front().copied();
+            let height = candidate.unwrap_or(self.remaining_heights.start);
+            if !self.reader.is_recent(height) {
                 yield_now().await;
             }
-            if let Some(&height) = self.candidates.front() {
-                let block = self.read_block(height)?;
-                self.candidates.pop_front();
-                return Ok(Some(block));
+            if candidate.is_some() {
+                return self.read_candidate(height, max_bytes).map(Some);
             }
-            if self.remaining_heights.is_empty() {
+            self.advance_height(height);
+            if self.remaining_heights.is_empty() || self.visible_bytes >= max_bytes {
                 break;
             }
             match self.reference {
@@ -127,6 +142,34 @@ impl<'a> BlockScan<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn read_candidate(&mut self, height: Height, max_bytes: u64) -> ApiResult<Arc<ExecutedBlock>> {
+        let previous_bytes = self.scanned_bytes;
+        let block = self
+            .read_block(height)
+            .inspect_err(|_| self.next_height = height)?;
+        self.candidates.pop_front();
+        let is_hidden = self.is_hidden(&block);
+        if is_hidden {
+            self.hidden_bytes += self.scanned_bytes - previous_bytes;
+        }
+        if !is_hidden || self.hidden_bytes >= max_bytes {
+            self.advance_height(height.next());
+        }
+        Ok(block)
+    }
+
+    fn is_hidden(&self, block: &ExecutedBlock) -> bool {
+        let (scope, state) = (self.reader.context.get_scope(), self.reader.state());
+        let is_visible = |signer, transfer: &Transfer, outcome: Outcome| {
+            let may_see = |scope| may_see_transfer(scope, state, signer, transfer, outcome);
+            // A scan has an account only if the access token includes it.
+            is_selected(self.account, self.reference, transfer)
+                && ((self.account.is_some() && outcome.is_settled()) || scope.is_some_and(may_see))
+        };
+        (self.account.is_some() || self.reference.is_some())
+            && list_entries(block, is_visible).next().is_none()
     }
 
     /// Calls `read`, and counts its duration as work if `height` is only in the archive.
@@ -171,11 +214,18 @@ impl<'a> BlockScan<'a> {
         self.remaining_heights.start = run_end.min(end);
     }
 
-    /// Moves the first window of `remaining_heights` to `candidates`.
+    /// Moves the first window of `remaining_heights` to `candidates`. It skips no unavailable block,
+    /// because an error would then reveal which of those name the account.
     fn select_account_candidates(&mut self) {
         let Range { start, end } = self.remaining_heights;
+        let available_ranges = self.reader.block_store().list_available_ranges();
+        let Some(available) = available_ranges.iter().find(|range| range.contains(&start)) else {
+            self.candidates.push_back(start);
+            self.remaining_heights.start = start.next();
+            return;
+        };
         let window = IndexWindow::from_height(start);
-        let end = end.min(window.heights().end);
+        let end = end.min(window.heights().end).min(available.end().next());
         self.remaining_heights.start = end;
         match self.find_activity(window) {
             Some(activity) => {
@@ -211,6 +261,16 @@ impl<'a> BlockScan<'a> {
         }
         Ok(block)
     }
+}
+
+/// Whether `transfer` names `account` and has `reference`, as far as those are present.
+pub fn is_selected(
+    account: Option<AccountId>,
+    reference: Option<Reference>,
+    transfer: &Transfer,
+) -> bool {
+    account.is_none_or(|account| account == transfer.payer || account == transfer.payee)
+        && reference.is_none_or(|reference| transfer.reference == Some(reference))
 }
 
 /// Returns the transfers of `block` for which `is_match(signer, transfer, outcome)` holds.
