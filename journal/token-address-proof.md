@@ -25,8 +25,14 @@
 - *Accept the key of the epoch that the validator states.* That would serve a lagging validator, but keep a stolen key valid forever. The client names the key instead.
 - *Fail unless f + 1 validators answer.* An operator could then not read the last running validator. The client waits up to 2 s instead.
 
-**Load.** Signatures and transitions for clients without a token run on the low-priority scan thread, with their own queue and memory. They use no lock of the voting key.
-All such clients share that queue, so a flood can refuse new connections of clients without `url`. It affects neither open connections nor clients with `url`.
+**Load.** Signatures and transitions for clients without a token run on a low-priority thread, with their own queue and memory. They use no lock of the voting key.
+
+- *The first version had one queue of 1,024 jobs on the scan thread.* 200 connections with 15 requests each filled it, and other clients were refused.
+  Each connection now queues one job at a time. A share per address would not help behind a proxy, or against many addresses.
+- *It also shared that thread equally with every feed consumer,* so all new connections together got one consumer's share. They now have their own thread.
+- *Unread responses held their memory.* Responses for one epoch now share one body. A party can still hold one body per epoch, which exhausts the 12 MiB in a large network with many epochs.
+
+A proof took 111 µs of that thread and 21 µs more of the API thread than a health check, over 2,000 new connections without TLS on a loaded machine.
 
 **Costs.** A new connection takes one more round trip. A client without a recent block also opens one short connection to each endpoint, at most every 10 s.
 A client needs `url` for validators of release 0.4.0.

@@ -3,6 +3,8 @@
 use saltmarsh_api::{ErrorCode, IdentityResponse, paths};
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_types::{Validator, ValidatorId};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use crate::access::{build_endpoint, start_protected_validator};
 use crate::support::*;
@@ -45,5 +47,34 @@ async fn single_transitions_need_no_token_but_the_chain_with_its_genesis_does() 
         (paths::GENESIS, ErrorCode::Unauthenticated),
     ] {
         expect_error(anonymous.build_get(path, &[]), expected_code).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_without_tokens_refuses_no_proof_of_address() {
+    const CONNECTION_COUNT: usize = 200;
+    const REQUESTS_PER_CONNECTION: usize = 15;
+    let cluster = TestCluster::start(1, |_| {}).await;
+    let (mut requests, start_signal) = (JoinSet::new(), watch::Sender::new(()));
+    for _ in 0..CONNECTION_COUNT {
+        let endpoint = Endpoint {
+            client: configure_client().http2_prior_knowledge().build().unwrap(),
+            ..cluster.get_endpoint(0)
+        };
+        fetch_bytes(endpoint.build_get(paths::LIVENESS, &[])).await;
+        let request = endpoint.build_get(paths::IDENTITY, &[]);
+        let request = request.query(&[("nonce", hash_bytes(b"nonce"))]);
+        let copies = (0..REQUESTS_PER_CONNECTION).map(|_| request.try_clone().unwrap());
+        for request in copies {
+            let mut has_started = start_signal.subscribe();
+            requests.spawn(async move {
+                has_started.changed().await.unwrap();
+                fetch_json::<IdentityResponse>(request).await
+            });
+        }
+    }
+    start_signal.send_replace(());
+    for identity in requests.join_all().await {
+        assert!(identity.address_proof.is_some());
     }
 }

@@ -1,6 +1,7 @@
 //! Decides who sent a request, and which routes that client may use.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request};
 use axum::http::HeaderMap;
@@ -40,6 +41,8 @@ pub struct ClientIdentity {
     pub access: ApiResult<(AccessScope, Owner)>,
     /// Whether the connection uses TLS without X25519MLKEM768.
     pub has_classical_key_exchange: bool,
+    /// All requests of the connection share it.
+    pub public_job_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Whether `request` is served without an access token, and without its rate limit.

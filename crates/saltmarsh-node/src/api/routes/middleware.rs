@@ -27,6 +27,7 @@ pub(super) async fn handle_request(
         access: None,
         owner: Owner::Anonymous,
         is_submission: false,
+        public_job_lock: None,
         read_height: Arc::default(),
     };
     let read_height = context.read_height.clone();
@@ -70,7 +71,9 @@ async fn run_handler(
         .expect("the server inserts it");
     let api = &context.api;
     let mut _permit = None;
-    if !is_public_request(&request, &client) {
+    if is_public_request(&request, &client) {
+        context.public_job_lock = Some(client.public_job_lock);
+    } else {
         let credential = client.credential;
         let (scope, owner) = authorize_request(&api.node.config.api, client, &request)?;
         api.authenticator.check_rate(credential)?;

@@ -156,9 +156,14 @@ pub(super) async fn get_transition(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Response> {
     let read_transition = move |reader: &ChainReader| {
-        reader
-            .context
-            .build_binary_response(&reader.get_transition(epoch)?)
+        let (context, transition) = (&reader.context, reader.get_transition(epoch)?);
+        if context.access.is_some() {
+            return context.build_binary_response(&transition);
+        }
+        let reserve_bytes = |encoding| context.reserve_response_bytes(encoding);
+        let transitions = &context.api.public_transitions;
+        let body = transitions.share_body(epoch, transition.to_bytes(), reserve_bytes)?;
+        Ok(([(CONTENT_TYPE, BINARY_CONTENT_TYPE)], body).into_response())
     };
     context
         .read_history(query.min_height, read_transition)

@@ -153,6 +153,7 @@ impl ConnectionHandler {
         let send_queue = SendQueue::new(self.send_timeout);
         let authenticator = &self.api.authenticator;
         let last_valid_token = Mutex::new(None);
+        let public_job_lock = Arc::default();
         let service = service_fn(|mut request: Request<Incoming>| {
             credit.charge_request();
             send_queue.record_use();
@@ -167,6 +168,7 @@ impl ConnectionHandler {
                 credential,
                 access,
                 has_classical_key_exchange,
+                public_job_lock: Arc::clone(&public_job_lock),
             });
             let is_http2 = request.version() == Version::HTTP_2;
             // HTTP/1.1 cannot announce a close between requests, so a later one could be lost.

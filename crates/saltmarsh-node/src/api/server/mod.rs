@@ -52,6 +52,7 @@ impl Drop for ThreadGuard<'_> {
     fn drop(&mut self) {
         self.api.read_pool.close();
         self.api.scan_pool.close();
+        self.api.public_pool.close();
     }
 }
 
@@ -95,10 +96,15 @@ impl ApiServer {
             };
             let build_thread = |name: &str| thread::Builder::new().name(name.to_owned());
             build_thread("monitor").spawn_scoped(scope, run_monitor)?;
-            build_thread("api-scan").spawn_scoped(scope, || {
-                lower_thread_priority();
-                api.scan_pool.run_worker();
-            })?;
+            for (name, pool) in [
+                ("api-scan", &api.scan_pool),
+                ("api-public", &api.public_pool),
+            ] {
+                build_thread(name).spawn_scoped(scope, || {
+                    lower_thread_priority();
+                    pool.run_worker();
+                })?;
+            }
             for _ in 0..api.node.config.api.blocking_threads {
                 build_thread("api-pool").spawn_scoped(scope, || api.read_pool.run_worker())?;
             }

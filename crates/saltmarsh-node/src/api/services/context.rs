@@ -26,6 +26,8 @@ pub struct RequestContext {
     pub owner: Owner,
     /// Selects the resources of submissions, which the same owner's reads cannot exhaust.
     pub is_submission: bool,
+    /// Present without `access`. It limits a connection to one queued job, so that connections take turns.
+    pub public_job_lock: Option<Arc<tokio::sync::Mutex<()>>>,
     /// The height of the last snapshot that the request read, which its response reports.
     pub read_height: Arc<Mutex<Option<Height>>>,
 }
@@ -98,7 +100,7 @@ impl RequestContext {
         self.reserve_units(capacity, byte_count)
     }
 
-    /// Runs `job` on the read pool. Without access, it runs on the scan pool, whose low priority keeps
+    /// Runs `job` on the read pool. Without access, it runs on the public pool, whose low priority keeps
     /// it from delaying votes. Dropping the future cancels it.
     pub async fn run_job<T: Send + 'static>(
         &self,
@@ -110,11 +112,14 @@ impl RequestContext {
             (false, false) => (JobClass::Short, &self.api.read_jobs),
             (false, true) => (JobClass::Long, &self.api.read_jobs),
         };
-        let (pool, capacity) = match self.access {
-            Some(_) => (&self.api.read_pool, capacity),
-            None => (&self.api.scan_pool, &self.api.public_jobs),
+        let (pool, capacity, guard) = match self.public_job_lock.clone() {
+            None => (&self.api.read_pool, capacity, None),
+            Some(lock) => {
+                let guard = lock.lock_owned().await;
+                (&self.api.public_pool, &self.api.public_jobs, Some(guard))
+            }
         };
-        let permit = self.reserve_units(capacity, 1)?;
+        let permit = (self.reserve_units(capacity, 1)?, guard);
         let context = self.clone();
         let output = pool.spawn_job(self.owner, class, async move {
             let _permit = permit;

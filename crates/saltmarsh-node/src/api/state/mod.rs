@@ -11,6 +11,7 @@ mod certificate_sessions;
 pub mod connections;
 pub mod owner;
 pub mod proof_cache;
+pub mod shared_transitions;
 pub mod worker_pool;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::block_filters::BlockFilters;
 use self::capacity::Capacity;
 use self::certificate_sessions::CertificateSessions;
 use self::proof_cache::ProofCache;
+use self::shared_transitions::SharedTransitions;
 use self::worker_pool::WorkerPool;
 use crate::config::ApiConfig;
 use crate::state::NodeState;
@@ -76,8 +78,11 @@ pub struct ApiState {
     pub batch_waiters: BatchWaiters,
     /// For proofs, disk reads and large encodings.
     pub read_pool: Arc<WorkerPool>,
-    /// For the feed, statements, and public requests without a token. Its one thread has a low priority.
+    /// For the feed and statements. Its one thread has a low priority.
     pub scan_pool: Arc<WorkerPool>,
+    /// For requests without a token, which new connections wait for. Its one thread has a low priority.
+    pub public_pool: Arc<WorkerPool>,
+    pub public_transitions: SharedTransitions,
     pub scans: Arc<Capacity>,
     pub requests: Arc<Capacity>,
     /// The encoding, which all responses share. It is constant while the block store is open.
@@ -96,6 +101,11 @@ impl ApiState {
     pub fn new(node: Arc<NodeState>, get_latest_set: LatestSetFn) -> Self {
         let config = &node.config.api;
         let budget = MemoryBudget::new(config);
+        // Each connection has one. The rest is for those of closed connections.
+        let max_public_jobs = config
+            .max_connections
+            .saturating_mul(2)
+            .max(MAX_QUEUED_JOBS);
         let max_requests = config.max_concurrent_requests;
         let archive = node.archive.clone().map(WorkerArchive::new).map(Arc::new);
         Self {
@@ -113,6 +123,8 @@ impl ApiState {
             block_filters: BlockFilters::default(),
             batch_waiters: BatchWaiters::default(),
             read_pool: Arc::default(),
+            public_pool: Arc::default(),
+            public_transitions: SharedTransitions::default(),
             scan_pool: Arc::default(),
             scans: Capacity::new("feed consumers and statements", MAX_SCANS),
             requests: Capacity::new("concurrent requests", max_requests),
@@ -120,7 +132,7 @@ impl ApiState {
             submission_jobs: Capacity::new("queued batch operations", max_requests),
             read_jobs: Capacity::new("queued proofs and disk reads", MAX_QUEUED_JOBS),
             scan_jobs: Capacity::new("queued scans", MAX_SCANS),
-            public_jobs: Capacity::new("queued requests without a token", MAX_QUEUED_JOBS),
+            public_jobs: Capacity::new("queued requests without a token", max_public_jobs),
             public_bytes: Capacity::new("bytes for requests without a token", budget.public_bytes),
             submission_bytes: Capacity::new("bytes for submissions", budget.submission_bytes),
             read_bytes: Capacity::new("bytes for reads", budget.read_bytes),
