@@ -22,6 +22,7 @@ The peer list changes while the process runs. The transport therefore gets all t
 That is the worst case of three lanes; a connected peer uses two or three. If even the whole share is too small for a new list, it logs an error, and the next start is refused.
 
 **Limits.** Storage's 512 is an estimate that storage does not enforce. Its largest part is the API's 128 concurrent archive reads.
+The archive's file operations and name lookups outlive their timeouts, and the runtime's default let 512 of them accumulate. They are now limited to 64, as are its idle connections.
 A peer whose outgoing address differs from its listed one has no reserved handshakes, and competes like any other source.
 
 **Tests.** `idle_connections_on_both_ports_leave_the_descriptors_of_storage`, `refuses_a_limit_of_open_files_that_cannot_work`

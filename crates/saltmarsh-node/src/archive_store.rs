@@ -1,6 +1,7 @@
 //! Blocking access to a directory or an S3-compatible bucket.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStoreExt, RetryConfig};
@@ -27,6 +28,9 @@ const MIN_BYTES_PER_MS: u64 = 256;
 /// A listing of the root takes one request per 1,000 windows.
 const ROOT_LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_RETRY_COUNT: usize = 3;
+/// File operations and name lookups continue after their request's timeout, and each holds a descriptor.
+const MAX_BLOCKING_THREADS: usize = 64;
+const MAX_IDLE_CONNECTIONS: usize = 64;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -86,12 +90,14 @@ impl ArchiveStore {
                 credentials_file,
             } => {
                 let credentials = read_credentials(credentials_file)?;
-                let mut options = ClientOptions::new();
+                let mut options =
+                    ClientOptions::new().with_pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
                 if endpoint.starts_with("http:") {
                     // Only an explicit proxy disables those of the environment, which would receive
                     // the payments in cleartext. This one excludes every permitted endpoint.
                     options = options
                         .with_allow_http(true)
+                        .with_no_system_certificates(true)
                         .with_proxy_url(endpoint)
                         .with_proxy_excludes("localhost,127.0.0.0/8,::1");
                 }
@@ -102,13 +108,15 @@ impl ArchiveStore {
                     .with_region(config.region.as_deref().unwrap_or("us-east-1"))
                     .with_access_key_id(credentials.access_key_id)
                     .with_secret_access_key(credentials.secret_access_key)
+                    // A bucket with a default retention of Object Lock refuses uploads without one.
+                    .with_checksum_algorithm(Checksum::SHA256)
                     .with_client_options(options.with_timeout_disabled())
                     .with_retry(RetryConfig {
                         max_retries: MAX_RETRY_COUNT,
                         ..RetryConfig::default()
                     })
                     .build()
-                    .map_err(|error| build_error(error.to_string()))?;
+                    .map_err(|error| build_error(describe_client_error(&error)))?;
                 (
                     Box::new(backend),
                     Path::parse(format!("{prefix}/{network_id}")),
@@ -123,6 +131,7 @@ impl ArchiveStore {
         };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
             .thread_name("archive-io")
             .on_thread_start(crate::runtime::lower_thread_priority)
             .enable_all()
@@ -195,6 +204,15 @@ impl ArchiveStore {
         });
         result.map_err(|reason| self.record_failure(name, reason))
     }
+}
+
+/// The library's message for missing root certificates is only "builder error".
+fn describe_client_error(error: &(dyn Error + 'static)) -> String {
+    let cause = std::iter::successors(Some(error), |&error| error.source()).last();
+    format!(
+        "{error}: {}; an https endpoint needs the system's root certificates, or a PEM file with them in SSL_CERT_FILE",
+        cause.unwrap_or(error)
+    )
 }
 
 fn compute_timeout(size_bytes: usize) -> Duration {
@@ -280,6 +298,12 @@ impl Drop for ArchiveStore {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+    use std::io::{BufRead, BufReader};
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+
     use super::*;
 
     #[test]
@@ -303,6 +327,51 @@ mod tests {
             .unwrap()
             .unwrap_err();
         assert!(error.to_string().contains("timeout"), "{error}");
+    }
+
+    #[test]
+    fn hung_operations_have_a_bounded_number_of_threads() {
+        let root = tempfile::tempdir().unwrap();
+        let config = toml::from_str(&format!("location = {:?}", root.path())).unwrap();
+        let store = ArchiveStore::open(&config, &NetworkId(Default::default())).unwrap();
+        let (runtime, lock) = (store.runtime.as_ref().unwrap(), Arc::new(Mutex::new(())));
+        let guard = lock.lock();
+        let operations = Vec::from_iter((0..4 * MAX_BLOCKING_THREADS).map(|_| {
+            let lock = lock.clone();
+            runtime.spawn_blocking(move || {
+                drop(lock.lock());
+                std::thread::current().id()
+            })
+        }));
+        drop(guard);
+        let thread_ids = runtime.block_on(futures_util::future::try_join_all(operations));
+        assert!(HashSet::<_>::from_iter(thread_ids.unwrap()).len() <= MAX_BLOCKING_THREADS);
+    }
+
+    /// A bucket with a default retention of Object Lock refuses other uploads.
+    #[test]
+    fn upload_has_a_checksum() {
+        let root = tempfile::tempdir().unwrap();
+        let credentials_file = root.path().join("keys.toml");
+        let credentials = b"access_key_id = 'key'\nsecret_access_key = 'secret'";
+        saltmarsh_api::files::write_secret_file(&credentials_file, credentials).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = format!(
+            "location = 's3://history'\nendpoint = 'http://{}'\ncredentials_file = {credentials_file:?}",
+            listener.local_addr().unwrap()
+        );
+        let config = toml::from_str(&config).unwrap();
+        let store = ArchiveStore::open(&config, &NetworkId(Default::default())).unwrap();
+        let headers: Vec<_> = std::thread::scope(|scope| {
+            scope.spawn(|| store.write_object("name", Bytes::new()));
+            let lines = BufReader::new(listener.accept().unwrap().0).lines();
+            let lines = lines.map(|line| line.unwrap());
+            let headers = lines.take_while(|line| !line.is_empty()).collect();
+            store.close();
+            headers
+        });
+        let expected = "x-amz-checksum-sha256: 47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
+        assert!(headers.contains(&expected.to_owned()), "{headers:?}");
     }
 
     #[test]

@@ -391,3 +391,27 @@ fn loopback_archive_ignores_the_proxies_of_the_environment() {
     audit.wait().unwrap();
     assert_eq!(have_connections, [true, false]);
 }
+
+#[test]
+fn only_an_https_archive_needs_root_certificates_and_its_error_says_so() {
+    let network = Network::generate(1, |_| {});
+    write_secret_file(&network.get_path("keys.toml"), CREDENTIALS.as_bytes()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    drop(listener);
+    for (scheme, expected) in [
+        ("http", "error sending request"),
+        ("https", "SSL_CERT_FILE"),
+    ] {
+        let arguments = format!(
+            "audit s3://history --credentials-file keys.toml --endpoint {scheme}://{address}"
+        );
+        let output = build_command(&network.get_path(""), &arguments)
+            .env("SSL_CERT_FILE", "/dev/null")
+            .env("SSL_CERT_DIR", network.get_path("missing"))
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(expected), "{message}");
+    }
+}
