@@ -108,3 +108,15 @@ fn repeated_submission_has_an_unknown_outcome_while_an_endpoint_is_silent() {
         .run_command(&format!("{submission} --config few.toml --timeout-s 2"))
         .assert_result(4, "submitting the same files again is safe");
 }
+
+#[test]
+fn proposal_has_the_same_text_reference_as_a_transfer() {
+    let mut network = Network::generate(1, |_| {});
+    network.start_validators();
+    network
+        .run_command("authority propose issue --account 5 --amount 7 --reference ISSUE-7 -o p.json")
+        .assert_result(0, "");
+    let proposal = fs::read_to_string(network.get_path("p.json")).unwrap();
+    let reference = saltmarsh_client::parse_reference("ISSUE-7");
+    assert!(proposal.contains(&reference.to_string()), "{proposal}");
+}

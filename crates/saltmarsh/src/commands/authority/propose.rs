@@ -94,8 +94,8 @@ struct SupplyArguments {
     /// Minor units, such as 1250 for 12.50
     #[arg(long, value_parser = parse_amount)]
     amount: u64,
-    /// A UUID that the account's owner sees
-    #[arg(long, value_name = "UUID")]
+    /// A UUID that the account's owner sees, or a text from which one is derived, as in `transfer`
+    #[arg(long, value_parser = crate::commands::transfer::parse_reference_argument)]
     reference: Option<Reference>,
 }
 
