@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use saltmarsh_api::files::{read_secret_file, read_toml, write_secret_file, write_toml};
+use saltmarsh_api::files::{
+    read_participant_toml, read_secret_file, write_secret_file, write_toml,
+};
 use saltmarsh_crypto::{Digest, Zeroizing, generate_seed, hash_bytes, hash_parts};
 use saltmarsh_types::ParticipantId;
 use serde::{Deserialize, Serialize};
@@ -54,7 +56,7 @@ pub struct AccessTokens {
 impl AccessTokens {
     pub fn load(path: &Path) -> Result<Self> {
         check_regular_file(path)?;
-        let tokens: Self = read_toml(path)?;
+        let tokens: Self = read_participant_toml(path)?;
         // Deleting or narrowing one of two entries would otherwise leave the token valid.
         let mut names = BTreeMap::new();
         for entry in &tokens.entries {

@@ -39,7 +39,7 @@ pub use runtime::{
 };
 #[cfg(feature = "hooks")]
 pub use runtime::{run_node as run_node_with_hooks, start_node as start_node_with_hooks};
-pub use saltmarsh_api::files::{read_json, read_toml, write_json};
+pub use saltmarsh_api::files::{read_json, write_json};
 
 /// Runs a validator that owns its process, until a signal or a failure stops it.
 pub fn run_node(config: NodeConfig) -> Result<()> {

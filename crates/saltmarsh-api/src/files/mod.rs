@@ -25,9 +25,8 @@ pub use self::write::{
     replace_file, replace_private_file, sync_parent_directory, write_secret_file,
 };
 
-/// Holds a genesis with 45,000 ML-DSA-44 participants.
-const MAX_JSON_BYTES: usize = 128 << 20;
-/// Holds a network file or a token file with 25,000 entries.
+/// Holds a genesis with the maximum of 100,000 participants, whose Falcon-1024 keys take 342 MiB.
+const MAX_JSON_BYTES: usize = 512 << 20;
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// A parser needs up to a kilobyte per value, however short its text is.
 const MAX_JSON_VALUES: usize = 1 << 20;
@@ -39,6 +38,8 @@ const MAX_JSON_STRING_BYTES: usize = 1 << 20;
 /// The parser needs 50 bytes per token, and a kilobyte per table.
 const MAX_TOML_TOKENS: usize = 1 << 20;
 const MAX_TOML_CONTAINERS: usize = 1 << 16;
+/// The limits of TOML are multiplied by this for a file that has an entry per participant.
+const PARTICIPANT_LIST_FACTOR: usize = 8;
 /// A parser's message can quote a value of any length.
 const MAX_REASON_CHARACTERS: usize = 1000;
 
@@ -122,8 +123,11 @@ pub fn read_bytes(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
 
 /// Reads a UTF-8 file of at most 4 MiB.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    String::from_utf8(read_bytes(path, MAX_TEXT_BYTES)?)
-        .map_err(|error| FileError::invalid(path, error))
+    read_limited_text(path, MAX_TEXT_BYTES)
+}
+
+fn read_limited_text(path: &Path, max_bytes: usize) -> Result<String, FileError> {
+    String::from_utf8(read_bytes(path, max_bytes)?).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Reads a JSON file, such as a genesis or a validator set.
@@ -164,7 +168,19 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> 
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = read_text(path)?;
+    read_limited_toml(path, 1)
+}
+
+/// Like [`read_toml`], with limits that hold an entry for each of 100,000 participants.
+pub fn read_participant_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    read_limited_toml(path, PARTICIPANT_LIST_FACTOR)
+}
+
+fn read_limited_toml<T: DeserializeOwned>(
+    path: &Path,
+    limit_factor: usize,
+) -> Result<T, FileError> {
+    let text = read_limited_text(path, limit_factor * MAX_TEXT_BYTES)?;
     let list_tokens = || {
         toml_parser::Source::new(&text)
             .lex()
@@ -173,11 +189,16 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let container_count = list_tokens()
         .filter(|kind| matches!(kind, Dot | LeftCurlyBracket | LeftSquareBracket))
         .count();
-    FileError::check_limit(path, list_tokens().count(), MAX_TOML_TOKENS, "TOML tokens")?;
+    FileError::check_limit(
+        path,
+        list_tokens().count(),
+        limit_factor * MAX_TOML_TOKENS,
+        "TOML tokens",
+    )?;
     FileError::check_limit(
         path,
         container_count,
-        MAX_TOML_CONTAINERS,
+        limit_factor * MAX_TOML_CONTAINERS,
         "tables and arrays",
     )?;
     toml::from_str(&text).map_err(|mut error| {
@@ -198,4 +219,30 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::invalid(path, error))?;
     replace_file(path, text.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use saltmarsh_types::MAX_PARTICIPANTS;
+    use serde::de::IgnoredAny;
+
+    use super::*;
+
+    #[test]
+    fn limits_hold_the_largest_number_of_participants() {
+        const FALCON_1024_KEY_BYTES: usize = 1793;
+        const MAX_OTHER_BYTES: usize = 1000;
+        const {
+            assert!(
+                MAX_PARTICIPANTS * (2 * FALCON_1024_KEY_BYTES + MAX_OTHER_BYTES) < MAX_JSON_BYTES
+            );
+        }
+        let entry = "[[participants]]\nname = 'Bank 100000'\npublic_key_file = 'keys/100000.key.pub'\n\
+                     [[participants.accounts]]\naccount_count = 100\ninitial_balance = 1000000\n";
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), entry.repeat(MAX_PARTICIPANTS)).unwrap();
+        read_participant_toml::<IgnoredAny>(file.path()).unwrap();
+        let result = read_toml::<IgnoredAny>(file.path());
+        assert!(matches!(result, Err(FileError::TooLarge { .. })));
+    }
 }

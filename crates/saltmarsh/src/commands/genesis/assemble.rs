@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use saltmarsh_api::files::read_participant_toml;
 use saltmarsh_crypto::Scheme;
-use saltmarsh_node::read_toml;
 use saltmarsh_types::{
     AccountRange, DescriptorContext, Genesis, GenesisFields, Height, Parameters, Participant,
     ParticipantId, ProtocolVersion, Validator, ValidatorId, json,
@@ -76,7 +76,7 @@ fn deserialize_parameters<'de, D: serde::Deserializer<'de>>(
 }
 
 pub fn assemble_genesis(network_file: &Path, descriptor_files: &[PathBuf]) -> Result<Genesis> {
-    let network: NetworkFile = read_toml(network_file)?;
+    let network: NetworkFile = read_participant_toml(network_file)?;
     let validators = read_validators(&network, descriptor_files)?;
     let base_directory = network_file.parent().unwrap_or(Path::new(""));
     build_genesis(network, base_directory, validators)
