@@ -13,12 +13,21 @@ const PRIVATE_FILE_MODE: u32 = 0o600;
 const BLOCK_BYTES: u64 = 512;
 
 /// Copies the files below `source`, except that those for which `should_link` holds are hard-linked.
+/// `destination` may be inside `source`, and is then not copied.
 pub fn copy_directory(
     source: &Path,
     destination: &Path,
     should_link: fn(&Metadata) -> bool,
 ) -> Result<()> {
-    let result: Result<()> = WalkDir::new(source).into_iter().try_for_each(|entry| {
+    fs::create_dir_all(destination)?;
+    let resolved_destination = destination.canonicalize()?;
+    let mut entries = WalkDir::new(source).into_iter().filter_entry(|entry| {
+        !entry
+            .path()
+            .canonicalize()
+            .is_ok_and(|path| path == resolved_destination)
+    });
+    let result: Result<()> = entries.try_for_each(|entry| {
         let entry = entry?;
         let target = destination.join(entry.path().strip_prefix(source)?);
         if entry.file_type().is_dir() {
@@ -48,4 +57,20 @@ pub fn measure_directory(directory: &Path) -> u64 {
     entries
         .map(|metadata| metadata.blocks() * BLOCK_BYTES)
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_omits_a_destination_inside_its_source() {
+        let source = tempfile::tempdir().unwrap();
+        let destination = source.path().join("output/data");
+        fs::create_dir_all(&destination).unwrap();
+        fs::write(source.path().join("file"), "").unwrap();
+        copy_directory(source.path(), &destination, |_| false).unwrap();
+        assert!(destination.join("file").exists());
+        assert!(!destination.join("output/data").exists());
+    }
 }
