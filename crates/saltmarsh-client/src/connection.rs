@@ -3,6 +3,7 @@
 //! This uses `hyper-util` directly, because `reqwest` cannot raise [`MAX_RESET_STREAMS`].
 
 mod single_use;
+mod stream_limit;
 
 use std::error::Error;
 use std::net::IpAddr;
@@ -22,9 +23,11 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
-use tower_service::Service;
+use tower::Service;
+use tower::util::MapResponse;
 
 use self::single_use::{BoxError, ConnectionClosed, SingleUseConnector};
+pub(crate) use self::stream_limit::StreamLimit;
 use crate::ConfigError;
 use crate::credential_files::WatchedFile;
 
@@ -52,7 +55,7 @@ pub(crate) enum Reconnection {
 }
 
 impl Reconnection {
-    fn build_client<C>(self, connector: C) -> HttpClient
+    fn build_client<C>(self, connector: C, limit: StreamLimit) -> HttpClient
     where
         C: Service<Uri, Error: Into<BoxError>, Future: Unpin + Send + 'static>
             + Clone
@@ -61,6 +64,7 @@ impl Reconnection {
             + 'static,
         C::Response: hyper::rt::Read + hyper::rt::Write + Connection + Unpin + Send + 'static,
     {
+        let connector = MapResponse::new(connector, move |stream| limit.observe_stream(stream));
         match self {
             Self::OnDemand => build_http2_client(connector),
             Self::Never => build_http2_client(SingleUseConnector::new(connector)),
@@ -141,20 +145,26 @@ impl ConnectionSettings {
         self.ca_file.as_ref()?.get_changed_contents(is_valid)
     }
 
-    pub fn build_client(&self, address: &Address, reconnection: Reconnection) -> HttpClient {
+    /// Each connection updates `limit`.
+    pub fn build_client(
+        &self,
+        address: &Address,
+        reconnection: Reconnection,
+        limit: StreamLimit,
+    ) -> HttpClient {
         let tcp = configure_tcp(HttpConnector::new());
         // A proxy would see the tokens and payments of an `http` URL.
         if !address.uses_tls() {
-            return reconnection.build_client(tcp);
+            return reconnection.build_client(tcp, limit);
         }
         let Some(proxy) = self.proxies.intercept(&address.uri) else {
-            return reconnection.build_client(self.add_tls(tcp, b"h2"));
+            return reconnection.build_client(self.add_tls(tcp, b"h2"), limit);
         };
         let mut tunnel = Tunnel::new(proxy.uri().clone(), self.add_tls(tcp, b"http/1.1"));
         if let Some(authorization) = proxy.basic_auth() {
             tunnel = tunnel.with_auth(authorization.clone());
         }
-        reconnection.build_client(self.add_tls(tunnel, b"h2"))
+        reconnection.build_client(self.add_tls(tunnel, b"h2"), limit)
     }
 
     fn add_tls<C>(&self, connector: C, alpn_protocol: &[u8]) -> HttpsConnector<C> {

@@ -1,5 +1,6 @@
 //! One validator's API: its connections, single requests and health checks.
 
+mod lane_connections;
 mod verification;
 
 use std::pin::pin;
@@ -20,10 +21,10 @@ use saltmarsh_api::{
 use saltmarsh_types::{Height, ValidatorId};
 use tokio::time::Instant;
 
-use self::verification::PendingClient;
+use self::lane_connections::LaneConnections;
 pub(crate) use self::verification::{AddressVerifier, SharedVerifier, VerificationError};
 use crate::connection::{
-    Address, ConnectionSettings, HttpClient, describe_error, is_connection_closed,
+    Address, ConnectionSettings, HttpClient, StreamLimit, describe_error, is_connection_closed,
     is_connection_refused,
 };
 use crate::credential_files::WatchedFile;
@@ -45,17 +46,6 @@ pub(crate) struct Health {
     pub round_trip: Duration,
 }
 
-#[derive(Default)]
-struct LaneConnection {
-    client: Option<PendingClient>,
-    /// The result of [`ConnectionSettings::get_changed_certificates`] before `client` was built.
-    certificates: Option<Arc<str>>,
-    /// Whether `client` must not be replaced, because its server is being verified.
-    is_pinned: bool,
-    /// Since the last call of [`Endpoint::close_idle_connections`].
-    was_used: bool,
-}
-
 pub(crate) struct Endpoint {
     pub validator: ValidatorId,
     pub url: String,
@@ -72,7 +62,8 @@ pub(crate) struct Endpoint {
     settings: Arc<ConnectionSettings>,
     observer: Option<Arc<dyn Observer>>,
     /// By [`Lane`].
-    connections: Mutex<[LaneConnection; 2]>,
+    connections: Mutex<[LaneConnections; 2]>,
+    stream_limit: StreamLimit,
     last_response_at: Mutex<Option<Instant>>,
     last_refusal_at: Mutex<Option<Instant>>,
     last_timeout_at: Mutex<Option<Instant>>,
@@ -123,6 +114,7 @@ impl Endpoint {
             settings,
             observer,
             connections: Mutex::default(),
+            stream_limit: StreamLimit::default(),
             last_response_at: Mutex::default(),
             last_refusal_at: Mutex::default(),
             last_timeout_at: Mutex::default(),
@@ -198,12 +190,8 @@ impl Endpoint {
     /// Closes the connections that were not used since the previous call, once their requests end.
     pub fn close_idle_connections(&self, should_keep_interactive: bool) {
         let mut connections = self.connections.lock();
-        connections[Lane::Interactive as usize].was_used |= should_keep_interactive;
-        for connection in connections.iter_mut() {
-            if !std::mem::take(&mut connection.was_used) {
-                connection.client = None;
-            }
-        }
+        connections[Lane::Interactive as usize].close_idle_connections(should_keep_interactive);
+        connections[Lane::Bulk as usize].close_idle_connections(false);
     }
 
     /// Sends `request` and returns its response if the status is 2xx.
@@ -267,18 +255,12 @@ impl Endpoint {
         let mut may_reconnect = self.verifier.is_some();
         loop {
             let certificates = self.settings.get_changed_certificates();
-            let pending = {
-                let connection = &mut self.connections.lock()[request.lane as usize];
-                connection.was_used = true;
-                if connection.certificates != certificates && !connection.is_pinned {
-                    (connection.client, connection.certificates) = (None, certificates);
-                }
-                connection
-                    .client
-                    .get_or_insert_with(|| self.open_connection(address))
-                    .clone()
-            };
-            let (error, is_outdated) = match self.wait_for_client(pending.clone()).await {
+            let lease = self.connections.lock()[request.lane as usize].select_connection(
+                certificates,
+                self.stream_limit.get_stream_count(),
+                || self.open_connection(address),
+            );
+            let (error, is_outdated) = match self.wait_for_client((*lease.0).clone()).await {
                 Err(failure) => (failure.error, failure.failed_at < started_at),
                 Ok(client) => {
                     let http_request = build_http_request(address, authorization.as_ref(), request)
@@ -301,9 +283,7 @@ impl Endpoint {
                     }
                 }
             };
-            self.connections.lock()[request.lane as usize]
-                .client
-                .take_if(|current| current.ptr_eq(&pending));
+            self.connections.lock()[request.lane as usize].remove_connection(&lease);
             if !(is_outdated && std::mem::take(&mut may_reconnect)) {
                 return Err(error);
             }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use futures_util::future::{self, BoxFuture};
 use futures_util::{FutureExt, TryFutureExt};
 use http::Uri;
-use tower_service::Service;
+use tower::Service;
 
 pub(super) type BoxError = Box<dyn Error + Send + Sync>;
 

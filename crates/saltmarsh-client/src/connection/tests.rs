@@ -32,7 +32,11 @@ fn build_proxied_client(url: &str, proxy_address: SocketAddr) -> HttpClient {
         ca_file: None,
         proxies: parse_proxies(|name| (name == "ALL_PROXY").then(|| proxy_url.clone())).unwrap(),
     };
-    settings.build_client(&Address::parse(url).unwrap(), Reconnection::OnDemand)
+    settings.build_client(
+        &Address::parse(url).unwrap(),
+        Reconnection::OnDemand,
+        StreamLimit::default(),
+    )
 }
 
 #[tokio::test]
@@ -106,7 +110,11 @@ async fn pings_a_silent_connection_within_30_seconds() {
     let (listener, address) = bind_listener().await;
     let url = format!("http://{address}");
     let settings = ConnectionSettings::new(None, None).unwrap();
-    let client = settings.build_client(&Address::parse(&url).unwrap(), Reconnection::OnDemand);
+    let client = settings.build_client(
+        &Address::parse(&url).unwrap(),
+        Reconnection::OnDemand,
+        StreamLimit::default(),
+    );
     let mut stream = accept_request(&client, &url, &listener).await;
     stream.read_exact(&mut [0; PREFACE_BYTES]).await.unwrap();
     tokio::time::pause();

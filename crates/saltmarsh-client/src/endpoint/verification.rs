@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use tokio::time::Instant;
 
-use super::{Endpoint, LaneConnection};
+use super::{Endpoint, LaneConnections};
 use crate::connection::{Address, HttpClient, Reconnection};
 use crate::message::Lane;
 use crate::{ClientError, TransportError};
@@ -57,18 +57,16 @@ impl Endpoint {
     }
 
     pub(super) fn open_connection(&self, address: &Address) -> PendingClient {
+        let build_client = |reconnection| {
+            self.settings
+                .build_client(address, reconnection, self.stream_limit.clone())
+        };
         let Some(verifier) = self.verifier.clone() else {
-            return wrap_client(self.settings.build_client(address, Reconnection::OnDemand));
+            return wrap_client(build_client(Reconnection::OnDemand));
         };
-        let (probe, client) = (
-            self.build_probe(),
-            self.settings.build_client(address, Reconnection::Never),
-        );
-        probe.connections.lock()[Lane::Interactive as usize] = LaneConnection {
-            client: Some(wrap_client(client.clone())),
-            is_pinned: true,
-            ..LaneConnection::default()
-        };
+        let (probe, client) = (self.build_probe(), build_client(Reconnection::Never));
+        probe.connections.lock()[Lane::Interactive as usize] =
+            LaneConnections::from_pinned_client(wrap_client(client.clone()));
         let task = tokio::spawn(async move {
             let result = probe.run_verifier(&verifier).await;
             result

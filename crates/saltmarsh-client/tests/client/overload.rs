@@ -77,3 +77,20 @@ async fn sends_few_requests_per_batch_while_every_validator_refuses_it() {
     println!("{request_count:.2} requests per batch");
     assert!(request_count < 4.5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn opens_further_connections_only_for_a_low_limit_of_streams() {
+    const REQUEST_COUNT: usize = 35;
+    const ROUND_TRIP_MS: u64 = 100;
+    start_clock_ticks();
+    for (max_streams, expected_count) in [(10, 3), (1000, 0)] {
+        let fixture = Fixture::start_with(&[ROUND_TRIP_MS], |_| {}).await;
+        *fixture.network.validators[0].max_streams.lock() = max_streams;
+        fixture.client.get_finalized_height().await.unwrap();
+        let previous_count = fixture.network.count_connections();
+        let requests = (0..REQUEST_COUNT).map(|_| fixture.client.get_finalized_height());
+        futures_util::future::try_join_all(requests).await.unwrap();
+        let new_count = fixture.network.count_connections() - previous_count;
+        assert_eq!(new_count, expected_count);
+    }
+}

@@ -112,6 +112,8 @@ pub enum Behavior {
 }
 
 pub struct MockValidator {
+    /// The limit of concurrent streams on new connections.
+    pub max_streams: Mutex<u32>,
     index: usize,
     /// The session ID and height of each certificate that was attached to an acknowledgement.
     attachments: Mutex<std::collections::HashSet<(String, u64)>>,
@@ -136,8 +138,9 @@ pub struct MockNetwork {
     _tasks: JoinSet<()>,
 }
 
+const MAX_STREAMS: u32 = 16_384;
+
 async fn serve_connections(listener: TcpListener, validator: Arc<MockValidator>, counter: Arc<()>) {
-    const MAX_STREAMS: u32 = 16_384;
     let router = routes::build_router(validator.clone());
     loop {
         let (stream, _) = listener.accept().await.unwrap();
@@ -145,7 +148,7 @@ async fn serve_connections(listener: TcpListener, validator: Arc<MockValidator>,
         let mut builder = Builder::new(TokioExecutor::new());
         builder
             .http2()
-            .max_concurrent_streams(MAX_STREAMS)
+            .max_concurrent_streams(*validator.max_streams.lock())
             .max_pending_accept_reset_streams(MAX_STREAMS as usize);
         let service = TowerToHyperService::new(router.clone());
         let (counter, validator) = (counter.clone(), validator.clone());
@@ -198,6 +201,7 @@ impl MockNetwork {
                 url,
                 restart_history: Mutex::default(),
                 authorizations: Mutex::default(),
+                max_streams: MAX_STREAMS.into(),
                 disconnection: Default::default(),
             });
             tasks.spawn(serve_connections(
