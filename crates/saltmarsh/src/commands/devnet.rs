@@ -10,7 +10,7 @@ use saltmarsh_client::read_genesis;
 use saltmarsh_devnet::{
     LocalCluster, NetworkLayout, NetworkSpec, distribute_operator_token, generate_network,
 };
-use saltmarsh_types::{Genesis, ParticipantId};
+use saltmarsh_types::{Genesis, ParticipantId, Profile};
 
 use crate::local_network::{listen_for_shutdown, start_cluster};
 use crate::output::print_field;
@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Number of accounts, divided evenly among the participants [default: 1000]
     #[arg(long, value_name = "COUNT")]
     accounts: Option<u32>,
+    /// Parameters for a high load: `high-throughput`. --block-interval-ms overrides its interval
+    #[arg(long, value_name = "NAME")]
+    profile: Option<Profile>,
     /// Time between blocks that are not full [default: 400]
     #[arg(long, value_name = "MILLISECONDS")]
     block_interval_ms: Option<u64>,
@@ -50,6 +53,7 @@ impl Arguments {
         let mut spec = NetworkSpec::new(&self.output_directory, self.validators.unwrap_or(4));
         spec.participant_count = self.participants.unwrap_or(spec.participant_count);
         spec.account_count = self.accounts.unwrap_or(spec.account_count);
+        spec.parameters = spec.parameters.apply_profile(self.profile);
         spec.parameters.block_interval_ms = self
             .block_interval_ms
             .unwrap_or(spec.parameters.block_interval_ms);
@@ -95,6 +99,17 @@ impl Arguments {
             ensure!(
                 requested == actual,
                 "--{name} is {requested}, but the existing network in {} has {actual}; delete it or choose another --output-directory",
+                self.output_directory.display()
+            );
+        }
+        let mut expected = fields.parameters.apply_profile(self.profile);
+        expected.block_interval_ms = self.block_interval_ms.unwrap_or(expected.block_interval_ms);
+        for ((name, requested), (_, actual)) in
+            expected.list_values().zip(fields.parameters.list_values())
+        {
+            ensure!(
+                requested == actual,
+                "--profile sets {name} to {requested}, but the existing network in {} has {actual}; delete it or choose another --output-directory",
                 self.output_directory.display()
             );
         }

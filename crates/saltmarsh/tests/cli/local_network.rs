@@ -80,6 +80,8 @@ fn devnet_stops_its_validators_and_resumes_with_its_ledger() {
 
     run_command(path, "devnet --validators 3")
         .assert_result(1, "the existing network in devnet has 2");
+    run_command(path, "devnet --profile high-throughput")
+        .assert_result(1, "--profile sets block_interval_ms to 100");
     let devnet = Devnet::start(path, "devnet");
     run_command(path, "balance 999").assert_result(0, "1000012.50 EUR");
     devnet.assert_clean_shutdown(Signal::TERM);

@@ -42,6 +42,27 @@ fn omitted_parameters_have_the_values_of_a_new_network() {
 }
 
 #[test]
+fn explicit_parameters_override_the_profile() {
+    let parameters = Parameters {
+        block_interval_ms: 50,
+        max_block_bytes: 12 << 20,
+        max_payload_bytes_per_s: 100_000_000,
+        ..Parameters::for_new_network()
+    };
+    let workspace = &Network::run_ceremony(1, parameters).workspace;
+    let command = "genesis verify genesis.json --network network.toml signed-0.json";
+    let write_profile = |name: &str| {
+        let text = include_str!("network.toml");
+        let text = format!("profile = {name:?}\n{text}\n[parameters]\nblock_interval_ms = 50");
+        workspace.write_file("network.toml", text);
+    };
+    write_profile("high-throughput");
+    workspace.run_command(command);
+    write_profile("fast");
+    workspace.assert_failure(command, "expected `high-throughput`");
+}
+
+#[test]
 fn names_the_invalid_file() {
     let network = Network::run_ceremony(2, Parameters::default());
     let workspace = &network.workspace;

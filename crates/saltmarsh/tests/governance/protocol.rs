@@ -174,6 +174,15 @@ fn refuses_parameters_that_cannot_apply() {
         review.starts_with("CHANGE view_timeout_ms from 600 to 900\n"),
         "{review}"
     );
+    let review = workspace.run_command(
+        "governance propose --profile high-throughput --parameter block_interval_ms=50 -o profile.json",
+    );
+    for change in [
+        "block_interval_ms from 400 to 50",
+        "max_block_bytes from 4194304 to 12582912",
+    ] {
+        assert!(review.contains(change), "{review}");
+    }
 }
 
 #[test]

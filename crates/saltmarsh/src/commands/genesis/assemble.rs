@@ -9,7 +9,7 @@ use saltmarsh_api::files::read_participant_toml;
 use saltmarsh_crypto::Scheme;
 use saltmarsh_types::{
     AccountRange, DescriptorContext, Genesis, GenesisFields, Height, Parameters, Participant,
-    ParticipantId, ProtocolVersion, Validator, ValidatorId, json,
+    ParticipantId, Profile, ProtocolVersion, Validator, ValidatorId, json,
 };
 use serde::Deserialize;
 
@@ -32,11 +32,10 @@ struct NetworkFile {
     authority: Option<AuthorityEntry>,
     /// Abbreviates an `authority` with one key.
     authority_public_key_file: Option<PathBuf>,
-    #[serde(
-        default = "Parameters::for_new_network",
-        deserialize_with = "deserialize_parameters"
-    )]
-    parameters: Parameters,
+    profile: Option<Profile>,
+    /// Overrides of the values of `profile`.
+    #[serde(default)]
+    parameters: toml::Table,
     #[serde(default)]
     participants: Vec<ParticipantEntry>,
 }
@@ -65,14 +64,14 @@ struct AccountsEntry {
     initial_balance: u64,
 }
 
-/// Gives each omitted parameter its value for a new network.
-fn deserialize_parameters<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Parameters, D::Error> {
-    let mut table =
-        toml::Table::try_from(Parameters::for_new_network()).expect("parameters are integers");
-    table.extend(toml::Table::deserialize(deserializer)?);
-    table.try_into().map_err(serde::de::Error::custom)
+impl NetworkFile {
+    /// Gives each omitted parameter the value of the profile, or else that for a new network.
+    fn resolve_parameters(&self) -> Result<Parameters> {
+        let mut table =
+            toml::Table::try_from(Parameters::for_new_network().apply_profile(self.profile))?;
+        table.extend(self.parameters.clone());
+        table.try_into().context("[parameters] is invalid")
+    }
 }
 
 pub fn assemble_genesis(network_file: &Path, descriptor_files: &[PathBuf]) -> Result<Genesis> {
@@ -115,6 +114,7 @@ fn build_genesis(
     base_directory: &Path,
     validators: Vec<Validator>,
 ) -> Result<Genesis> {
+    let parameters = network.resolve_parameters()?;
     let timestamp = match network.timestamp {
         toml::Value::String(text) => text,
         toml::Value::Datetime(time) => time.to_string(),
@@ -164,7 +164,7 @@ fn build_genesis(
             .with_context(|| format!("currency is {:?}", network.currency))?,
         currency_scale: network.currency_scale,
         protocol_version: ProtocolVersion::LATEST,
-        parameters: network.parameters,
+        parameters,
         authority,
         scheme: network.scheme,
         validators,

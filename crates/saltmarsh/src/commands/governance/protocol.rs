@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use saltmarsh_client::Client;
 use saltmarsh_node::read_json;
-use saltmarsh_types::{Genesis, MAX_ACCOUNTS, Parameters, Protocol, ProtocolVersion, ValidatorSet};
+use saltmarsh_types::{
+    Genesis, MAX_ACCOUNTS, Parameters, Profile, Protocol, ProtocolVersion, ValidatorSet,
+};
 use serde_json::Value;
 
 #[derive(clap::Args)]
@@ -42,6 +44,9 @@ pub struct ProtocolArguments {
     /// The new protocol version. Every validator needs a release that supports it. It also raises a term_duration_ms of 4000 to 60000
     #[arg(long, value_name = "VERSION", group = "change")]
     protocol_version: Option<u16>,
+    /// Set the parameters of a profile: `high-throughput`. --parameter overrides them
+    #[arg(long, value_name = "NAME", group = "change")]
+    profile: Option<Profile>,
     /// New parameter values, such as block_interval_ms=50. The others keep their values
     #[arg(long, num_args = 1.., value_name = "NAME=VALUE", value_parser = parse_assignment, group = "change")]
     parameter: Vec<(String, u64)>,
@@ -58,7 +63,7 @@ fn parse_assignment(text: &str) -> Result<(String, u64)> {
 
 impl ProtocolArguments {
     pub fn has_change(&self) -> bool {
-        self.protocol_version.is_some() || !self.parameter.is_empty()
+        self.protocol_version.is_some() || self.profile.is_some() || !self.parameter.is_empty()
     }
 
     pub fn build_protocol(&self, current: &ValidatorSet) -> Result<Option<Protocol>> {
@@ -73,7 +78,7 @@ impl ProtocolArguments {
             "protocol version 1 has fixed parameters; add --protocol-version {}",
             ProtocolVersion::LATEST
         );
-        let mut parameters = get_effective_parameters(current);
+        let mut parameters = get_effective_parameters(current).apply_profile(self.profile);
         if version > current.protocol_version()
             && parameters.term_duration_ms == Parameters::default().term_duration_ms
         {
