@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 /// Key files must have this mode, which a transfer between machines may not preserve.
 const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -13,19 +13,22 @@ const PRIVATE_FILE_MODE: u32 = 0o600;
 const BLOCK_BYTES: u64 = 512;
 
 /// Copies the files below `source`, except that those for which `should_link` holds are hard-linked.
-/// `destination` may be inside `source`, and is then not copied.
+/// `destination` may be inside `source`, and is then not copied. Nor is an entry that
+/// `should_include` rejects.
 pub fn copy_directory(
     source: &Path,
     destination: &Path,
+    should_include: impl Fn(&DirEntry) -> bool,
     should_link: fn(&Metadata) -> bool,
 ) -> Result<()> {
     fs::create_dir_all(destination)?;
     let resolved_destination = destination.canonicalize()?;
     let mut entries = WalkDir::new(source).into_iter().filter_entry(|entry| {
-        !entry
-            .path()
-            .canonicalize()
-            .is_ok_and(|path| path == resolved_destination)
+        should_include(entry)
+            && !entry
+                .path()
+                .canonicalize()
+                .is_ok_and(|path| path == resolved_destination)
     });
     let result: Result<()> = entries.try_for_each(|entry| {
         let entry = entry?;
@@ -69,7 +72,7 @@ mod tests {
         let destination = source.path().join("output/data");
         fs::create_dir_all(&destination).unwrap();
         fs::write(source.path().join("file"), "").unwrap();
-        copy_directory(source.path(), &destination, |_| false).unwrap();
+        copy_directory(source.path(), &destination, |_| true, |_| false).unwrap();
         assert!(destination.join("file").exists());
         assert!(!destination.join("output/data").exists());
     }

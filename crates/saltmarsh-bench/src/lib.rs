@@ -8,6 +8,7 @@ pub mod emulator;
 pub mod history;
 pub mod report;
 pub mod traffic;
+pub mod usage;
 pub mod workload;
 
 mod channel;

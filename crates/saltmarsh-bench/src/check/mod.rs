@@ -144,6 +144,20 @@ impl<'a> Analysis<'a> {
         !self.byzantine_validators.contains(&validator)
     }
 
+    /// Whether no fault of any kind selected `validator`.
+    pub(crate) fn is_unaffected(&self, validator: usize) -> bool {
+        let mut changes = self.history.fault_changes.iter();
+        changes.all(|change| !change.validators.contains(&validator))
+    }
+
+    /// Returns the number of submitted transfers in the blocks that were final at `time_us`.
+    pub(crate) fn count_final_transfers(&self, time_us: Microseconds) -> u64 {
+        let blocks = self.ledger.range(..=self.get_height_at(time_us));
+        blocks
+            .map(|(_, block)| block.outcomes.to_vec().len() as u64)
+            .sum()
+    }
+
     pub(crate) fn list_honest_finalizations(&self) -> impl Iterator<Item = &'a Finalization> {
         self.history
             .finalizations

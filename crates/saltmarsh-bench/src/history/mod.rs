@@ -5,7 +5,7 @@
 mod record;
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -18,9 +18,10 @@ use parking_lot::Mutex;
 pub use record::*;
 
 use crate::emulator::EmulatorStatistics;
+use crate::usage::ThreadTimes;
 
 const FILE_SUFFIX: &str = ".jsonl.zst";
-const COMPRESSION_LEVEL: i32 = 5;
+const COMPRESSION_LEVEL: i32 = 1;
 /// Beyond this many unwritten records, appending blocks.
 const MAX_QUEUED_RECORDS: usize = 1 << 18;
 /// The writer sleeps this long between bursts, so that appending rarely has to wake it.
@@ -45,11 +46,13 @@ impl Recorder {
             .and_then(|()| File::create(&path))
             .with_context(|| format!("cannot create {}", path.display()))?;
         let (sender, receiver) = sync_channel(MAX_QUEUED_RECORDS);
-        let writer = thread::spawn(move || {
-            write_records(file, &receiver)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-            Ok(path)
-        });
+        let writer = thread::Builder::new()
+            .name("history".into())
+            .spawn(move || {
+                write_records(file, &receiver)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+                Ok(path)
+            })?;
         let recorder = Self {
             sender,
             writer: Arc::new(Mutex::new(Some(writer))),
@@ -78,14 +81,18 @@ impl Recorder {
 }
 
 fn write_records(file: File, receiver: &Receiver<Record>) -> Result<()> {
-    let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
+    let mut encoder = BufWriter::new(zstd::Encoder::new(file, COMPRESSION_LEVEL)?);
     loop {
         let first_record = receiver.recv()?;
         thread::sleep(WRITE_INTERVAL);
         for record in std::iter::once(first_record).chain(receiver.try_iter()) {
-            writeln!(encoder, "{}", serde_json::to_string(&record)?)?;
+            serde_json::to_writer(&mut encoder, &record)?;
+            encoder.write_all(b"\n")?;
             if record == Record::End {
-                encoder.finish()?;
+                encoder
+                    .into_inner()
+                    .map_err(|error| error.into_error())?
+                    .finish()?;
                 return Ok(());
             }
         }
@@ -96,6 +103,7 @@ fn write_records(file: File, receiver: &Receiver<Record>) -> Result<()> {
 #[derive(Debug, Clone, Default)]
 pub struct ClientHistory {
     pub counts: ClientCounts,
+    pub threads: ThreadTimes,
     pub submissions: Vec<Submission>,
     pub failed_attempts: Vec<FailedAttempt>,
     pub reads: Vec<Read>,
@@ -115,6 +123,7 @@ pub struct History {
     pub fault_changes: Vec<FaultChange>,
     pub process_changes: Vec<ProcessChange>,
     pub resources: Vec<ResourceUsage>,
+    pub machines: Vec<MachineUsage>,
     pub emulator: Option<EmulatorStatistics>,
 }
 
@@ -163,6 +172,8 @@ impl History {
                 Record::Resources(usage) => self.resources.push(usage),
                 Record::Emulator(statistics) => self.emulator = Some(statistics),
                 Record::Clients(counts) => client.counts = counts,
+                Record::GeneratorThreads(threads) => client.threads = threads,
+                Record::Machine(machine) => self.machines.push(machine),
                 Record::End => {
                     if self
                         .starts

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Microseconds;
 use crate::emulator::EmulatorStatistics;
 use crate::traffic::{get_sequence, is_padding};
+use crate::usage::{CoreTicks, ThreadTimes};
 use crate::workload::Behavior;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub enum Record {
     Resources(ResourceUsage),
     Emulator(EmulatorStatistics),
     Clients(ClientCounts),
+    /// What the load generator used during the load period.
+    GeneratorThreads(ThreadTimes),
+    Machine(MachineUsage),
     /// The last record of a complete file.
     End,
 }
@@ -128,6 +132,9 @@ pub struct Submission {
     pub delay_us: Microseconds,
     /// From the scheduled time to the result.
     pub latency_us: Microseconds,
+    /// Its requests, with retries, hedged requests and copies.
+    #[serde(default)]
+    pub attempt_count: u32,
     /// The sender of a `Final` result.
     pub validator: Option<usize>,
     pub result: BatchResult,
@@ -351,11 +358,21 @@ pub enum ProcessEvent {
     Exited(String),
 }
 
+/// The whole machine of a host or a load generator, during the load period.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineUsage {
+    pub ticks: CoreTicks,
+    /// The smallest of a host's routes to the validators' peer addresses.
+    pub mtu_bytes: Option<u32>,
+}
+
 /// What all processes of one validator used during the load period.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResourceUsage {
     pub validator: usize,
     pub cpu_us: u64,
+    #[serde(default)]
+    pub threads: ThreadTimes,
     pub peak_rss_bytes: u64,
     pub disk_growth_bytes: i64,
     /// The increase of each counter, by Prometheus series.

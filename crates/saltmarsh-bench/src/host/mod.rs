@@ -21,9 +21,11 @@ use self::terms::TermTracker;
 use crate::clock::{MILLISECOND, Microseconds, RunClock};
 use crate::emulator::Emulator;
 use crate::history::{
-    FaultChange, Finalization, ProcessChange, ProcessEvent, Record, Recorder, Role, TermEndVote,
+    FaultChange, Finalization, MachineUsage, ProcessChange, ProcessEvent, Record, Recorder, Role,
+    TermEndVote,
 };
 use crate::network::Network;
+use crate::usage::{CoreTicks, read_route_mtu};
 use crate::validator::ValidatorEvent;
 
 /// How often the supervisor looks for exited processes and for the end of the run.
@@ -37,6 +39,7 @@ pub struct Host<'a> {
     processes: Processes,
     schedule: FaultSchedule<'a>,
     meter: ResourceMeter,
+    start_ticks: CoreTicks,
     terms: TermTracker,
     emulator: Option<Emulator>,
     events: Receiver<(usize, ValidatorEvent)>,
@@ -69,6 +72,7 @@ impl<'a> Host<'a> {
             )?,
             schedule: FaultSchedule::new(&network.workload, &network.genesis),
             meter: ResourceMeter::new(network)?,
+            start_ticks: CoreTicks::default(),
             terms: TermTracker::new(network.genesis.validator_set()),
             validators,
             events,
@@ -152,13 +156,20 @@ impl<'a> Host<'a> {
                 if let Some(emulator) = &mut self.emulator {
                     emulator.take_statistics()?;
                 }
+                self.start_ticks = CoreTicks::read_since(CoreTicks::default())?;
                 self.meter.start_measurement(&self.processes, &validators);
             }
             Action::EndMeasurement => {
                 if let Some(emulator) = &mut self.emulator {
                     recorder.append_record(Record::Emulator(emulator.take_statistics()?));
                 }
+                let ticks = CoreTicks::read_since(self.start_ticks)?;
                 self.meter.end_measurement(&self.processes, &validators);
+                let members = self.network.genesis.validator_set().members().iter();
+                let mtu_bytes = members
+                    .filter_map(|member| read_route_mtu(&member.peer_address).ok())
+                    .min();
+                recorder.append_record(Record::Machine(MachineUsage { ticks, mtu_bytes }));
             }
             Action::CopyDisks(fault_index) => {
                 for validator in validators {

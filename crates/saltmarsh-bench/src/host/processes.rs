@@ -138,6 +138,7 @@ impl Processes {
         copy_directory(
             &self.cluster.layout().get_data_directory(validator),
             &self.get_fault_directory(validator, "saved", fault_index),
+            |_| true,
             |metadata| metadata.nlink() > 1,
         )?;
         if must_pause {

@@ -13,10 +13,10 @@ use saltmarsh_types::ValidatorId;
 use tokio::runtime::Runtime;
 
 use super::processes::Processes;
-use crate::clock::SECOND;
 use crate::files::measure_directory;
 use crate::history::ResourceUsage;
 use crate::network::Network;
+use crate::usage::ThreadMeter;
 use crate::workload::Behavior;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,7 +25,7 @@ const COUNTER_SUFFIXES: [&str; 3] = ["_total", "_sum", "_count"];
 #[derive(Default)]
 struct Measurement {
     usage: ResourceUsage,
-    last_cpu_us: u64,
+    threads: ThreadMeter,
     last_disk_bytes: u64,
     last_counters: BTreeMap<String, f64>,
 }
@@ -33,11 +33,7 @@ struct Measurement {
 impl Measurement {
     fn add_process_sample(&mut self, process_id: u32) -> procfs::ProcResult<()> {
         let process = procfs::process::Process::new(process_id as i32)?;
-        let statistics = process.stat()?;
-        let cpu_us =
-            (statistics.utime + statistics.stime) * SECOND as u64 / procfs::ticks_per_second();
-        self.usage.cpu_us +=
-            cpu_us.saturating_sub(std::mem::replace(&mut self.last_cpu_us, cpu_us));
+        self.usage.cpu_us += self.threads.add_sample(&process, &mut self.usage.threads)?;
         let peak_rss_bytes = process.status()?.vmhwm.unwrap_or(0) << 10;
         self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(peak_rss_bytes);
         Ok(())
@@ -142,7 +138,7 @@ impl ResourceMeter {
     /// Reports that the process of `validator` was killed.
     pub fn reset_process(&mut self, validator: usize) {
         let measurement = self.measurements.entry(validator).or_default();
-        measurement.last_cpu_us = 0;
+        measurement.threads = ThreadMeter::default();
         measurement.last_counters.clear();
     }
 

@@ -1,6 +1,5 @@
 //! Feed consumers. Consumer `i` follows participant `i` modulo their number, through the SDK.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -32,22 +31,15 @@ impl Session {
     pub(super) async fn consume_feeds_during(
         self: &Arc<Self>,
         load: impl Future<Output = ()>,
-        clients: &BTreeMap<usize, Client>,
         runtime: &Handle,
     ) {
-        let network = &self.workload.network;
         let (stop_sender, stop_receiver) = watch::channel(None);
         let mut consumers = JoinSet::new();
-        for index in 0..self.workload.traffic.feed_consumers {
-            let validator = index as usize % network.validators;
-            if self.signer.validators.contains(&validator) {
-                let client = &clients[&self.workload.get_region(validator)];
-                let participant = ParticipantId(index % network.participants);
-                let consumer =
-                    self.clone()
-                        .consume_feed(client.clone(), participant, stop_receiver.clone());
-                consumers.spawn_on(consumer, runtime);
-            }
+        for (participant, client) in self.clients.feed_consumers.iter().cloned() {
+            let consumer = self
+                .clone()
+                .consume_feed(client, participant, stop_receiver.clone());
+            consumers.spawn_on(consumer, runtime);
         }
         load.await;
         stop_sender.send_replace(Some(StopCondition {

@@ -8,7 +8,7 @@ mod reads;
 mod signer;
 mod submit;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use procfs::process::Process;
 use saltmarsh_client::{Client, ClientError, TransportError};
 use saltmarsh_types::ValidatorId;
 use tokio::runtime::{Handle, Runtime};
@@ -27,9 +28,10 @@ use self::clients::Clients;
 use self::reads::ReadTargets;
 use self::signer::BatchSigner;
 use crate::clock::RunClock;
-use crate::history::{Record, Recorder, Role};
+use crate::history::{MachineUsage, Record, Recorder, Role};
 use crate::interrupt::check_interrupt;
 use crate::network::Network;
+use crate::usage::{CoreTicks, ThreadMeter, ThreadTimes};
 use crate::workload::Workload;
 
 /// Few threads wake each other less often, which leaves more CPU time to local validators.
@@ -37,6 +39,7 @@ const REQUESTS_PER_S_PER_THREAD: f64 = 4000.0;
 /// Above this rate, retries multiply the requests, and local validators use every core. The kernel
 /// then shares CPU time per thread, so the generator needs a thread per core to keep its schedule.
 const OVERLOAD_TRANSFERS_PER_S: f64 = 40_000.0;
+const FEED_CONSUMERS_PER_THREAD: usize = 100;
 const MAX_WORKER_THREADS: usize = 16;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -93,13 +96,13 @@ impl<'a> LoadGenerator<'a> {
         let workload = &self.network.workload;
         // Pages arrive with the acknowledgements, whose measured latency must not include parsing them.
         let feed_runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
+            .worker_threads(
+                count_cores()
+                    .min(1 + self.clients.feed_consumers.len() / FEED_CONSUMERS_PER_THREAD),
+            )
             .thread_name("feed")
             .enable_all()
             .build()?;
-        let feed_clients = self
-            .network
-            .create_regional_clients(&self.signer.validators)?;
         let recorder = self.network.create_recorder(
             output_directory,
             Role::Load,
@@ -126,7 +129,7 @@ impl<'a> LoadGenerator<'a> {
             });
             self.runtime.block_on(async {
                 tokio::select! {
-                    () = session.run_requests(&feed_clients, feed_runtime.handle()) => check_interrupt(),
+                    () = session.run_requests(feed_runtime.handle()) => check_interrupt(),
                     error = wait_for_interrupt() => error,
                 }
             })
@@ -163,29 +166,47 @@ impl Session {
         Ok(())
     }
 
-    async fn run_requests(
-        self: &Arc<Self>,
-        feed_clients: &BTreeMap<usize, Client>,
-        feed_runtime: &Handle,
-    ) {
-        self.consume_feeds_during(self.send_load(), feed_clients, feed_runtime)
+    async fn run_requests(self: &Arc<Self>, feed_runtime: &Handle) {
+        self.consume_feeds_during(self.send_load(), feed_runtime)
             .await;
         self.audit_ledger().await;
     }
 
     async fn send_load(self: &Arc<Self>) {
-        let load_end = tokio::time::sleep(
-            self.clock
-                .get_duration_until(self.workload.get_duration_us()),
-        );
         tokio::join!(
             self.clients.connect_all(),
             self.dispatch_reads(),
             self.dispatch_proof_requests(),
-            load_end
+            async {
+                if let Err(error) = self.measure_load_period().await {
+                    eprintln!("cannot read the resource use of the load generator: {error}");
+                }
+            }
         );
         self.tasks.close();
         self.tasks.wait().await;
+    }
+
+    /// Records what this process and its machine use, and returns at the end of the load period.
+    async fn measure_load_period(&self) -> Result<()> {
+        let mut meter = ThreadMeter::default();
+        let mut read_usage = |start_ticks| -> Result<_> {
+            let mut threads = ThreadTimes::new();
+            meter.add_sample(&Process::myself()?, &mut threads)?;
+            Ok((threads, CoreTicks::read_since(start_ticks)?))
+        };
+        let sleep_until = |time_us| tokio::time::sleep(self.clock.get_duration_until(time_us));
+        sleep_until(0).await;
+        let start = read_usage(CoreTicks::default());
+        sleep_until(self.workload.get_duration_us()).await;
+        let (threads, ticks) = read_usage(start?.1)?;
+        self.recorder
+            .append_record(Record::GeneratorThreads(threads));
+        self.recorder.append_record(Record::Machine(MachineUsage {
+            ticks,
+            mtu_bytes: None,
+        }));
+        Ok(())
     }
 
     /// The client is in the region of `validator`, if this generator is.

@@ -5,17 +5,20 @@ use std::sync::mpsc::sync_channel;
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
+use procfs::{Current, Meminfo};
 use saltmarsh_crypto::{SecretKey, Signature};
 use saltmarsh_types::{Batch, NetworkId, ParticipantId};
 
 use crate::network::Network;
 use crate::traffic::{BatchPlan, Traffic};
 
-/// Approximate bound on the memory of signed batches that wait for their time.
-const MAX_QUEUED_BYTES: f64 = (512 << 20) as f64;
+/// The share of the available memory that one generator's signed batches may take while they wait
+/// for their time. A signature costs more CPU time than its submission, so signing during the load
+/// would take cores from local validators.
+const MAX_QUEUED_MEMORY_SHARE: f64 = 0.125;
 const BYTES_PER_BATCH: f64 = 1000.0;
 const BYTES_PER_TRANSFER: f64 = 80.0;
-const CALIBRATION_BATCHES_PER_THREAD: usize = 64;
+const CALIBRATION_BATCHES_PER_THREAD: usize = 256;
 const ESTIMATE_MARGIN: f64 = 1.3;
 
 pub struct BatchSigner {
@@ -25,6 +28,8 @@ pub struct BatchSigner {
     /// The ingress validator of each participant's first batch. All generators derive the same map,
     /// so each participant has one client in the whole network.
     pub home_validators: BTreeMap<ParticipantId, usize>,
+    /// The batches of this signer, in order of time.
+    pub plans: Vec<BatchPlan>,
     network_id: NetworkId,
     /// Indexed by participant.
     keys: Vec<SecretKey>,
@@ -37,11 +42,14 @@ impl BatchSigner {
         let batch_bytes =
             BYTES_PER_BATCH + BYTES_PER_TRANSFER * network.workload.traffic.batch_size.mean;
         let (traffic, mut home_validators) = (network.create_traffic(), BTreeMap::new());
-        for plan in traffic.list_plans() {
-            home_validators
-                .entry(traffic.get_signer(&plan))
-                .or_insert(plan.ingress);
-        }
+        let is_own_plan = |plan: &BatchPlan| {
+            let entry = home_validators.entry(traffic.get_signer(plan));
+            validators.contains(entry.or_insert(plan.ingress))
+        };
+        let plans = Vec::from_iter(traffic.list_plans().filter(is_own_plan));
+        let memory = Meminfo::current()?;
+        let available_bytes = memory.mem_available.unwrap_or(memory.mem_free) as f64;
+        let max_queued_count = (MAX_QUEUED_MEMORY_SHARE * available_bytes / batch_bytes) as usize;
         Ok(Self {
             traffic,
             home_validators,
@@ -49,22 +57,23 @@ impl BatchSigner {
             network_id: *network.genesis.network_id(),
             keys: network.read_participant_keys()?,
             thread_count: super::count_cores(),
-            max_queued_count: (MAX_QUEUED_BYTES / batch_bytes) as usize,
+            max_queued_count: max_queued_count.min(plans.len()),
+            plans,
         })
     }
 
     /// Returns how long [`Self::start_signing`] needs to fill its queues, from a timed sample.
     pub fn estimate_signing_time(&self) -> Duration {
-        let batch_count = self.list_plans().take(self.max_queued_count).count();
-        let count_per_thread = batch_count.div_ceil(self.thread_count);
+        let count_per_thread = self.max_queued_count.div_ceil(self.thread_count);
         let sample_count = count_per_thread.clamp(1, CALIBRATION_BATCHES_PER_THREAD);
         let started_at = Instant::now();
         thread::scope(|scope| {
             for _ in 0..self.thread_count {
                 scope.spawn(|| {
-                    self.list_plans()
+                    self.plans
+                        .iter()
                         .take(sample_count)
-                        .for_each(|plan| drop(self.sign_batch(&plan, 0)))
+                        .for_each(|plan| drop(self.sign_batch(plan, 0)))
                 });
             }
         });
@@ -80,10 +89,13 @@ impl BatchSigner {
         start_unix_ms: u64,
     ) -> impl Iterator<Item = (BatchPlan, Batch)> + use<> {
         let start_thread = |thread_index| {
-            let (sender, receiver) = sync_channel(self.max_queued_count / self.thread_count);
+            let (sender, receiver) =
+                sync_channel(self.max_queued_count.div_ceil(self.thread_count));
             scope.spawn(move || {
                 let mut plans = self
-                    .list_plans()
+                    .plans
+                    .iter()
+                    .copied()
                     .skip(thread_index)
                     .step_by(self.thread_count);
                 plans
@@ -95,13 +107,6 @@ impl BatchSigner {
         (0..receivers.len())
             .cycle()
             .map_while(move |index| receivers[index].recv().ok())
-    }
-
-    pub fn list_plans(&self) -> impl Iterator<Item = BatchPlan> {
-        self.traffic.list_plans().filter(|plan| {
-            let home_validator = self.home_validators[&self.traffic.get_signer(plan)];
-            self.validators.contains(&home_validator)
-        })
     }
 
     fn sign_batch(&self, plan: &BatchPlan, start_unix_ms: u64) -> Batch {

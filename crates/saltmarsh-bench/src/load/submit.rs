@@ -1,6 +1,6 @@
 //! Submits one batch with the SDK's default retries, and records every attempt's result.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -21,6 +21,7 @@ tokio::task_local! {
 
 struct SubmissionState {
     session: Arc<Session>,
+    attempt_count: Cell<u32>,
     /// The sender and body of each successful response, in order of arrival.
     responses: RefCell<Vec<(usize, Bytes)>>,
 }
@@ -46,6 +47,13 @@ fn find_acknowledging_validator(
 pub struct AttemptObserver;
 
 impl Observer for AttemptObserver {
+    fn observe_request(&self, exchange: &Exchange<'_>) {
+        if exchange.request.batch_key.is_some() {
+            // A request outside a submission is not an attempt.
+            let _ = SUBMISSION.try_with(|state| state.attempt_count.update(|count| count + 1));
+        }
+    }
+
     fn observe_response(
         &self,
         exchange: &Exchange<'_>,
@@ -111,14 +119,15 @@ impl Session {
         let submission = async {
             (
                 client.submit_batch_with(&batch, options).await,
-                SUBMISSION.with(|state| state.responses.take()),
+                SUBMISSION.with(|state| (state.attempt_count.get(), state.responses.take())),
             )
         };
         let state = SubmissionState {
             session: self.clone(),
+            attempt_count: Cell::default(),
             responses: RefCell::default(),
         };
-        let (result, responses) = SUBMISSION.scope(state, submission).await;
+        let (result, (attempt_count, responses)) = SUBMISSION.scope(state, submission).await;
         let latency_us = self.clock.get_time_us() - plan.scheduled_us;
         let validator = result
             .as_ref()
@@ -143,6 +152,7 @@ impl Session {
             is_duplicate,
             delay_us,
             latency_us,
+            attempt_count,
             validator,
             result,
         }));

@@ -141,7 +141,22 @@ impl Network {
 
     /// Continues with a copy of the files in `directory`, so that a run leaves the originals unused.
     pub fn copy_to(mut self, directory: &Path) -> Result<Self> {
-        copy_directory(self.layout.directory(), directory, |_| false)?;
+        // Other directories are outputs, in which a running host may be changing its data.
+        let own_directories = [
+            self.layout.get_participant_directory(),
+            self.layout.get_administration_directory(),
+            self.layout.get_validator_directory(0),
+        ];
+        let should_include = |entry: &walkdir::DirEntry| {
+            entry.depth() != 1
+                || !entry.file_type().is_dir()
+                || own_directories
+                    .iter()
+                    .any(|path| path.starts_with(entry.path()))
+        };
+        copy_directory(self.layout.directory(), directory, should_include, |_| {
+            false
+        })?;
         self.layout = NetworkLayout::new(directory);
         Ok(self)
     }

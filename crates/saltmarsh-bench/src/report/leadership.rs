@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::statistics::round_to_thousandths;
 use crate::check::Analysis;
 use crate::clock::Microseconds;
-use crate::history::TermStart;
+use crate::history::{History, TermStart};
 
 #[derive(Debug, Serialize)]
 pub struct LeadershipReport {
@@ -28,10 +28,7 @@ pub struct LeadershipReport {
 impl LeadershipReport {
     pub fn new(analysis: &Analysis) -> Self {
         let (history, duration_us) = (analysis.history, analysis.workload.get_duration_us());
-        // Every host records each term. One that missed the parent block knows of no failure.
-        let mut starts = Vec::from_iter(&history.term_starts);
-        starts.sort_by_key(|start| (start.term, start.parent_proposed_us));
-        starts.dedup_by_key(|start| start.term);
+        let starts = list_term_starts(history);
         let measured_starts = starts
             .iter()
             .filter(|start| start.proposed_us >= 0 && start.parent_proposed_us < duration_us);
@@ -40,12 +37,6 @@ impl LeadershipReport {
             .flat_map(|start| start.term - start.failed_term_count..start.term)
             .filter_map(|term| find_leader(analysis, term))
             .collect();
-        let is_unaffected = |validator: &&usize| {
-            history
-                .fault_changes
-                .iter()
-                .all(|change| !change.validators.contains(validator))
-        };
         let count_causes = |includes_leader: &dyn Fn(usize) -> bool| {
             let mut counts = BTreeMap::new();
             for vote in &history.term_end_votes {
@@ -58,7 +49,7 @@ impl LeadershipReport {
             }
             counts
         };
-        let times_us = sum_leader_times(&starts, duration_us);
+        let times_us = measure_leader_times(history, duration_us);
         let byzantine_times_us = times_us
             .iter()
             .filter(|entry| !analysis.is_honest(*entry.0));
@@ -71,7 +62,10 @@ impl LeadershipReport {
                 .iter()
                 .filter(|&&validator| analysis.is_honest(validator))
                 .count(),
-            unaffected_demoted_count: demoted_validators.iter().filter(is_unaffected).count(),
+            unaffected_demoted_count: demoted_validators
+                .iter()
+                .filter(|&&validator| analysis.is_unaffected(validator))
+                .count(),
             demoted_validators,
             term_end_causes: count_causes(&|_| true),
             honest_term_end_causes: count_causes(&|leader| analysis.is_honest(leader)),
@@ -99,13 +93,21 @@ fn find_leader(analysis: &Analysis, term: u64) -> Option<usize> {
     Some(vote_counts.into_iter().max_by_key(|entry| entry.1)?.0)
 }
 
+/// Every host records each term. One that missed the parent block knows of no failure.
+fn list_term_starts(history: &History) -> Vec<&TermStart> {
+    let mut starts = Vec::from_iter(&history.term_starts);
+    starts.sort_by_key(|start| (start.term, start.parent_proposed_us));
+    starts.dedup_by_key(|start| start.term);
+    starts
+}
+
 /// A validator leads from its term's first block until the next term's, or until its own last
 /// block if a failure follows.
-fn sum_leader_times(
-    starts: &[&TermStart],
+pub(super) fn measure_leader_times(
+    history: &History,
     duration_us: Microseconds,
 ) -> BTreeMap<usize, Microseconds> {
-    let mut times_us = BTreeMap::new();
+    let (starts, mut times_us) = (list_term_starts(history), BTreeMap::new());
     for (index, start) in starts.iter().enumerate() {
         let end_us = match starts.get(index + 1) {
             Some(next) if next.failed_term_count > 0 => next.parent_proposed_us,

@@ -1,12 +1,17 @@
 //! The report of a run. `docs/benchmarking.md` defines each figure.
 
+mod cpu;
 mod emulator;
+mod faults;
 mod leadership;
+mod phases;
 mod plot;
+mod recovery;
 mod resources;
 mod stages;
 mod statistics;
 mod summary;
+mod validity;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -14,8 +19,12 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+pub use cpu::{CpuReport, MachineReport, ProcessCpu, ThreadCpu, ValidatorCpu};
 pub use emulator::EmulatorReport;
+pub use faults::FaultReport;
 pub use leadership::LeadershipReport;
+pub use phases::PhaseReport;
+pub use recovery::RecoveryReport;
 pub use resources::PerValidator;
 pub use stages::{AckStages, Stage};
 pub use statistics::{Latency, Spread};
@@ -24,7 +33,6 @@ use self::statistics::round_to_thousandths;
 use crate::check::Analysis;
 use crate::clock::{Microseconds, SECOND, to_milliseconds, to_seconds};
 use crate::history::{BatchResult, History, ReadResult};
-use crate::workload::{Behavior, FaultKind};
 
 const FILE_NAMES: [&str; 2] = ["report.json", "timeline.svg"];
 
@@ -32,6 +40,8 @@ const FILE_NAMES: [&str; 2] = ["report.json", "timeline.svg"];
 pub struct Report {
     pub passed: bool,
     pub violations: Vec<String>,
+    /// Why the figures are not those of the product. A valid run has none.
+    pub void_reasons: Vec<String>,
     pub warnings: Vec<String>,
     pub transfers: TransferCounts,
     pub refusal_count: usize,
@@ -46,9 +56,13 @@ pub struct Report {
     pub feed_latency_ms: Option<Latency>,
     pub max_finality_gap_ms: f64,
     pub max_proof_bytes: usize,
+    pub phases: Vec<PhaseReport>,
     pub faults: Vec<FaultReport>,
+    pub recoveries: Vec<RecoveryReport>,
     pub leadership: LeadershipReport,
     pub per_validator: PerValidator,
+    pub cpu_us_per_transfer: CpuReport,
+    pub machines: MachineReport,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub emulator: Option<EmulatorReport>,
     pub client_count: usize,
@@ -69,23 +83,6 @@ pub struct TransferCounts {
 }
 
 #[derive(Debug, Serialize)]
-pub struct FaultReport {
-    pub kind: FaultKind,
-    pub resume_ms: Option<f64>,
-    pub rejoin_ms: Option<f64>,
-    pub ack_p99_ms: f64,
-    pub validator_count: usize,
-    pub rejoined_count: usize,
-    pub median_rejoin_ms: f64,
-    pub applied_at_s: Option<f64>,
-    pub undone_at_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub behavior: Option<Behavior>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub action_count: Option<u64>,
-}
-
-#[derive(Debug, Serialize)]
 pub struct ReadReport {
     pub count: usize,
     pub latency_ms: Latency,
@@ -101,6 +98,8 @@ pub struct TimelineEntry {
 
 /// The first submission of a validly signed batch.
 struct BatchSample<'a> {
+    sequence: u64,
+    attempt_count: u32,
     scheduled_us: Microseconds,
     delay_us: Microseconds,
     latency_us: Microseconds,
@@ -146,9 +145,26 @@ impl Report {
             *failed_attempts.entry(attempt.error.clone()).or_default() += 1;
         }
         let refusals = attempts.filter(|attempt| attempt.is_refusal);
+        let faults: Vec<_> = (0..analysis.workload.faults.len())
+            .map(|index| faults::build_fault_report(analysis, &samples, index))
+            .collect();
+        let emulator = history
+            .emulator
+            .as_ref()
+            .map(|statistics| EmulatorReport::new(statistics, duration_us));
+        let generator_delay_ms = Latency::from_weighted(
+            samples
+                .iter()
+                .map(|sample| (sample.delay_us, sample.transfer_count)),
+        );
         Self {
             passed: violations.is_empty(),
             violations,
+            void_reasons: validity::list_void_reasons(
+                history,
+                generator_delay_ms,
+                emulator.as_ref(),
+            ),
             warnings: list_warnings(analysis, &samples),
             transfers: count_transfers(&samples),
             refusal_count: refusals.clone().count(),
@@ -181,25 +197,20 @@ impl Report {
                 .map(|(_, proof)| proof.size_bytes)
                 .max()
                 .unwrap_or(0),
-            faults: (0..analysis.workload.faults.len())
-                .map(|index| build_fault_report(analysis, &samples, index))
-                .collect(),
+            phases: phases::build_phase_reports(analysis, &samples),
+            recoveries: recovery::build_recovery_reports(analysis.workload, &faults, &samples),
+            faults,
             leadership: LeadershipReport::new(analysis),
             per_validator: PerValidator::new(analysis),
-            emulator: history
-                .emulator
-                .as_ref()
-                .map(|statistics| EmulatorReport::new(statistics, duration_us)),
+            cpu_us_per_transfer: CpuReport::new(analysis, &samples),
+            machines: MachineReport::new(history),
+            emulator,
             client_count: history
                 .clients
                 .iter()
                 .map(|client| client.counts.client_count)
                 .sum(),
-            generator_delay_ms: Latency::from_weighted(
-                samples
-                    .iter()
-                    .map(|sample| (sample.delay_us, sample.transfer_count)),
-            ),
+            generator_delay_ms,
             failed_attempts,
             reads: build_read_reports(history),
             timeline: build_timeline(analysis, &samples),
@@ -240,6 +251,8 @@ fn list_samples<'a>(analysis: &Analysis<'a>) -> Vec<BatchSample<'a>> {
         .filter_map(|submission| {
             let plan = &analysis.plans[submission.sequence as usize];
             (plan.has_valid_signature && !submission.is_duplicate).then_some(BatchSample {
+                sequence: submission.sequence,
+                attempt_count: submission.attempt_count,
                 scheduled_us: plan.scheduled_us,
                 delay_us: submission.delay_us,
                 latency_us: submission.latency_us,
@@ -253,15 +266,7 @@ fn list_samples<'a>(analysis: &Analysis<'a>) -> Vec<BatchSample<'a>> {
 }
 
 fn list_warnings(analysis: &Analysis, samples: &[BatchSample]) -> Vec<String> {
-    let mut warnings = Vec::new();
-    for counts in analysis.history.clients.iter().map(|client| client.counts) {
-        if counts.client_count < counts.required_count {
-            warnings.push(format!(
-                "participants shared {} clients instead of {}, because the generator lacks connections or cores",
-                counts.client_count, counts.required_count
-            ));
-        }
-    }
+    let mut warnings = Vec::from_iter(validity::list_shared_clients(analysis.history));
     if let Some(sample) = samples
         .iter()
         .find(|sample| matches!(sample.result, BatchResult::Rejected(_)))
@@ -303,67 +308,6 @@ fn compute_finality_latency(analysis: &Analysis) -> Latency {
         .into_values()
         .map(|samples| Latency::from_weighted(samples.into_values()));
     Latency::from_medians(&Vec::from_iter(latencies))
-}
-
-fn build_fault_report(
-    analysis: &Analysis,
-    samples: &[BatchSample],
-    fault_index: usize,
-) -> FaultReport {
-    let (history, fault) = (analysis.history, &analysis.workload.faults[fault_index]);
-    let list_changes = |is_active| {
-        history.fault_changes.iter().filter(move |change| {
-            change.fault_index == fault_index && change.is_active == is_active
-        })
-    };
-    let validators: Vec<_> = list_changes(true)
-        .flat_map(|change| change.validators.clone())
-        .collect();
-    let [applied_us, undone_us] =
-        [true, false].map(|is_active| list_changes(is_active).map(|change| change.time_us).min());
-    let resumed_us = undone_us.and_then(|undone_us| {
-        analysis
-            .progress
-            .iter()
-            .map(|event| event.0)
-            .find(|&time_us| time_us >= undone_us)
-    });
-    let rejoin_delays: Vec<_> = validators
-        .iter()
-        .filter_map(|&validator| Some(analysis.find_next_vote(validator, undone_us?)? - undone_us?))
-        .collect();
-    let rejoined_us = undone_us
-        .filter(|_| rejoin_delays.len() == validators.len())
-        .map(|undone_us| undone_us + rejoin_delays.iter().max().unwrap_or(&0));
-    let [resume_ms, rejoin_ms] =
-        [resumed_us, rejoined_us].map(|time_us| Some(to_milliseconds(time_us? - undone_us?)));
-    let period = applied_us.unwrap_or(Microseconds::MAX)..rejoined_us.unwrap_or(Microseconds::MAX);
-    let usages = history
-        .resources
-        .iter()
-        .filter(|usage| validators.contains(&usage.validator));
-    FaultReport {
-        kind: fault.kind,
-        resume_ms,
-        rejoin_ms,
-        ack_p99_ms: compute_ack_latency(
-            samples
-                .iter()
-                .filter(|sample| period.contains(&sample.scheduled_us)),
-        )
-        .p99,
-        validator_count: validators.len(),
-        rejoined_count: rejoin_delays.len(),
-        median_rejoin_ms: Spread::from_iter(rejoin_delays.into_iter().map(to_milliseconds)).median,
-        applied_at_s: applied_us.map(to_seconds),
-        undone_at_s: undone_us.map(to_seconds),
-        behavior: fault.behavior,
-        action_count: fault.behavior.map(|behavior| {
-            usages
-                .filter_map(|usage| usage.byzantine_actions.get(&behavior))
-                .sum()
-        }),
-    }
 }
 
 fn build_read_reports(history: &History) -> BTreeMap<&'static str, ReadReport> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::Spread;
+use super::statistics::divide;
 use crate::check::Analysis;
 use crate::history::ResourceUsage;
 
@@ -18,6 +19,7 @@ const STAGE_COUNT: &str = "stage_latency_seconds_count";
 #[derive(Debug, Serialize)]
 pub struct PerValidator {
     pub sent_bytes_per_block: Spread<i64>,
+    pub sent_mbit_s: Spread<f64>,
     /// Only the emulator counts packets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sent_packets_per_block: Option<Spread<i64>>,
@@ -107,6 +109,13 @@ impl PerValidator {
         Self {
             sent_bytes_per_block: divide_by_blocks(&|sample| sample.get_counter(SOCKET_BYTES, ""))
                 .round(),
+            sent_mbit_s: samples
+                .iter()
+                .map(|sample| {
+                    let bit_count = 8.0 * sample.get_counter(SOCKET_BYTES, "");
+                    divide(bit_count, analysis.workload.get_duration_us() as f64)
+                })
+                .collect(),
             sent_packets_per_block: analysis.history.emulator.as_ref().map(|emulator| {
                 let get_count =
                     |sample: &Sample| emulator.sent_packet_counts[sample.usage.validator] as f64;

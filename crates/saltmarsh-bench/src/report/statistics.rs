@@ -73,6 +73,14 @@ pub fn round_to_thousandths(value: f64) -> f64 {
     (value * 1000.0).round() / 1000.0
 }
 
+/// Returns the rounded quotient, or zero if `divisor` is zero.
+pub fn divide(dividend: f64, divisor: f64) -> f64 {
+    if divisor == 0.0 {
+        return 0.0;
+    }
+    round_to_thousandths(dividend / divisor)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

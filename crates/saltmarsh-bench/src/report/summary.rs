@@ -169,11 +169,35 @@ impl Display for Report {
                 .iter()
                 .map(|emulator| ("emulator", emulator.to_string())),
         );
+        let cpu = &self.cpu_us_per_transfer;
+        for (label, role) in [
+            ("CPU leader", &cpu.leader),
+            ("CPU non-leader", &cpu.non_leader),
+            ("CPU ingress", &cpu.ingress),
+        ] {
+            rows.extend(role.iter().map(|role| (label, role.process.to_string())));
+        }
+        rows.push(("CPU generators", cpu.generators.to_string()));
+        rows.push((
+            "machines",
+            format!("{}; sent Mbit/s {}", self.machines, usage.sent_mbit_s),
+        ));
+        rows.extend(self.phases.iter().map(|phase| ("phase", phase.to_string())));
+        rows.extend(
+            self.recoveries
+                .iter()
+                .map(|recovery| ("recovery", recovery.to_string())),
+        );
         rows.extend(self.faults.iter().map(|fault| ("fault", fault.to_string())));
         rows.extend(
             self.warnings
                 .iter()
                 .map(|warning| ("warning", warning.clone())),
+        );
+        rows.extend(
+            self.void_reasons
+                .iter()
+                .map(|reason| ("VOID", reason.clone())),
         );
         let violations = self.violations.iter().take(MAX_PRINTED_VIOLATIONS);
         rows.extend(violations.map(|violation| ("violation", violation.clone())));

@@ -2,6 +2,7 @@ mod checker;
 mod emulator;
 mod feed;
 mod processes;
+mod report;
 mod synthetic_run;
 mod traffic;
 mod workload;

@@ -221,6 +221,17 @@ fn wan_delays_finality_and_supports_loss_and_partitions() {
     assert!(report["emulator"]["lateness_ms"]["max"].as_f64() > Some(0.0));
     assert!(report["per_validator"]["sent_packets_per_block"]["median"].as_u64() >= Some(3));
     assert!(report["client_count"].as_u64() >= Some(3));
+    assert_eq!(report["machines"]["mtu_bytes"], 1500);
+    assert!(report["phases"][0]["attempts_per_batch"].as_f64() >= Some(1.0));
+    for pointer in ["/generators/threads/load/computing", "/generators/total"] {
+        assert!(
+            report["cpu_us_per_transfer"]
+                .pointer(pointer)
+                .unwrap()
+                .as_f64()
+                > Some(0.0)
+        );
+    }
 }
 
 #[test]
@@ -470,7 +481,7 @@ fn separate_parts_produce_one_report() {
                     "--hosts",
                     host,
                     "--output-directory",
-                    host,
+                    &format!("output/{host}"),
                 ],
             )
         })
@@ -490,7 +501,7 @@ fn separate_parts_produce_one_report() {
     assert_eq!(run.history.starts.len(), 4);
 
     let directory = run.directory.path();
-    std::fs::remove_file(directory.join("127.0.0.2/history-host-1.jsonl.zst")).unwrap();
+    std::fs::remove_file(directory.join("output/127.0.0.2/history-host-1.jsonl.zst")).unwrap();
     let output = start_command(directory, &check_arguments)
         .wait_with_output()
         .unwrap();

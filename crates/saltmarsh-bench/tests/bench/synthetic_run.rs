@@ -162,6 +162,7 @@ impl SyntheticRun {
                 sequence: plan.sequence,
                 is_duplicate: false,
                 delay_us: 0,
+                attempt_count: 1,
                 latency_us: proposed_us + FINALITY_LATENCY - plan.scheduled_us,
                 validator: Some(0),
                 result,

@@ -39,6 +39,18 @@ fn overrides_set_nested_fields_and_array_items() {
 }
 
 #[test]
+fn explicit_parameters_override_the_profile() {
+    let overrides = ["network.block_interval_ms=50", "network.accounts=100000000"];
+    let parameters = load_workload("bulk", &overrides)
+        .unwrap()
+        .network
+        .get_parameters();
+    assert_eq!(parameters.block_interval_ms, 50);
+    assert_eq!(parameters.max_payload_bytes_per_s, 100_000_000);
+    assert_eq!(parameters.max_accounts, 100_000_000);
+}
+
+#[test]
 fn errors_name_the_invalid_field() {
     for (assignment, expected) in [
         ("network.validator=4", "unknown field `validator`"),
