@@ -29,8 +29,8 @@ The first plan raised the version of every directory. That would have prevented 
 - **"Names no incarnation" is not a state.** Operators sign the record of an old restart after the upgrade, so a directory of the new release can name the first
   incarnation and still hold the restarted chain. The rule is therefore the same for all directories: a stored restart block proves its record and all earlier ones.
 - **The header can be pruned.** The design required a header above the restart height. With an archive and a prune policy, no validator has the header of an old
-  restart, and signing its record would have truncated all of them at once. For a retroactive record without a local header, the tip's view decides. That is exact for
-  restarts by 0.4.0. It can accept the reversed chain of a restart by 0.3.0, whose views were not above that chain.
+  restart, and signing its record would have truncated all of them at once. At first, the tip's view decided without that header.
+  An [independent check](restart-record-check.md) replaced this guess with a hash.
 - **The tip can fall further than the restart height.** It needs a local header and frontier. If everything below is pruned, it falls to genesis, and the validator downloads a snapshot.
 
 ## The archive

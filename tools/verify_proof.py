@@ -1323,7 +1323,8 @@ def decode_restarts(data: bytes) -> list[Restart]:
         epoch = reader.read_integer(8)
         height = reader.read_bounded(8, "restart height", 1, 2**64 - 1)
         restarts.append(Restart(epoch, reader.read_integer(8), Pin(height, reader.read_digest())))
-        reader.read_kind("is_retroactive", 2)
+        if reader.read_kind("is_retroactive", 2):
+            reader.read_option(Reader.read_digest)
         incarnation = hash_parts(b"SM5:RREC", reader.get_bytes_since(start))
     if restarts:
         reader.read_bounded(8, "signer epoch", restarts[-1].epoch, 2**64 - 1)

@@ -12,7 +12,7 @@ use crate::codec::{write_bytes, write_list};
 use crate::{
     Decode, DecodeError, Encode, Epoch, Header, Height, Incarnation, MAX_VALIDATORS,
     PinnedCheckpoint, Reader, TransitionChain, ValidatorIndex, ValidatorSet, View,
-    define_format_version, impl_struct_codec,
+    define_format_version,
 };
 
 /// Largest number of records in a [`RestartHistory`].
@@ -74,17 +74,44 @@ pub struct RestartRecord {
     /// Whether the restart was made by a release without records. Data and archive objects of both
     /// chains then name `previous`.
     pub is_retroactive: bool,
+    /// The root of the history subtree over the 1,024 blocks around the restart block. A validator
+    /// keeps it when it prunes their headers. Only a retroactive record has it, if those blocks existed.
+    pub window_root: Option<Digest>,
 }
 
-impl_struct_codec!(RestartRecord {
-    number,
-    previous,
-    epoch,
-    height,
-    view,
-    block_digest,
-    is_retroactive
-});
+impl Encode for RestartRecord {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.number.encode(output);
+        self.previous.encode(output);
+        self.epoch.encode(output);
+        self.height.encode(output);
+        self.view.encode(output);
+        self.block_digest.encode(output);
+        self.is_retroactive.encode(output);
+        if self.is_retroactive {
+            self.window_root.encode(output);
+        }
+    }
+}
+
+impl Decode for RestartRecord {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let mut record = Self {
+            number: reader.read()?,
+            previous: reader.read()?,
+            epoch: reader.read()?,
+            height: reader.read()?,
+            view: reader.read()?,
+            block_digest: reader.read()?,
+            is_retroactive: reader.read()?,
+            window_root: None,
+        };
+        if record.is_retroactive {
+            record.window_root = reader.read()?;
+        }
+        Ok(record)
+    }
+}
 
 impl RestartRecord {
     /// Returns the incarnation that this restart begins.

@@ -64,6 +64,14 @@ impl BlockStore {
         }))
     }
 
+    /// Returns the root of the subtree over the window that contains `height`. It needs no archive.
+    pub fn get_window_root(&self, height: Height) -> Result<Lookup<Digest>> {
+        let index = height.0 >> WINDOW_LEVEL;
+        let tree_size = (index + 1).saturating_mul(IndexWindow::BLOCK_COUNT);
+        let result = self.check_tree_size(tree_size);
+        convert_to_lookup(result.and_then(|()| self.read_subtree_root(WINDOW_LEVEL, index)))
+    }
+
     fn check_tree_size(&self, tree_size: u64) -> ReadResult<()> {
         if tree_size > self.0.state.lock().chain.tip.height.next().0 {
             return Err(ReadError::AboveTip);

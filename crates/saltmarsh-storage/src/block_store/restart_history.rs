@@ -104,17 +104,16 @@ impl BlockStore {
         Ok(history.find_reversed_height(stored))
     }
 
-    /// Whether the stored headers show that this chain continues the restart of `record`.
+    /// Whether hashes show that this chain continues the restart of `record`.
     fn continues_restart(&self, record: &RestartRecord) -> Result<bool> {
         let header = convert_to_lookup(self.read_local_header(record.height.0))?.into_option();
         Ok(match header {
             Some(header) if record.is_retroactive => header.compute_digest() == record.block_digest,
             Some(header) => record.is_proven_by(&header),
-            // Every validator may have pruned the block of an old restart. Release 0.4.0 restarted
-            // in a view that the reversed chain had not reached.
+            // Every validator may have pruned the header of an old restart block.
             None => {
-                let tip = self.get_tip();
-                record.is_retroactive && tip.height >= record.height && tip.view >= record.view
+                let root = self.get_window_root(record.height)?.into_option();
+                root.is_some() && root == record.window_root
             }
         })
     }

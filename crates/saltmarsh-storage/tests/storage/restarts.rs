@@ -236,16 +236,27 @@ fn lowest_later_restart_decides_and_a_stored_restart_block_cancels_earlier_ones(
 
 #[test]
 fn tip_falls_below_a_gap_that_contains_the_restart_height() {
-    let (file_system, store) = create_store(6);
-    CHAIN.install_base(&store, 24).unwrap();
-    CHAIN.extend_store(&store, TIP);
-    store.flush().unwrap();
-    let history = add_restart(&RestartHistory::default(), 18);
-    apply_history(&file_system, &history, WalPolicy::SetAside).unwrap();
-    let store = open_store(&file_system).unwrap();
-    assert_eq!(CHAIN.assert_complete(&store), 6);
-    CHAIN.extend_store(&store, TIP);
-    assert_eq!(CHAIN.assert_complete(&store), TIP);
+    let empty = RestartHistory::default();
+    let record = add_restart(&empty, 18).records()[0];
+    // Release 0.3.0 could restart in a view that the reversed chain had passed.
+    let retroactive_record = RestartRecord {
+        is_retroactive: true,
+        view: CHAIN.blocks[18].header.view,
+        ..record
+    };
+    for record in [record, retroactive_record] {
+        let (file_system, store) = create_store(6);
+        CHAIN.install_base(&store, 24).unwrap();
+        CHAIN.extend_store(&store, TIP);
+        store.flush().unwrap();
+        let history = add_record(&empty, record);
+        apply_history(&file_system, &history, WalPolicy::SetAside).unwrap();
+        let store = open_store(&file_system).unwrap();
+        assert_eq!(store.get_tip().height, Height(6));
+        assert_eq!(CHAIN.assert_complete(&store), 6);
+        CHAIN.extend_store(&store, TIP);
+        assert_eq!(CHAIN.assert_complete(&store), TIP);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ pub fn build_restart_record(history: &RestartHistory, header: &Header) -> Restar
         view: header.view,
         block_digest: header.compute_digest(),
         is_retroactive: false,
+        window_root: None,
     }
 }
 

@@ -62,6 +62,15 @@ pub enum RestartError {
     RecordedHeight { height: Height, min_height: Height },
     #[error("the files have different restart records, or lack those of this validator")]
     DifferentRecords,
+    #[error(
+        "the chain has completed the window of height {0} since these files were signed; \
+         every operator must repeat `recover sign-earlier`"
+    )]
+    CompletedWindow(Height),
+    #[error(
+        "this validator lacks headers in the window of height {0}; start it until it has backfilled them"
+    )]
+    MissingWindow(Height),
     #[error("this validator has already signed the restart block {0}; use the same reports again")]
     AlreadySigned(Digest),
     #[error("this validator has signed no restart block, or has run since the restart")]

@@ -349,6 +349,7 @@ pub(super) fn build_record(
         view,
         block_digest: header.compute_digest(),
         is_retroactive: false,
+        window_root: None,
     }
 }
 

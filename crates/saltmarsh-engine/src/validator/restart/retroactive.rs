@@ -1,9 +1,10 @@
 //! Records for the restarts that releases without records have made.
 
+use saltmarsh_storage::Lookup;
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
-    Decode, DecodeError, Encode, Header, Height, MAX_RESTART_RECORDS, Reader, RestartHistory,
-    RestartRecord, RestartSignature,
+    Decode, DecodeError, Digest, Encode, Header, Height, MAX_RESTART_RECORDS, Reader,
+    RestartHistory, RestartRecord, RestartSignature,
 };
 
 use super::plan::build_record;
@@ -45,6 +46,7 @@ impl StoppedValidator {
             }
             records.push(RestartRecord {
                 is_retroactive: true,
+                window_root: self.find_window_root(header.height)?,
                 ..build_record(&records, header, header.view)
             });
         }
@@ -64,11 +66,26 @@ impl StoppedValidator {
         {
             return Err(RestartError::DifferentRecords);
         }
+        // A peer can prune the headers of a complete window at any time.
+        for record in &records[self.restart_history().records().len()..] {
+            if record.window_root.is_none() && self.find_window_root(record.height)?.is_some() {
+                return Err(RestartError::CompletedWindow(record.height));
+            }
+        }
         let signatures = signed.iter().map(|signed| signed.signature.clone());
         Ok(RestartHistory::assemble(
             records.to_vec(),
             self.validators(),
             signatures,
         )?)
+    }
+
+    /// Returns `None` if the window that contains `height` is incomplete.
+    fn find_window_root(&self, height: Height) -> Result<Option<Digest>, RestartError> {
+        match self.block_store().get_window_root(height)? {
+            Lookup::Available(root) => Ok(Some(root)),
+            Lookup::AboveTip => Ok(None),
+            _ => Err(RestartError::MissingWindow(height)),
+        }
     }
 }

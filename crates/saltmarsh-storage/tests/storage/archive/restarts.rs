@@ -295,20 +295,32 @@ fn chain_of_a_restart_without_a_record_overwrites_nothing_until_that_record_is_s
 fn retroactive_record_keeps_the_pruned_windows_of_its_chain() {
     let fixture = open_empty(&Arc::default());
     append_empty_blocks(&fixture.store, 100, 100);
-    let history = fixture.append_restart(&RestartHistory::default(), 5000, true);
+    let empty = RestartHistory::default();
+    let mut record = fixture.append_restart(&empty, 5000, true).records()[0];
     append_empty_blocks(&fixture.store, 5001, 1500);
     fixture.archive_and_prune().unwrap();
     assert!(fixture.store.is_header_pruned(Height(101)));
+    let root = fixture.store.get_window_root(record.height).unwrap();
+    record.window_root = root.into_option();
+    let history = certify_restart(&empty, record, CHAIN.genesis.validator_set());
+    assert_eq!(
+        RestartHistory::from_bytes(history.to_bytes()).unwrap(),
+        history
+    );
     let fixture = fixture.apply_history(&history);
     assert_eq!(fixture.store.get_tip().height, Height(1500));
     append_empty_blocks(&fixture.store, 5002, 2100);
     fixture.archive_and_prune().unwrap();
     assert_eq!(fixture.list_certified_heights(), [100, 1500]);
 
-    let survivor = create_first_chain();
-    survivor.archive_and_prune().unwrap();
-    assert!(survivor.store.is_header_pruned(Height(101)));
-    assert!(survivor.apply_history(&history).store.get_tip().height < Height(101));
+    // Release 0.3.0 could restart in a view that the reversed chain had passed.
+    for last_view in [2200, 9000] {
+        let survivor = create_first_chain();
+        append_empty_blocks(&survivor.store, last_view, 2101);
+        survivor.archive_and_prune().unwrap();
+        assert!(survivor.store.is_header_pruned(Height(101)));
+        assert!(survivor.apply_history(&history).store.get_tip().height < Height(101));
+    }
 }
 
 #[test]
