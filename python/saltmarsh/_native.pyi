@@ -26,6 +26,7 @@ def verify_proof(
     encoding: bytes,
     anchor: tuple[FilePath | None, FilePath | None, str | None, bytes | None],
     pin: str | None,
+    restarts: bytes | None,
     links: Sequence[bytes],
 ) -> str: ...
 

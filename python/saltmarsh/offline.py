@@ -55,13 +55,17 @@ def verify_proof(
     network_id: str | None = None,
     chain: bytes | None = None,
     pin: str | None = None,
+    restarts: bytes | None = None,
     links: Sequence[bytes] = (),
 ) -> ProofContents:
     """Verify a proof file against one trust anchor, or raise `InvalidProofError`.
 
     `validators_file` covers its own epoch and `genesis_file` epoch 0. With the untrusted `chain`
     from `Client.export_chain`, `genesis_file` or `network_id` covers every epoch. `pin`
-    ("HEIGHT:DIGEST") rejects each history without that block; `links` connect the proof to it.
+    ("HEIGHT:DIGEST") rejects each history without that block. `restarts`, the contents of a file of
+    `saltmarsh export restarts`, rejects the blocks that a restart has reversed. `links` connect the
+    proof to the pin and to the restart block.
     """
     anchor = (genesis_file, validators_file, network_id, chain)
-    return decode_json(ProofContents, _native.verify_proof(encoding, anchor, pin, links))
+    contents = _native.verify_proof(encoding, anchor, pin, restarts, links)
+    return decode_json(ProofContents, contents)

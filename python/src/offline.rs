@@ -9,7 +9,9 @@ use saltmarsh_client::api::TransferJson;
 use saltmarsh_client::api::files::read_trust_anchor;
 use saltmarsh_client::api::report::ProofReport;
 use saltmarsh_client::keys::write_key_file;
-use saltmarsh_client::types::{Decode, Genesis, Proof, TransitionChain, TrustAnchor, json};
+use saltmarsh_client::types::{
+    Decode, Genesis, Proof, RestartHistory, TransitionChain, TrustAnchor, json,
+};
 
 use crate::convert::{build_value_error, decode_batch, format_json, parse_argument};
 use crate::error::{build_config_error, build_proof_error};
@@ -95,18 +97,23 @@ pub fn verify_proof(
     encoding: &[u8],
     anchor: AnchorArguments,
     pin: Option<&str>,
+    restarts: Option<Vec<u8>>,
     links: Vec<Vec<u8>>,
 ) -> PyResult<String> {
     py.detach(|| {
-        let mut anchor = build_anchor(anchor)?;
+        let restarts = restarts.map(RestartHistory::from_bytes).transpose();
+        let restarts = restarts.map_err(build_proof_error)?.unwrap_or_default();
+        let links: Vec<_> = links
+            .into_iter()
+            .map(Proof::from_bytes)
+            .collect::<Result<_, _>>()
+            .map_err(build_proof_error)?;
+        let mut anchor = build_anchor(anchor)?
+            .with_restarts(restarts, &links)
+            .map_err(build_proof_error)?;
         if let Some(pin) = pin {
-            let links: Vec<_> = links
-                .into_iter()
-                .map(Proof::from_bytes)
-                .collect::<Result<_, _>>()
-                .map_err(build_proof_error)?;
             anchor = anchor
-                .with_pin(parse_argument("pin", pin)?, &links)
+                .with_pin(parse_argument("pin", pin)?, &[])
                 .map_err(build_proof_error)?;
         }
         let proof = Proof::from_bytes(encoding.to_vec()).map_err(build_proof_error)?;

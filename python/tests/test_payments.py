@@ -1,6 +1,8 @@
 import gc
+import json
 from decimal import Decimal
 from itertools import islice
+from pathlib import Path
 from uuid import UUID, uuid4
 
 import pytest
@@ -84,6 +86,25 @@ def test_verifies_a_proof_only_against_its_own_network(bank, devnet, stopped_dev
             verify_proof(encoding, **{"genesis_file": genesis_file, **options})
     with pytest.raises(ValueError, match="trust anchor"):
         verify_proof(proof.encoding)
+
+
+def test_verifies_the_vectors_with_restart_records():
+    directory = Path(__file__).parents[2] / "test-vectors" / "restarts"
+    vectors = json.loads((directory / "manifest.json").read_text())["vectors"]
+    assert {"error" in vector for vector in vectors} == {False, True}
+    for vector in vectors:
+        encoding = (directory / vector["file"]).read_bytes()
+        options = {
+            "validators_file": directory / vector["anchor"]["validators"],
+            "restarts": (directory / vector["restarts"]).read_bytes(),
+            "links": [(directory / link).read_bytes() for link in vector.get("links", [])],
+        }
+        if "error" in vector:
+            with pytest.raises(saltmarsh.InvalidProofError):
+                verify_proof(encoding, **options)
+        else:
+            contents = verify_proof(encoding, **options)
+            assert contents.certified_height == vector["expected"]["certified_height"]
 
 
 def test_feed_resumes_from_its_cursor_and_matches_the_statement(bank):
