@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use saltmarsh_api::{ErrorCode, paths};
-use saltmarsh_types::{MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain, ValidatorSet};
+use saltmarsh_types::{MAX_RESTART_HISTORY_BYTES, RestartHistory, TransitionChain};
 use tokio::time::{Instant, timeout_at};
 
 use crate::endpoint::Endpoint;
@@ -41,8 +41,8 @@ async fn request_history(endpoint: Arc<Endpoint>) -> Result<Answer, ClientError>
 impl Client {
     /// Returns the latest verified restart history, which is `known` or extends it.
     ///
-    /// `trusted` is the latest validator set of the caller's data that a restart would reverse, or
-    /// that of genesis. Keys that were retired by then cannot reverse that data.
+    /// Retired keys can sign a false record, but they have also signed the true records of their time.
+    /// Such a record therefore needs [`Self::get_confirmation_count`] validators that state it.
     ///
     /// It waits 2 s for a quorum of validators, and then needs only [`Self::get_confirmation_count`].
     ///
@@ -51,27 +51,28 @@ impl Client {
     pub async fn fetch_restart_history(
         &self,
         known: &RestartHistory,
-        trusted: &ValidatorSet,
     ) -> Result<RestartHistory, ClientError> {
-        let (mut answers, mut last_error) = self.collect_answers().await;
+        let (mut answers, mut last_error) =
+            self.collect_answers(self.validator_set().quorum()).await;
         answers.sort_by_key(|answer| Reverse(answer.history.records().len()));
         let (mut latest, mut valid_count) = (known.clone(), 0);
-        for answer in answers {
+        for answer in &answers {
             if let Some(response) = &answer.response
                 && !latest.records().starts_with(answer.history.records())
             {
-                if let Err(error) = self.verify_answer(&answer, response, trusted).await {
+                if let Err(error) = self.verify_answer(answer, response, &answers).await {
                     last_error = Some(error);
                     continue;
                 }
                 if !answer.history.extends(&latest) {
                     return Err(response.build_error(format!(
-                        "its restart records end in incarnation {}, which competes with {}",
+                        "its restart records end in incarnation {}, which competes with {}; \
+                         follow \"Restart records\" in docs/operations.md",
                         answer.history.get_incarnation(),
                         latest.get_incarnation()
                     )));
                 }
-                latest = answer.history;
+                latest = answer.history.clone();
             }
             valid_count += 1;
         }
@@ -82,15 +83,45 @@ impl Client {
         }
     }
 
-    /// Returns the answers, and the last error of a validator without one.
-    async fn collect_answers(&self) -> (Vec<Answer>, Option<ClientError>) {
+    /// Checks the signatures of `answer`, and that retired keys alone cannot have made it.
+    async fn verify_answer(
+        &self,
+        answer: &Answer,
+        response: &Response,
+        answers: &[Answer],
+    ) -> Result<(), ClientError> {
+        let (history, chain) = (
+            &answer.history,
+            self.verify_signers(answer, response).await?,
+        );
+        let is_confirmed = |answers: &[Answer]| {
+            let records = answers.iter().map(|other| other.history.records());
+            let confirmations = records.filter(|records| records.starts_with(history.records()));
+            confirmations.count() >= self.get_confirmation_count()
+        };
+        if is_confirmed(answers) {
+            return Ok(());
+        }
+        self.poll_validators().await;
+        let Err(error) = history.verify(&chain, &self.validator_set()) else {
+            return Ok(());
+        };
+        // The signers of a true record can be slower than the first quorum.
+        match is_confirmed(&self.collect_answers(usize::MAX).await.0) {
+            true => Ok(()),
+            false => Err(response.build_error(error)),
+        }
+    }
+
+    /// Waits for `expected_count` answers. Returns them, and the last error of a validator without one.
+    async fn collect_answers(&self, expected_count: usize) -> (Vec<Answer>, Option<ClientError>) {
         let endpoints = self.shared.dispatch.pool.list_endpoints();
         let mut attempts =
             FuturesUnordered::from_iter(endpoints.iter().cloned().map(request_history));
-        let (started_at, quorum) = (Instant::now(), self.validator_set().quorum());
+        let started_at = Instant::now();
         let (mut answers, mut last_error) = (Vec::new(), None);
         let required_count = self.get_confirmation_count();
-        while answers.len() < quorum.max(required_count) {
+        while answers.len() < expected_count.max(required_count) {
             let timeout = match answers.len() >= required_count {
                 true => GRACE_PERIOD,
                 false => self.shared.options.read_timeout,
@@ -104,20 +135,17 @@ impl Client {
         (answers, last_error)
     }
 
-    /// This client's own transitions can be those of the reversed chain. If they do not verify the
-    /// history, its sender supplies others.
-    async fn verify_answer(
+    /// Returns transitions that verify the history of `answer`. This client's own can be those of the
+    /// reversed chain, in which case the sender supplies others.
+    async fn verify_signers(
         &self,
         answer: &Answer,
         response: &Response,
-        trusted: &ValidatorSet,
-    ) -> Result<(), ClientError> {
-        let history = &answer.history;
-        if history
-            .verify(&self.shared.finality.get_chain(), trusted)
-            .is_ok()
-        {
-            return Ok(());
+    ) -> Result<TransitionChain, ClientError> {
+        let (history, trusted) = (&answer.history, self.genesis().validator_set());
+        let own_chain = self.shared.finality.get_chain();
+        if history.verify(&own_chain, trusted).is_ok() {
+            return Ok(own_chain);
         }
         let mut chain = TransitionChain::new(self.genesis().clone());
         let read_timeout = self.shared.options.read_timeout;
@@ -131,6 +159,7 @@ impl Client {
             })??;
             (chain.push(transition.decode_body()?)).map_err(|error| response.build_error(error))?;
         }
-        (history.verify(&chain, trusted)).map_err(|error| response.build_error(error))
+        (history.verify(&chain, trusted)).map_err(|error| response.build_error(error))?;
+        Ok(chain)
     }
 }

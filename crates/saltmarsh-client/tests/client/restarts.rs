@@ -1,7 +1,7 @@
 //! The restart history, of which validators can have an old, a false or a competing one.
 
-use saltmarsh_types::testing::{build_restart_record, certify_restart};
-use saltmarsh_types::{Decode, Encode, Header, Height, RestartHistory};
+use saltmarsh_types::testing::{build_key_rotation, build_restart_record, certify_restart};
+use saltmarsh_types::{Decode, Encode, Epoch, Header, Height, RestartHistory, ValidatorId};
 
 use crate::mock::{Behavior, MockNetwork};
 use crate::support::Fixture;
@@ -27,8 +27,7 @@ async fn returns_the_latest_signed_history_or_fails() {
     let Fixture {
         network, client, ..
     } = Fixture::start(4).await;
-    let trusted = network.keys.genesis.validator_set();
-    let fetch = async |known| client.fetch_restart_history(known, trusted).await;
+    let fetch = async |known| client.fetch_restart_history(known).await;
     let empty = RestartHistory::default();
     let first = add_restart(&network, &empty, 5);
     let second = add_restart(&network, &first, 3);
@@ -56,4 +55,50 @@ async fn returns_the_latest_signed_history_or_fails() {
     set_histories(&network, [Some(&empty); 4]);
     network.set_behavior(1..4, Behavior::Reset);
     assert!(fetch(&empty).await.is_err());
+}
+
+#[tokio::test]
+async fn record_of_retired_keys_counts_only_if_an_honest_validator_has_adopted_it() {
+    let fixture = Fixture::start(4).await;
+    let (network, empty) = (&fixture.network, RestartHistory::default());
+    let history = add_restart(network, &empty, 1);
+    (0..4).for_each(|id| network.ledger.rotate_keys(ValidatorId(id)));
+    let client = &fixture.client;
+    let fetch = async || client.fetch_restart_history(&empty).await.unwrap();
+
+    // The client has not yet learned of the rotations.
+    network.set_behavior([3], Behavior::Reset);
+    set_histories(network, [Some(&history), Some(&empty), Some(&empty), None]);
+    assert_eq!(fetch().await, empty);
+    set_histories(
+        network,
+        [Some(&history), Some(&history), Some(&empty), None],
+    );
+    assert_eq!(fetch().await, history);
+}
+
+#[tokio::test]
+async fn client_on_a_reversed_chain_verifies_a_record_with_the_transitions_of_its_sender() {
+    // The farthest validator is not in the first quorum.
+    let fixture = Fixture::start_with(&[0, 0, 0, 100], |_| {}).await;
+    let (network, empty) = (&fixture.network, RestartHistory::default());
+    let genesis_chain = network.ledger.state().chain.fork_at(0);
+    network.ledger.rotate_keys(ValidatorId(0));
+    fixture.client.sync_transitions().await.unwrap();
+    assert_eq!(fixture.client.validator_set().epoch(), Epoch(1));
+
+    // Validators 0 to 2 sign. After a rotation of validator 1, the client knows only one of their keys.
+    for (rotated_id, sender_indexes) in [(3, &[0][..]), (1, &[0, 3])] {
+        let mut current = genesis_chain.fork_at(0);
+        let change = build_key_rotation(current.validators(), ValidatorId(rotated_id), 1);
+        current.append_validator_change(&change);
+        let record = build_restart_record(&empty, &current.append_block(vec![], vec![]).header);
+        let history = certify_restart(&empty, record, current.validators());
+        for &index in sender_indexes {
+            *network.validators[index].restart_history.lock() = Some(history.clone());
+            *network.validators[index].transitions.lock() = Some(current.transitions.clone());
+        }
+        let fetched = fixture.client.fetch_restart_history(&empty).await;
+        assert_eq!(fetched.unwrap(), history);
+    }
 }

@@ -91,8 +91,7 @@ async fn export_restarts(client: &Client, output: &Path) -> Result<()> {
         true => read_restarts(output)?,
         false => RestartHistory::default(),
     };
-    let trusted = client.genesis().validator_set();
-    let history = client.fetch_restart_history(&known, trusted).await?;
+    let history = client.fetch_restart_history(&known).await?;
     write_file(output, &history.to_bytes())?;
     for record in history.records() {
         print_line!("Restart {} at block {}", record.number, record.get_pin())?;

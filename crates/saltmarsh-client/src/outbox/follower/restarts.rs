@@ -52,7 +52,7 @@ impl Follower {
         let (read_timeout, mut has_failed) = (client.shared.options.read_timeout, false);
         loop {
             let is_required = self.can_outvote_faults();
-            let fetch = client.fetch_restart_history(known, client.genesis().validator_set());
+            let fetch = client.fetch_restart_history(known);
             let error = match timeout(
                 if is_required {
                     read_timeout

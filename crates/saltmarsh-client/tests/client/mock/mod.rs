@@ -123,6 +123,8 @@ pub struct MockValidator {
     url: String,
     /// `None` if the validator lacks that route, as release 0.4.0 does.
     pub restart_history: Mutex<Option<saltmarsh_types::RestartHistory>>,
+    /// Replaces the transitions of the shared chain.
+    pub transitions: Mutex<Option<saltmarsh_types::TransitionChain>>,
     /// The distinct `Authorization` headers received.
     pub authorizations: Mutex<std::collections::BTreeSet<String>>,
     /// `notify_waiters` closes the open connections.
@@ -200,6 +202,7 @@ impl MockNetwork {
                 round_trip,
                 url,
                 restart_history: Mutex::default(),
+                transitions: Mutex::default(),
                 authorizations: Mutex::default(),
                 max_streams: MAX_STREAMS.into(),
                 disconnection: Default::default(),

@@ -607,7 +607,9 @@ async fn get_finalization(validator: Validator, Path(block): Path<BlockSelector>
 }
 
 async fn get_transition(validator: Validator, Path(epoch): Path<usize>) -> Vec<u8> {
-    validator.ledger.state().chain.transitions.transitions()[epoch].to_bytes()
+    let (own_chain, state) = (validator.transitions.lock(), validator.ledger.state());
+    let chain = own_chain.as_ref().unwrap_or(&state.chain.transitions);
+    chain.transitions()[epoch].to_bytes()
 }
 
 async fn get_restart_history(validator: Validator) -> Response {
