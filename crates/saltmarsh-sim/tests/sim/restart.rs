@@ -10,7 +10,7 @@ use saltmarsh_engine::restart::{
 };
 use saltmarsh_engine::{Components, Destination, Engine, EngineError, Now, open_engine};
 use saltmarsh_sim::{Cluster, ClusterConfig, FilterAction, remove_wal};
-use saltmarsh_storage::{Lookup, MemoryFileSystem, Wal};
+use saltmarsh_storage::{FileSystem, Lookup, MemoryFileSystem, Wal};
 use saltmarsh_types::testing::{
     build_batch_id, build_membership_change, build_transfer, certify_vote,
 };
@@ -548,6 +548,24 @@ fn restart_with_data_loss_at_the_end_of_an_epoch_skips_the_reversed_views() {
         let parent = services.block_store.get_tip().parent;
         assert_eq!(parent, network.header.compute_digest());
     }
+}
+
+#[test]
+fn earlier_restart_at_the_end_of_an_epoch_gets_a_record_for_its_child_too() {
+    let network = StoppedNetwork::with_removal(ValidatorId(0));
+    network.restart_nodes(&[0, 1, 2, 3], true).unwrap();
+    network.restart_nodes(&[1, 2, 3], true).unwrap();
+    network.disks[1]
+        .remove_file("blocks/restart-history")
+        .unwrap();
+    let (validator, height) = (network.open_validator(1), network.header.height);
+    let signed = validator.sign_earlier_restarts(validator.block_store(), &[height]);
+    let heights = signed
+        .unwrap()
+        .records
+        .into_iter()
+        .map(|record| record.height);
+    assert_eq!(Vec::from_iter(heights), [height, height.next()]);
 }
 
 #[test]

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use saltmarsh_engine::restart::SignedRecords;
+use saltmarsh_types::{Decode, Encode};
+
 use crate::disk_loss::parse_field;
 use crate::support::{Network, TIMEOUT, wait_until};
 
@@ -93,10 +96,19 @@ fn records_of_an_earlier_restart_spread_from_one_validator() {
         1,
         "no header at height",
     );
-    // The survivor has another block at that height.
-    for index in 0..4 {
+    // The survivor has another block at the restart height.
+    for (index, height) in [(0, 0), (0, height - 1), (3, height)] {
+        let arguments = format!("sign-earlier {height}");
+        assert_result(index, &arguments, 1, "is not a restart block");
+    }
+    for index in 0..3 {
         assert_result(index, &format!("sign-earlier {height}"), 0, "Wrote");
     }
+    let directory = network.directory.path();
+    let mut other =
+        SignedRecords::from_bytes(fs::read(directory.join("2.records")).unwrap()).unwrap();
+    other.records[0].view.0 += 1;
+    fs::write(directory.join("3.records"), other.to_bytes()).unwrap();
     assert_result(
         0,
         "adopt-earlier 0.records 1.records",

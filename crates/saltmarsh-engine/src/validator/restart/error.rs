@@ -60,6 +60,13 @@ pub enum RestartError {
         "height {height} is not above the earlier restart records; expected at least {min_height}"
     )]
     RecordedHeight { height: Height, min_height: Height },
+    #[error("this validator has no header at height {0}")]
+    MissingHeader(Height),
+    #[error(
+        "the block at height {0} is not a restart block of this validator's chain; \
+         expected the restart height that `recover plan` printed"
+    )]
+    NotRestartBlock(Height),
     #[error("the files have different restart records, or lack those of this validator")]
     DifferentRecords,
     #[error(

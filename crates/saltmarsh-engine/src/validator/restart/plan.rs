@@ -353,7 +353,7 @@ pub(super) fn build_record(
     }
 }
 
-fn get_restart_view(layout: TermLayout, last_term: Term) -> View {
+pub(super) fn get_restart_view(layout: TermLayout, last_term: Term) -> View {
     layout.get_first_view(Term(last_term.0 + TERM_GAP))
 }
 

@@ -1,13 +1,16 @@
 //! Records for the restarts that releases without records have made.
 
-use saltmarsh_storage::Lookup;
+use std::collections::BTreeMap;
+
+use saltmarsh_consensus::TermLayout;
+use saltmarsh_storage::{BlockStore, Lookup};
 use saltmarsh_types::codec::write_list;
 use saltmarsh_types::{
     Decode, DecodeError, Digest, Encode, Header, Height, MAX_RESTART_RECORDS, Reader,
     RestartHistory, RestartRecord, RestartSignature,
 };
 
-use super::plan::build_record;
+use super::plan::{build_record, get_restart_view};
 use super::{RestartError, StoppedValidator};
 
 /// All records of a network, and one validator's signature of the last.
@@ -33,11 +36,48 @@ impl Decode for SignedRecords {
     }
 }
 
+fn read_header(store: &BlockStore, height: Height) -> Result<Header, RestartError> {
+    let header = store.get_header(height)?.into_option();
+    header.ok_or(RestartError::MissingHeader(height))
+}
+
+/// Fails unless the block at `height` was finalized after the view gap of a restart (R6). A record
+/// of any other block would be irrevocable, and would vouch for reversed ones.
+fn read_restart_header(store: &BlockStore, height: Height) -> Result<Header, RestartError> {
+    let header = read_header(store, height)?;
+    let parent = read_header(store, Height(height.0.saturating_sub(1)))?;
+    let end = store.get_epoch_finalization(header.epoch)?.into_option();
+    let end = end.filter(|end| end.header == header);
+    let view = end.map_or(header.view, |end| end.certificate.vote.view);
+    let validators = store.get_validator_set(header.epoch)?.into_option();
+    let layout = validators.as_ref().map(TermLayout::new);
+    match layout
+        .is_some_and(|layout| view >= get_restart_view(layout, layout.get_term(parent.view)))
+    {
+        true => Ok(header),
+        false => Err(RestartError::NotRestartBlock(height)),
+    }
+}
+
 impl StoppedValidator {
-    /// Signs a record for the restart block of each of `headers`, which are in the stored chain.
-    pub fn sign_earlier_restarts(&self, headers: &[Header]) -> Result<SignedRecords, RestartError> {
+    /// Signs a record for the restart block at each of `heights`. `store` is this validator's, with
+    /// its archive if it has one.
+    pub fn sign_earlier_restarts(
+        &self,
+        store: &BlockStore,
+        heights: &[Height],
+    ) -> Result<SignedRecords, RestartError> {
+        let mut headers = BTreeMap::new();
+        for &height in heights {
+            let header = read_restart_header(store, height)?;
+            // The reversed chain can contain the last block of an epoch, but not its child.
+            if header.is_epoch_boundary() {
+                headers.insert(height.next(), read_header(store, height.next())?);
+            }
+            headers.insert(height, header);
+        }
         let mut records = self.restart_history().records().to_vec();
-        for header in headers {
+        for header in headers.values() {
             let latest = records.last();
             let min_height = latest.map_or(Height(1), |record| record.height.next());
             if header.height < min_height {

@@ -155,7 +155,7 @@ pub fn run_step(step: Step, config: &NodeConfig) -> Result<()> {
             heights,
             output_directory,
         } => {
-            let signed = earlier::sign_records(&validator, config, heights)?;
+            let signed = earlier::sign_records(&validator, config, &heights)?;
             write_output(output_directory, "records", &signed.to_bytes())
         }
         Step::AdoptEarlier { record_files } => {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use saltmarsh_engine::restart::{SignedRecords, StoppedValidator};
 use saltmarsh_node::{ArchiveStore, KeyDirectory, NodeConfig, store_restart_history};
 use saltmarsh_types::{Height, MAX_RESTART_HISTORY_BYTES, RestartRecord};
@@ -15,24 +15,14 @@ use crate::output::print_field;
 pub fn sign_records(
     validator: &StoppedValidator,
     config: &NodeConfig,
-    mut heights: Vec<Height>,
+    heights: &[Height],
 ) -> Result<SignedRecords> {
     let mut store = validator.block_store().clone();
     if let Some(archive) = &config.archive {
         let objects = ArchiveStore::open(archive, validator.validators().network_id())?;
         store = store.with_archive(Arc::new(objects));
     }
-    heights.sort_unstable();
-    heights.dedup();
-    let read_header = |height| {
-        let header = store.get_header(height)?.into_option();
-        header.with_context(|| format!("this validator has no header at height {height}"))
-    };
-    let headers: Vec<_> = heights
-        .into_iter()
-        .map(read_header)
-        .collect::<Result<_>>()?;
-    let signed = validator.sign_earlier_restarts(&headers)?;
+    let signed = validator.sign_earlier_restarts(&store, heights)?;
     print_records(&signed.records)?;
     Ok(signed)
 }
