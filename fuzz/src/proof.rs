@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use saltmarsh_types::testing::{build_restart_record, certify_restart, sign_vote};
 use saltmarsh_types::{
-    Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, TransitionChain,
-    TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
+    Claims, Digest, Encode, Epoch, Evidence, EvidenceFile, Proof, RestartHistory, RestartRecord,
+    TransitionChain, TrustAnchor, ValidatorIndex, VerifiedProof, View, Vote, list_receipts,
 };
 
 use crate::{GENESIS, SAMPLE, decode_canonical};
@@ -93,7 +93,11 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     .map(|vote| sign_vote(GENESIS.validator_set(), vote, ValidatorIndex(0)));
     let mut histories = vec![RestartHistory::default()];
     for (index, height) in RESTART_HEIGHTS.into_iter().enumerate() {
-        let record = build_restart_record(&histories[index], &chain.blocks[height as usize].header);
+        let record = RestartRecord {
+            is_retroactive: index == 0,
+            window_root: (index == 0).then_some(Digest::ZERO),
+            ..build_restart_record(&histories[index], &chain.blocks[height as usize].header)
+        };
         histories.push(certify_restart(
             &histories[index],
             record,
