@@ -23,6 +23,8 @@ That is the worst case of three lanes; a connected peer uses two or three. If ev
 
 **Limits.** Storage's 512 is an estimate that storage does not enforce. Its largest part is the API's 128 concurrent archive reads.
 The archive's file operations and name lookups outlive their timeouts, and the runtime's default let 512 of them accumulate. They are now limited to 64, as are its idle connections.
+The WAL kept all its files open, and their number grows while blocks are not stored. It now keeps one.
+With 240 clients of 12 tokens reading from a bucket that took 3 s per request, storage held at most 178 descriptors, and 48 without them.
 A peer whose outgoing address differs from its listed one has no reserved handshakes, and competes like any other source.
 
 **Tests.** `idle_connections_on_both_ports_leave_the_descriptors_of_storage`, `refuses_a_limit_of_open_files_that_cannot_work`

@@ -73,7 +73,7 @@ impl ScannedWal {
                 continue;
             }
             let LogFile {
-                file,
+                entry,
                 role,
                 used_bytes,
                 ..
@@ -81,6 +81,8 @@ impl ScannedWal {
             if *role == FileRole::Active {
                 // After a failed sync, Linux marks pages clean, so syncing alone is insufficient.
                 let offset = scanned.last_frame_offset;
+                let file = wal.open_log_file(*entry)?;
+                let file = wal.active_file.insert(file);
                 file.write_at(
                     offset as u64,
                     &scanned.contents[offset..*used_bytes as usize],
@@ -139,6 +141,7 @@ impl Wal {
             is_lost: false,
             is_poisoned: false,
             files: Vec::new(),
+            active_file: None,
             next_file_id: 0,
             next_sequence: 1,
             releaser: WalReleaser::default(),
@@ -267,7 +270,7 @@ impl Wal {
         };
         let mut scanned = ScannedFile {
             contents: file.read_at(0, file.get_size()? as usize)?,
-            log_file: LogFile::new(entry, file),
+            log_file: LogFile::new(entry),
             records: Vec::new(),
             last_header: None,
             last_frame_offset: 0,

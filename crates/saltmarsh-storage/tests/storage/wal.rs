@@ -411,3 +411,26 @@ fn start_while_one_page_is_unreadable_loses_no_record() {
     );
     assert!(!wal.is_lost());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn unreleased_records_keep_only_one_file_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let wal_directory = directory.path().canonicalize().unwrap().join("wal");
+    let count_open_files = || {
+        let entries = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let paths = entries.filter_map(|entry| entry.path().read_link().ok());
+        paths
+            .filter(|path| path.starts_with(&wal_directory))
+            .count()
+    };
+    let file_system = saltmarsh_storage::DiskFileSystem::open(directory.path()).unwrap();
+    let file_system = std::sync::Arc::new(file_system);
+    Wal::create(file_system.clone(), OWNER).unwrap();
+    for expected_count in [0, 10] {
+        let (mut wal, records) = Wal::open(file_system.clone(), NETWORK_ID, OWNER, CONFIG).unwrap();
+        assert_eq!(records.len(), expected_count);
+        (0..10).for_each(|_| write_record(&mut wal, 1, &[1; 3000]).unwrap());
+        assert_eq!(count_open_files(), 1);
+    }
+}
