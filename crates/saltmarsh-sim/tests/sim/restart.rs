@@ -569,6 +569,31 @@ fn earlier_restart_at_the_end_of_an_epoch_gets_a_record_for_its_child_too() {
 }
 
 #[test]
+fn earlier_restart_is_signed_again_once_its_window_is_complete() {
+    let mut cluster = Cluster::start_default(1);
+    let config = cluster.get_engine_config(0).clone();
+    cluster.wait_for_height(TIMEOUT, &[0], Height(3));
+    let height = cluster.restart_network(&[0]).unwrap().unwrap().height;
+    let sign_records = |cluster: &Cluster| {
+        let disk = Arc::new(cluster.copy_disk(0));
+        disk.remove_file("blocks/restart-history").unwrap();
+        let validator = StoppedValidator::open(config.clone(), disk, NOW).unwrap();
+        let signed = validator.sign_earlier_restarts(validator.block_store(), &[height]);
+        (validator, [signed.unwrap()])
+    };
+    let (_, early_signed) = sign_records(&cluster);
+    assert_eq!(early_signed[0].records[0].window_root, None);
+
+    cluster.start_node(0);
+    cluster.wait_for_height(100 * TIMEOUT, &[0], Height(1100));
+    let (validator, signed) = sign_records(&cluster);
+    let result = validator.assemble_earlier_restarts(&early_signed);
+    assert!(matches!(result, Err(RestartError::CompletedWindow(_))));
+    let history = validator.assemble_earlier_restarts(&signed).unwrap();
+    assert!(history.records()[0].window_root.is_some());
+}
+
+#[test]
 fn lost_member_signs_after_a_restart_block_that_removes_a_signer_is_final() {
     let network = StoppedNetwork::with_removal(ValidatorId(2));
     let reports = network.collect_reports();
