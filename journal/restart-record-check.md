@@ -47,5 +47,8 @@ Each case ran once, with four validators. In most, a thread polled every validat
 | A rolling upgrade from 0.4.0 with two payers | No payment failed. The slowest took 0.6 s. |
 | Time until ready after SIGKILL, 5 runs each on a loaded machine | One validator: 0.13 to 0.33 s with 0.4.0, 0.24 to 0.34 s now. One of four down: 0.21 to 0.24 s, and 0.14 to 0.36 s. The polling interval was 0.1 s. |
 | `backup` during backfill, and during catch-up while block time is ahead | It exited with 1 until the backup was complete. |
+| The fuzz target `proof`, with restart histories, without a sanitizer | 2.26 million inputs in 91 s found nothing. |
+
+One archive that release 0.3.0 had restarted kept a reversed certificate, and failed its audit. Such an object must be deleted by hand.
 
 Only the simulator has restarted at a block that ends an epoch.
