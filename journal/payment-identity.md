@@ -34,7 +34,7 @@ The first design was checked by reasoning only. Reading it against the outbox, a
 |---|---|
 | Run A is rejected, then run B with the same reference. A reference's latest rejection hides A's, so repeating A attempted it again. | A run reads every attempt of a reference. It sends with the latest rejection of that same lookup as its precondition. |
 | A send can return another command's rejection, which is no status of this run. | The row stays open, and the checks repeat, for at most 5 rounds. |
-| "Derived" meant that a reference starts with its batch's tag. A row copied from results thus had an own reference. Monday's and Tuesday's rejected copies of one invoice were both paid. | A derived reference has a marker, and stays derived in any run. Two references of one run are two rows, and are not compared. |
+| "Derived" meant that a reference starts with its batch's tag. A row copied from results thus had an own reference. Monday's and Tuesday's rejected copies of one invoice were both paid. | A derived reference has a marker, and stays derived in any run. Two rows of one run are not compared. |
 | The first repair of that looked for the reference's registration. The model broke it with a pruned registration. | The marker needs no lookup. It costs 32 bits of the prefix, which keeps 66. |
 | A row copied from `unsent` results into the same run could have another row's derived reference. One transfer would settle both. | An own reference with the run's prefix is refused. |
 | A rejected registration would be the result forever. | It moves no funds, so each invocation retries it. |
@@ -47,6 +47,24 @@ The first design was checked by reasoning only. Reading it against the outbox, a
 | Only the registration can be pruned, and later rows visible. | An unregistered run with an attempt of its tag is refused. |
 | A truthful acceptance still hides a copy from the duplicate check. | A gap that ends inside the window, or at an unknown time, needs `--allow-duplicate`. |
 | An invocation that outlives a restart with data loss could send rows after its registration was reversed. | The outbox fails every call once its client has seen a reversed block. |
+
+## Faults that a later test found
+
+These were found by reading the implementation as a user would follow its messages. The model had missed the first, because its invariant had the same exemption.
+
+| Fault | Rule |
+|---|---|
+| `unsent` results showed a row with derived reference 2, and its copy was paid. Without its `conflict` row, the original gave it reference 1. Both had one prefix, so the duplicate check did not compare them, and the row was paid twice at once. | Two references with one prefix are two rows only if one run lists both: the payment is a `duplicate` row of this file, or the deriving run has paid one and attempted the other. |
+| A weekly cumulative export with `--skip-duplicates` paid its rows without references every week. | In a new run with that option or a `duplicate` row, those rows are compared at any age. A registered run keeps its window, or a retry would match last month's payroll. |
+| A paid file with some own references, under a new run ID, had its results replaced. They showed the other paid rows as `unsent`, and the error advised `--skip-duplicates`. | The duplicate check precedes the refusal of used references. |
+| The refusal of a registered run advised removing rows, which is refused too. Its `unknown` rows could not be copied with their references. | `--from-results` accepts `unknown` if the header has `run_tag`, and the error says so. |
+| A command that failed with `ChainReplaced` still reported its reversed rows as `settled`. | That error makes every row `unknown`. |
+
+Omitting derived references from `unsent` results would also have repaired the first. It was rejected, because the reference protects a copy beyond the window.
+
+A script then ran four hosts against four crashing validators, with kills, signals, wrong clocks, suspensions, and deleted, restored or corrupted records.
+Its three configurations added the Python SDK with forks, a proxy that lost responses before one lying validator, or real pruning.
+In 3,360 invocations, every status agreed with the feed, and no row was paid twice. That program had none of the rules above: the script edited no file.
 
 ## Time and memory
 

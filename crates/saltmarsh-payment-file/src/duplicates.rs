@@ -1,12 +1,14 @@
 //! The search for earlier payments that rows could repeat under other references.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use saltmarsh_client::outbox::{
-    ContentQuery, Outbox, OutboxError, Payment, PaymentReceipt, RecordStatus,
+    BatchTag, ContentQuery, Outbox, OutboxError, Payment, PaymentReceipt, RecordStatus,
 };
+use saltmarsh_types::Reference;
 
-use crate::identity::{ReferencePrefix, get_reference_prefix};
+use crate::identity::{ReferencePrefix, get_reference_prefix, get_run_tag};
 
 /// It covers a weekend with two holidays, and is shorter than a weekly schedule.
 pub const DEFAULT_DUPLICATE_WINDOW_HOURS: u32 = 120;
@@ -17,6 +19,8 @@ pub struct Candidate {
     pub row_index: usize,
     pub payment: Payment,
     pub has_own_reference: bool,
+    /// Whether the run that has derived the reference has attempted this payment.
+    pub is_rejected_in_source: bool,
 }
 
 impl Candidate {
@@ -35,38 +39,65 @@ impl Candidate {
     }
 }
 
-/// Returns, by row index, the latest payment since `min_timestamp_ms` that has a candidate's payer,
-/// payee and amount. It omits the payments for which `is_excluded` holds, and those that are known
-/// to be other ones: both references were chosen by the user, or both were derived by one run.
-pub async fn find_equal_payments(
-    outbox: &Outbox,
-    status: &RecordStatus,
-    candidates: &[Candidate],
-    min_timestamp_ms: u64,
-    is_excluded: impl Fn(&PaymentReceipt) -> bool + Clone + Send + Sync + 'static,
-) -> Result<Vec<(usize, PaymentReceipt)>, OutboxError> {
-    let mut groups: HashMap<_, Vec<&Candidate>> = HashMap::new();
-    for candidate in candidates {
-        let source = candidate.find_source();
-        groups.entry(source).or_default().push(candidate);
+/// Which earlier payments the rows of one run are compared with.
+pub struct DuplicateSearch {
+    pub run_tag: BatchTag,
+    /// The derived references of the run's `duplicate` rows.
+    pub duplicate_references: Arc<HashSet<Reference>>,
+    /// The start of the window for a row with an own reference.
+    pub referenced_start_ms: u64,
+    pub unreferenced_start_ms: u64,
+}
+
+impl DuplicateSearch {
+    pub fn get_start_ms(&self, candidate: &Candidate) -> u64 {
+        match candidate.has_own_reference {
+            true => self.referenced_start_ms,
+            false => self.unreferenced_start_ms,
+        }
     }
-    let mut matches = Vec::new();
-    for (source, group) in groups {
-        let is_excluded = is_excluded.clone();
-        let is_match = move |found: &PaymentReceipt| {
-            let reference = found.payment.reference;
-            let found_source = found.is_derived().then(|| get_reference_prefix(reference));
-            found_source != source && !found.is_registration() && !is_excluded(found)
-        };
-        let queries = group.iter().map(|candidate| candidate.build_query());
-        let payments = outbox
-            .find_equal_payments(status, queries.collect(), min_timestamp_ms, is_match)
-            .await?;
-        matches.extend(group.iter().filter_map(|candidate| {
-            let found = payments.get(&candidate.build_query())?;
-            Some((candidate.row_index, *found))
-        }));
+
+    /// Returns, by row index, the latest payment in a candidate's window that has its payer, payee and
+    /// amount. It omits the payments that are known to be other ones: both references were chosen by the
+    /// user, or one run lists both as rows.
+    ///
+    /// Equal prefixes do not show the latter. An unregistered file can be edited, which gives a row
+    /// another derived reference than it had in its `unsent` results.
+    pub async fn find_equal_payments(
+        &self,
+        outbox: &Outbox,
+        status: &RecordStatus,
+        candidates: &[Candidate],
+    ) -> Result<Vec<(usize, PaymentReceipt)>, OutboxError> {
+        let mut groups: HashMap<_, Vec<&Candidate>> = HashMap::new();
+        for candidate in candidates {
+            let key = (
+                candidate.find_source(),
+                candidate.is_rejected_in_source,
+                self.get_start_ms(candidate),
+            );
+            groups.entry(key).or_default().push(candidate);
+        }
+        let mut matches = Vec::new();
+        for ((source, is_rejected_in_source, start_ms), group) in groups {
+            let (run_tag, duplicate_references) = (self.run_tag, self.duplicate_references.clone());
+            let is_match = move |found: &PaymentReceipt| {
+                let (reference, batch_tag) = (found.payment.reference, found.batch_tag());
+                let is_other_row = source == Some(get_reference_prefix(reference))
+                    && (duplicate_references.contains(&reference)
+                        || (is_rejected_in_source && batch_tag == get_run_tag(reference)));
+                batch_tag != run_tag && !is_other_row && !found.is_registration()
+            };
+            let queries = group.iter().map(|candidate| candidate.build_query());
+            let payments = outbox
+                .find_equal_payments(status, queries.collect(), start_ms, is_match)
+                .await?;
+            matches.extend(group.iter().filter_map(|candidate| {
+                let found = payments.get(&candidate.build_query())?;
+                Some((candidate.row_index, *found))
+            }));
+        }
+        matches.sort_unstable_by_key(|(row_index, _)| *row_index);
+        Ok(matches)
     }
-    matches.sort_unstable_by_key(|(row_index, _)| *row_index);
-    Ok(matches)
 }

@@ -5,10 +5,27 @@ use saltmarsh_types::{Height, Outcome};
 
 use crate::results::format_timestamp;
 
+/// What resolves a refusal by the duplicate check.
+#[derive(Debug, thiserror::Error)]
+pub enum DuplicateRemedy {
+    #[error(
+        "Remove the rows that are paid. If all are new payments, add --allow-duplicate; for a regular schedule, set --duplicate-window-hours below its period"
+    )]
+    RemoveRows,
+    #[error(
+        "The file lists paid rows again, and --skip-duplicates recognizes only those with a reference, so the others are compared with payments of any age. Remove the rows that are paid. If all are new payments, add --allow-duplicate"
+    )]
+    RemoveUnreferencedRows,
+    #[error(
+        "If all are new payments, add --allow-duplicate. Otherwise leave this run unfinished, because its file is registered and cannot be edited: copy the other unknown or rejected rows from its results, if it has any, and pay them with --from-results and a new --run-id"
+    )]
+    CopyRows,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum RunError {
     #[error(
-        "its run ID was registered with other payments at {}. To continue that run, restore its accounts, amounts, references and dates, and set date_order in the mapping if dates were reformatted. To pay something else, put only the unpaid rows in a file, and give that a new --run-id",
+        "its run ID was registered with other payments at {}. To continue that run, restore its accounts, amounts, references and dates, and set date_order in the mapping if dates were reformatted. To correct its rejected rows, copy them from its results, and pay them with --from-results and a new --run-id. To add payments, put only those in a file with a new --run-id",
         format_timestamp(*timestamp_ms)
     )]
     OtherPayments { timestamp_ms: u64 },
@@ -27,12 +44,12 @@ pub enum RunError {
     /// The run is unregistered, and has `conflict` or `duplicate` rows.
     #[error("other payments have the references of some rows, which the results show")]
     UsedReferences,
-    /// Each line number, with the payment that its row could repeat.
-    #[error(
-        "{} rows have the payer, payee and amount of earlier payments. Remove the rows that are paid. If all are new payments, add --allow-duplicate; for a regular schedule, set --duplicate-window-hours below its period",
-        .0.len()
-    )]
-    EqualPayments(Vec<(usize, PaymentReceipt)>),
+    #[error("{} rows have the payer, payee and amount of earlier payments. {remedy}", matches.len())]
+    EqualPayments {
+        /// Each line number, with the payment that its row could repeat.
+        matches: Vec<(usize, PaymentReceipt)>,
+        remedy: DuplicateRemedy,
+    },
     #[error(
         "the run with tag {run_tag} was registered with the same payments at {}, and may be paying them. To continue it, use its --run-id, with --retry-rejected if rows were rejected. If these are new payments, add --allow-duplicate",
         format_timestamp(*timestamp_ms)
@@ -47,7 +64,7 @@ pub enum RunError {
     PrunedWindow { gap_end: Height },
     /// Each line number, with a description of the legacy payment that its row could repeat.
     #[error(
-        "{} rows have the payer, payee and amount of payments from before the upgrade, which have no run ID. Remove the rows that are paid; to finish an old file, pay the export of `saltmarsh migrate`. If all are new payments, add --allow-duplicate",
+        "{} rows have the payer, payee and amount of payments from before the upgrade or the first run, which have no run ID. Remove the rows that are paid; to finish a file of an earlier release, pay the export of `saltmarsh migrate`. If all are new payments, add --allow-duplicate",
         .0.len()
     )]
     LegacyPayments(Vec<(usize, String)>),
@@ -64,7 +81,7 @@ impl RunError {
     /// Returns the line number and the message of each row that caused the error.
     pub fn list_row_errors(&self) -> impl Iterator<Item = (usize, String)> {
         let matches = match self {
-            Self::EqualPayments(matches) => &matches[..],
+            Self::EqualPayments { matches, .. } => &matches[..],
             _ => &[],
         };
         let legacy_errors = match self {

@@ -17,7 +17,7 @@ mod run;
 mod testing;
 
 pub use duplicates::DEFAULT_DUPLICATE_WINDOW_HOURS;
-pub use error::RunError;
+pub use error::{DuplicateRemedy, RunError};
 pub use identity::{RunId, RunIdentity};
 pub use results::{format_timestamp, get_results_path};
 pub use row_state::RowCounts;

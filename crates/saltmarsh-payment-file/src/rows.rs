@@ -1,7 +1,7 @@
 //! The rows of a run with their states: looks them up in the outbox, and passes the open ones to it.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 
 use futures_util::{StreamExt, stream};
@@ -9,10 +9,10 @@ use saltmarsh_client::outbox::{
     Outbox, OutboxError, PAYMENTS_PER_BATCH, Payment, PaymentReceipt, PaymentRequest,
     PaymentResult, RecordStatus,
 };
-use saltmarsh_types::BatchId;
+use saltmarsh_types::{BatchId, Reference};
 
 use crate::duplicates::Candidate;
-use crate::identity::RunIdentity;
+use crate::identity::{RunIdentity, get_run_tag};
 use crate::input::PaymentFile;
 use crate::row_state::RowState;
 
@@ -25,6 +25,8 @@ pub struct Rows<'a> {
     states: Vec<RowState>,
     /// By row index: the run's rejection that this invocation retries.
     retried_batch_ids: HashMap<usize, BatchId>,
+    /// The indexes of the open rows for which [`Candidate::is_rejected_in_source`] holds.
+    rejected_source_rows: HashSet<usize>,
 }
 
 impl<'a> Rows<'a> {
@@ -34,6 +36,7 @@ impl<'a> Rows<'a> {
             identity,
             states: vec![RowState::UNATTEMPTED; file.rows.len()],
             retried_batch_ids: HashMap::new(),
+            rejected_source_rows: HashSet::new(),
         }
     }
 
@@ -46,8 +49,24 @@ impl<'a> Rows<'a> {
             row_index,
             payment: build_payment(self.file, &self.identity, row_index),
             has_own_reference: self.file.rows[row_index].transfer.reference.is_some(),
+            is_rejected_in_source: self.rejected_source_rows.contains(&row_index),
         };
         Vec::from_iter(self.list_open_rows().into_iter().map(build_candidate))
+    }
+
+    /// Returns the derived references of the `duplicate` rows.
+    pub fn list_derived_duplicates(&self) -> HashSet<Reference> {
+        (0..self.states.len())
+            .filter(|&row_index| matches!(self.states[row_index], RowState::Duplicate(_)))
+            .map(|row_index| build_payment(self.file, &self.identity, row_index))
+            .filter(Payment::has_derived_reference)
+            .map(|payment| payment.reference)
+            .collect()
+    }
+
+    /// Discards every row's result.
+    pub fn reset_states(&mut self) {
+        self.states.fill(RowState::UNATTEMPTED);
     }
 
     /// Returns whether any of the open rows has an attempt with the run's tag. With `selects_retries`,
@@ -76,6 +95,12 @@ impl<'a> Rows<'a> {
                     }
                     state => state,
                 };
+                let is_by_source = |found: &PaymentReceipt| {
+                    found.payment == payment && found.batch_tag() == get_run_tag(payment.reference)
+                };
+                if self.states[row_index].is_open() && attempts.iter().any(is_by_source) {
+                    self.rejected_source_rows.insert(row_index);
+                }
             }
         }
         Ok(has_attempts)

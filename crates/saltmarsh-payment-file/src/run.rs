@@ -13,8 +13,8 @@ use saltmarsh_client::outbox::{
 };
 use saltmarsh_types::Height;
 
-use crate::duplicates::find_equal_payments;
-use crate::error::RunError;
+use crate::duplicates::DuplicateSearch;
+use crate::error::{DuplicateRemedy, RunError};
 use crate::identity::{RunId, RunIdentity, get_run_tag};
 use crate::input::PaymentFile;
 use crate::legacy::check_legacy_payments;
@@ -114,18 +114,18 @@ impl<'a> Run<'a> {
         }
         let counts = self.count_rows();
         (self.previously_paid_count).get_or_insert(counts.count_paid_rows());
-        match self.registration {
-            // A settlement is final, whereas the gap can have a later attempt of any other row.
-            Some(registration)
-                if Some(registration.height()) <= status.gap_end
-                    && counts.unknown_count + counts.rejected_count > 0 =>
-            {
-                Err(RunError::PrunedRun)
-            }
-            None if counts.has_used_references(self.options.skip_duplicates) => {
-                Err(RunError::UsedReferences)
-            }
-            _ => self.check_duplicates(&status, &registrations).await,
+        // A settlement is final, whereas the gap can have a later attempt of any other row.
+        if let Some(registration) = self.registration
+            && Some(registration.height()) <= status.gap_end
+            && counts.unknown_count + counts.rejected_count > 0
+        {
+            return Err(RunError::PrunedRun);
+        }
+        // It comes first, because the results of the next refusal would show a paid row as `unsent`.
+        self.check_duplicates(&status, &registrations).await?;
+        match !self.is_registered() && counts.has_used_references(self.options.skip_duplicates) {
+            true => Err(RunError::UsedReferences),
+            false => Ok(()),
         }
     }
 
@@ -181,6 +181,15 @@ impl<'a> Run<'a> {
     /// If the run is unregistered.
     pub async fn send_rows(&mut self, report_progress: impl Fn()) -> Result<()> {
         assert!(self.is_registered(), "rows need a final registration");
+        let result = self.send_rounds(report_progress).await;
+        // The reversed blocks can have the result of any row.
+        if matches!(&result, Err(RunError::Outbox(error)) if error.is_chain_replaced()) {
+            self.rows.reset_states();
+        }
+        result
+    }
+
+    async fn send_rounds(&mut self, report_progress: impl Fn()) -> Result<()> {
         for _ in 0..MAX_SEND_ROUNDS {
             let is_sequential = self.options.is_sequential;
             if (self.rows)
@@ -226,15 +235,26 @@ impl<'a> Run<'a> {
         let start_ms = (self.registration)
             .map_or(status.timestamp_ms, |found| found.timestamp_ms())
             .saturating_sub(u64::from(self.options.duplicate_window_hours) * MS_PER_HOUR);
-        let run_tag = self.rows.identity.run_tag();
-        let is_own = move |found: &PaymentReceipt| found.batch_tag() == run_tag;
-        let mut matches =
-            find_equal_payments(self.outbox, status, &candidates, start_ms, is_own).await?;
+        // The paid rows that such a file lists again can have any age.
+        let is_cumulative = !self.is_registered()
+            && (self.options.skip_duplicates || self.count_rows().duplicate_count > 0);
+        let search = DuplicateSearch {
+            run_tag: self.rows.identity.run_tag(),
+            duplicate_references: self.rows.list_derived_duplicates().into(),
+            referenced_start_ms: start_ms,
+            unreferenced_start_ms: if is_cumulative { 0 } else { start_ms },
+        };
+        let mut matches = (search.find_equal_payments(self.outbox, status, &candidates)).await?;
         if !matches.is_empty() {
             for (index, _) in &mut matches {
                 *index = self.rows.file.rows[*index].line_number;
             }
-            return Err(RunError::EqualPayments(matches));
+            let remedy = match (self.is_registered(), is_cumulative) {
+                (true, _) => DuplicateRemedy::CopyRows,
+                (false, true) => DuplicateRemedy::RemoveUnreferencedRows,
+                (false, false) => DuplicateRemedy::RemoveRows,
+            };
+            return Err(RunError::EqualPayments { matches, remedy });
         }
         let (digest, own) = (
             &self.rows.identity.payments_digest,
@@ -248,6 +268,8 @@ impl<'a> Run<'a> {
                 timestamp_ms: found.timestamp_ms(),
             });
         }
+        let start_times = candidates.iter().map(|row| search.get_start_ms(row));
+        let start_ms = start_times.fold(start_ms, u64::min);
         match status.gap_end {
             Some(gap_end) if !self.is_block_before(gap_end, start_ms).await => {
                 Err(RunError::PrunedWindow { gap_end })

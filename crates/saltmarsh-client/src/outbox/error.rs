@@ -25,12 +25,12 @@ pub enum OutboxError {
     ProtocolTooOld,
     /// The record lacks payments up to `gap_end`, which `accepted_pruned_height` does not cover.
     #[error(
-        "the validators have pruned earlier payments that the payment record lacks, up to height {gap_end}, so a reference may be paid already; restore a backup of the record, or configure a validator that has the history; if the references are newer than that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
+        "the validators have pruned earlier payments that the payment record lacks, up to height {gap_end}, so a reference may be paid already; restore a backup of the record, or configure a validator that has the history; if the references, or the run ID of a file, were unused up to that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
     )]
     HistoryPruned { gap_end: Height },
     /// Like [`Self::HistoryPruned`], but `validator` may supply the payments later.
     #[error(
-        "the payment record lacks earlier payments up to height {gap_end}, and validator {validator} did not supply its blocks: {cause}; repeat the call to continue the search; if the references are newer than that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
+        "the payment record lacks earlier payments up to height {gap_end}, and validator {validator} did not supply its blocks: {cause}; repeat the call to continue the search; if the references, or the run ID of a file, were unused up to that block, accept the gap with --accept-pruned-history {gap_end} (accepted_pruned_height)"
     )]
     HistoryUnavailable {
         gap_end: Height,
@@ -102,6 +102,14 @@ pub enum OutboxError {
 }
 
 impl OutboxError {
+    /// Whether this error or its cause is [`Self::ChainReplaced`]. Earlier results can then be reversed.
+    pub fn is_chain_replaced(&self) -> bool {
+        match self {
+            Self::Aborted(cause) | Self::UnsignedRetry { cause, .. } => cause.is_chain_replaced(),
+            error => matches!(error, Self::ChainReplaced { .. }),
+        }
+    }
+
     /// Whether a batch with the call's payment may have executed, or may still execute. Otherwise this
     /// call paid nothing, which says nothing about earlier calls.
     pub fn may_have_executed(&self) -> bool {

@@ -105,7 +105,16 @@ impl<'a> RoleResolver<'a> {
         );
         let keys = list_keys(&table.record);
         let names: Vec<_> = keys.iter().map(|key| normalize_name(key)).collect();
-        let standard_roles = Vec::from_iter(names.iter().map(|name| self.find_standard_role(name)));
+        let mut standard_roles =
+            Vec::from_iter(names.iter().map(|name| self.find_standard_role(name)));
+        // A run pays each row under the reference in its results, unlike releases without run tags.
+        if self.is_from_results && names.iter().any(|name| name == "RUNTAG") {
+            for role in standard_roles.iter_mut().flatten() {
+                if let Role::Condition(statuses) = role {
+                    statuses.pay.push("unknown".into());
+                }
+            }
+        }
         let count_columns = |role: &Role| {
             let roles = names
                 .iter()

@@ -152,3 +152,68 @@ fn pays_recurring_rows_that_are_outside_the_window() {
     testbed.assert_paid(701, &[1, 1]);
     testbed.assert_paid(702, &[1, 1]);
 }
+
+/// Removing a row from an unregistered file changes the derived references of the others.
+#[test]
+fn refuses_a_copy_from_unsent_results_whose_row_has_another_reference_now() {
+    let testbed = Testbed::start();
+    (testbed.pay_rows("a/0.csv april", "0,700,1,INV-1,,")).assert_result(0, "");
+    for (amount, is_copy_first) in [(4, true), (8, false)] {
+        let (original, row) = (format!("a/1.csv may-{amount}"), format!("0,700,{amount},,,"));
+        (testbed.pay_rows(&original, &format!("0,700,2,INV-1,,|{row}"))).assert_result(8, "");
+        let reference = &testbed.read_results("a/1.csv")[1]["reference"];
+        let mut files = [
+            (original, row),
+            (
+                format!("b/1.csv copy-{amount}"),
+                format!("0,700,{amount},{reference},,"),
+            ),
+        ];
+        files.rotate_left(is_copy_first.into());
+        let exit_codes = files.map(|(arguments, row)| testbed.pay_rows(&arguments, &row).exit_code);
+        assert_eq!(exit_codes, [0, 1]);
+    }
+    testbed.assert_paid(700, &[1, 4, 8]);
+}
+
+#[test]
+fn pays_equal_rows_of_one_run_after_one_was_copied_from_its_results() {
+    let (testbed, rows) = (Testbed::start(), "1,700,6000,,,|1,700,6000,,,|1,700,6000,,,");
+    testbed.drain_account(1);
+    testbed.fund_account(1);
+    testbed.pay_rows("a/1.csv may", rows).assert_result(3, "");
+    testbed.assert_statuses("a/1.csv", &["settled", "rejected", "rejected"]);
+    let reference = &testbed.read_results("a/1.csv")[1]["reference"];
+    testbed.fund_account(1);
+    (testbed.pay_rows("a/2.csv copy", &format!("1,700,6000,{reference},,"))).assert_result(0, "");
+    (testbed.pay_rows("a/1.csv may --retry-rejected --skip-duplicates", rows)).assert_result(0, "");
+    testbed.assert_paid(700, &[6000; 3]);
+}
+
+#[test]
+fn refuses_a_paid_row_without_a_reference_in_a_cumulative_export_at_any_age() {
+    let (mut testbed, rows) = (Testbed::start(), "0,700,1,INV-1,,|0,700,2,,,");
+    testbed.pay_rows("a/1.csv may", rows).assert_result(0, "");
+    testbed.advance_time(MONTH_HOURS);
+    for arguments in ["a/1.csv june", "a/1.csv june --skip-duplicates"] {
+        testbed.pay_rows(arguments, rows).assert_result(1, "line 3");
+        testbed.assert_statuses("a/1.csv", &["settled"; 2]);
+    }
+    let rows = "0,700,1,INV-1,,|0,700,2,INV-2,,|0,700,4,,,";
+    (testbed.pay_rows("a/1.csv june --skip-duplicates", rows)).assert_result(0, "");
+    testbed.assert_paid(700, &[1, 2, 2, 4]);
+}
+
+#[test]
+fn finishes_a_refused_registered_run_as_its_error_says() {
+    let (testbed, rows) = (Testbed::start(), "0,700,1,,,|0,700,2,,,");
+    testbed.kill_run("a/1.csv may", rows);
+    (testbed.pay_rows("b/1.csv urgent", "0,700,1,,,")).assert_result(0, "");
+    (testbed.pay_rows("a/1.csv may", rows)).assert_result(1, "--from-results");
+    let results = std::fs::read_to_string(testbed.directory.join("a/1.results.csv")).unwrap();
+    let lines = Vec::from_iter(results.lines());
+    testbed.write_lines("a/2.csv", &[lines[0], lines[2]].join("|"));
+    (testbed.pay_file("a/2.csv --run-id rest --from-results --expect-total 0.02"))
+        .assert_result(0, "");
+    testbed.assert_paid(700, &[1, 2]);
+}

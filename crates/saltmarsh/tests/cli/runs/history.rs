@@ -206,3 +206,20 @@ fn sends_no_row_after_the_reversal_of_its_registration() {
     output.assert_result(4, "");
     testbed.assert_paid(701, &[]);
 }
+
+#[test]
+fn reports_no_row_as_settled_after_it_has_seen_a_reversal() {
+    let (mut testbed, rows) = (Testbed::start(), "0,700,1,,,|1,700,2,,,");
+    testbed.drain_account(1);
+    testbed.back_up_validator();
+    testbed.pay_rows("a/1.csv may", rows).assert_result(3, "");
+    testbed.proxy.hold_batches(0);
+    let mut runs = [testbed.spawn_rows("a/1.csv may --retry-rejected", rows)];
+    let batches = testbed.wait_for_batches(&mut runs);
+    testbed.restart_with_data_loss();
+    testbed.release_batches(batches);
+    let [output] = runs.map(wait_for_output);
+    output.assert_result(4, "restart with data loss");
+    testbed.assert_paid(700, &[]);
+    testbed.assert_statuses("a/1.csv", &["unknown"; 2]);
+}

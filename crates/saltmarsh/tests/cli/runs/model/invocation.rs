@@ -264,10 +264,6 @@ impl Invocation {
         {
             return Some(Outcome::without_results(1));
         }
-        let outcome = self.report_results(chain);
-        if registration.is_none() && outcome.exit_code == 8 {
-            return Some(outcome);
-        }
         let histories = self.list_histories(chain);
         self.was_paid = histories.iter().all(|history| history.settlement.is_some());
         if self.command.retries_rejected {
@@ -277,6 +273,10 @@ impl Invocation {
         }
         if !self.select_rows(chain, record) {
             return Some(Outcome::without_results(1));
+        }
+        let outcome = self.report_results(chain);
+        if registration.is_none() && outcome.exit_code == 8 {
+            return Some(outcome);
         }
         self.phase = Phase::Register;
         self.command.is_check.then(|| Outcome::without_results(0))
@@ -295,16 +295,25 @@ impl Invocation {
         let registration_time = self.find_registration().map(|entry| entry.1.time_hours);
         let window_start = (registration_time.unwrap_or(chain.time_hours))
             .saturating_sub(self.command.window_hours);
-        let has_gap = chain.has_rule(Rule::RefuseGapInWindow)
-            && (record.find_gap_end())
-                .is_some_and(|height| chain.entries[height - 1].time_hours >= window_start);
+        let is_cumulative = registration_time.is_none()
+            && (self.command.skips_duplicates
+                || (self.report_results(chain).statuses).contains(&Status::Duplicate));
         self.command.allows_duplicate
             || !(self.requests.iter()).any(|request| {
-                has_gap || self.is_repeated(chain, self.command.rows[request.0], window_start)
+                let row = self.command.rows[request.0];
+                let payments_start = match is_cumulative && row.reference.is_none() {
+                    true => 0,
+                    false => window_start,
+                };
+                let has_gap = chain.has_rule(Rule::RefuseGapInWindow)
+                    && (record.find_gap_end()).is_some_and(|height| {
+                        chain.entries[height - 1].time_hours >= payments_start
+                    });
+                has_gap || self.is_repeated(chain, row, payments_start, window_start)
             })
     }
 
-    fn is_repeated(&self, chain: &Chain, row: Row, window_start: u64) -> bool {
+    fn is_repeated(&self, chain: &Chain, row: Row, payments_start: u64, window_start: u64) -> bool {
         let entries = || self.entries.iter().map(|(_, entry)| entry);
         let is_legacy = |entry: &Entry| {
             (entries().take_while(|other| !other.is_registration())).any(|other| other == entry)
@@ -323,15 +332,27 @@ impl Invocation {
         });
         let source_run_id =
             (row.reference).map_or(Some(self.command.run_id), Reference::get_run_id);
+        let is_by_source = |entry: &Entry| Some(entry.tag) == source_run_id.map(Tag::Run);
+        let is_rejected_in_source = entries().any(|entry| {
+            (Some(entry.reference), entry.content) == (row.reference, row.content)
+                && is_by_source(entry)
+        });
+        let references = self.command.list_references();
+        let is_other_row = |entry: &Entry| {
+            let mut rows = references.iter().zip(&self.command.rows);
+            (source_run_id.is_some() && source_run_id == entry.reference.get_run_id())
+                && ((is_rejected_in_source && is_by_source(entry))
+                    || rows.any(|row| (*row.0, row.1.content) == (entry.reference, entry.content)))
+        };
         let latest_equal = entries().rfind(|entry| {
             let is_derived = entry.is_derived() || is_copied(entry.reference);
             (entry.is_settled && entry.content == row.content)
                 && entry.tag != Tag::Run(self.command.run_id)
-                && (source_run_id.is_none() || source_run_id != entry.reference.get_run_id())
+                && !is_other_row(entry)
                 && (!has_reference || has_legacy_rejection || is_derived)
         });
         let is_paid = latest_equal.is_some_and(|entry| {
-            entry.time_hours >= window_start
+            entry.time_hours >= payments_start
                 || (is_legacy(entry) && row.execution_time_hours <= Some(entry.time_hours))
         });
         let mut earlier =
