@@ -78,6 +78,9 @@ impl IntoException for SubmitError {
 impl IntoException for OutboxError {
     fn into_exception(self) -> PyErr {
         let (class_name, code, key) = match self {
+            Self::Submit(SubmitError::Unresolved { key, .. }) => {
+                ("UnresolvedError", "unresolved", Some(key))
+            }
             Self::Submit(cause) => return cause.into_exception(),
             Self::NilReference => return pyo3::exceptions::PyValueError::new_err(self.to_string()),
             Self::Conflict { receipt, .. } => (

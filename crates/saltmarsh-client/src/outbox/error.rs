@@ -87,8 +87,8 @@ pub enum OutboxError {
     /// The payment was waiting for a batch of other payments, which failed with this error.
     #[error("the payment was not sent, because an earlier batch failed: {0}")]
     Aborted(Box<Self>),
-    #[error(transparent)]
-    Submit(#[from] SubmitError),
+    #[error("{}", describe_submit_error(.0))]
+    Submit(SubmitError),
     #[error("batch {} may have executed or may still execute, and cannot be replaced: {cause}", key.id)]
     UnsignedRetry { key: BatchKey, cause: Box<Self> },
     /// A local file failed.
@@ -139,6 +139,23 @@ fn describe_conflict(existing: &Payment, receipt: Option<TransferReceipt>) -> St
         ),
     };
     format!("its reference {usage}; another payment needs another reference{remedy}")
+}
+
+/// A batch ID does not protect a reference, so the advice of [`SubmitError::Unresolved`] does not apply.
+fn describe_submit_error(error: &SubmitError) -> String {
+    match error {
+        SubmitError::Unresolved { key, cause } => format!(
+            "the outcome of batch {} is unknown; repeat this command or call to get the result, which can also be that of another batch: {cause}",
+            key.id
+        ),
+        error => error.to_string(),
+    }
+}
+
+impl From<SubmitError> for OutboxError {
+    fn from(error: SubmitError) -> Self {
+        Self::Submit(error)
+    }
 }
 
 impl From<FileError> for OutboxError {

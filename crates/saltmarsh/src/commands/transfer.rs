@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use saltmarsh_api::{ClaimRequest, ErrorCode, TransferJson};
-use saltmarsh_client::outbox::{Outbox, OutboxError, OutboxOptions, Payment, PaymentRequest};
+use saltmarsh_client::outbox::{Outbox, OutboxOptions, Payment, PaymentRequest};
 use saltmarsh_client::{Participant, SubmitError, TransferReceipt, parse_reference};
 use saltmarsh_payment_file::input::{
     PART_SEPARATOR, check_reference, is_absent_reference, normalize_reference,
@@ -236,14 +236,6 @@ impl PaymentArguments {
                     started_at,
                 )
                 .await
-            }
-            // The batch of an earlier command can pay the reference, whatever becomes of this one.
-            Err(OutboxError::Submit(SubmitError::Unresolved { key, cause })) => {
-                print_diagnostic!(
-                    "error: the outcome of batch {} is unknown; repeat this command to get the result of the payment, which another batch can also make: {cause}",
-                    key.id
-                );
-                Ok(exit::UNRESOLVED.into())
             }
             Err(error) => Err(error.into()),
         };

@@ -159,7 +159,10 @@ fn refuses_a_copy_from_unsent_results_whose_row_has_another_reference_now() {
     let testbed = Testbed::start();
     (testbed.pay_rows("a/0.csv april", "0,700,1,INV-1,,")).assert_result(0, "");
     for (amount, is_copy_first) in [(4, true), (8, false)] {
-        let (original, row) = (format!("a/1.csv may-{amount}"), format!("0,700,{amount},,,"));
+        let (original, row) = (
+            format!("a/1.csv may-{amount}"),
+            format!("0,700,{amount},,,"),
+        );
         (testbed.pay_rows(&original, &format!("0,700,2,INV-1,,|{row}"))).assert_result(8, "");
         let reference = &testbed.read_results("a/1.csv")[1]["reference"];
         let mut files = [
@@ -178,7 +181,10 @@ fn refuses_a_copy_from_unsent_results_whose_row_has_another_reference_now() {
 
 #[test]
 fn pays_equal_rows_of_one_run_after_one_was_copied_from_its_results() {
-    let (testbed, rows) = (Testbed::start(), "1,700,6000,,,|1,700,6000,,,|1,700,6000,,,");
+    let (testbed, rows) = (
+        Testbed::start(),
+        "1,700,6000,,,|1,700,6000,,,|1,700,6000,,,",
+    );
     testbed.drain_account(1);
     testbed.fund_account(1);
     testbed.pay_rows("a/1.csv may", rows).assert_result(3, "");

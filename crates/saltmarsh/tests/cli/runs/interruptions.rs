@@ -135,7 +135,7 @@ fn never_reports_a_row_in_flight_as_unsent() {
     testbed.proxy.hold_batches(0);
     testbed
         .pay_rows("b/1.csv may --timeout-s 2", rows)
-        .assert_result(4, "");
+        .assert_result(4, "is unknown; repeat this command");
     testbed.assert_statuses("b/1.csv", &["unknown"; 2]);
     let later_batches = testbed.proxy.take_held_batches();
     testbed.pay_rows("c/1.csv may", rows).assert_result(0, "");
