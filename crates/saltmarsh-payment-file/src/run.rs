@@ -185,6 +185,7 @@ impl<'a> Run<'a> {
         // The reversed blocks can have the result of any row.
         if matches!(&result, Err(RunError::Outbox(error)) if error.is_chain_replaced()) {
             self.rows.reset_states();
+            self.previously_paid_count = Some(0);
         }
         result
     }

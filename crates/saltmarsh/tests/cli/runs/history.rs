@@ -220,6 +220,7 @@ fn reports_no_row_as_settled_after_it_has_seen_a_reversal() {
     testbed.release_batches(batches);
     let [output] = runs.map(wait_for_output);
     output.assert_result(4, "restart with data loss");
+    assert!(!output.stdout.contains("previously paid"), "{output:?}");
     testbed.assert_paid(700, &[]);
     testbed.assert_statuses("a/1.csv", &["unknown"; 2]);
 }
