@@ -344,7 +344,10 @@ run_payments() {
         new-version)
             expect_failure 1 'saltmarsh migrate' "${pay_file[@]}" files/interrupted.csv --run-id old
             run_logged "$new_program" migrate files
-            expect_failure 1 'is damaged' "$old_program" transfer --file files/interrupted.csv
+            # Release 0.1.0 cannot verify the new blocks, and fails before it reads the journal.
+            local old_error='is damaged'
+            [[ $("$old_program" --version) != *' 0.1.'* ]] || old_error='this run sent nothing'
+            expect_failure 1 "$old_error" "$old_program" transfer --file files/interrupted.csv
             expect_failure 1 'before the upgrade' "${pay_file[@]}" files/interrupted.csv --run-id old --duplicate-window-hours 0
             run_logged "${pay_file[@]}" files/interrupted.remaining.csv --run-id remaining
             expect_failure 8 duplicate "${pay_file[@]}" files/paid.csv --run-id paid

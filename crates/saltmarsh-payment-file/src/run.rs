@@ -225,6 +225,7 @@ impl<'a> Run<'a> {
             status,
             registrations,
             file,
+            self.rows.identity.run_tag(),
             &candidates,
             allow_duplicate,
         )

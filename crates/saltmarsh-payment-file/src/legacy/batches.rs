@@ -138,6 +138,10 @@ fn list_transfers(
                 let mut choices = is_certain.then_some(reference).into_iter().chain([alias]);
                 keys.extend(choices.find(|&key| used_keys.insert(key)));
             }
+            // A second key tells the duplicate check that the row's values are known.
+            if keys.len() == 1 {
+                keys.push(build_payment(transfer, generated).derive_alias());
+            }
         }
         transfers.extend(keys.into_iter().map(|key| OldTransfer {
             batch_key: stored.batch.key(),

@@ -92,7 +92,9 @@ impl Journal {
         let mut file = File::options().read(true).write(true).open(path)?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                bail!("another process has locked it; stop every earlier release first")
+                bail!(
+                    "another process has locked it; stop every earlier release and other migration first"
+                )
             }
             result => result?,
         }

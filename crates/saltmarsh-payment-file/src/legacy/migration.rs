@@ -1,6 +1,6 @@
 //! Migrates one journal, or the outbox's queue. Each step can be interrupted and repeated.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -9,10 +9,10 @@ use saltmarsh_client::outbox::{Outbox, OutboxOptions};
 use serde::Serialize;
 
 use super::batches::import_batches;
-use super::check::{ComparedRow, find_equal_payments};
+use super::comparison::{ComparedRow, Scope, find_equal_payments};
 use super::export::{write_remaining_rows, write_statuses};
 use super::generated::find_first_reference;
-use super::journal::{Journal, Version};
+use super::journal::{Contents, Journal, Version};
 use super::rows::{Claim, OldFile, OldRow};
 use super::status::{Status, Verdict, decide_verdicts};
 use crate::input::FormatOptions;
@@ -77,18 +77,55 @@ impl Migration {
         })
     }
 
+    /// Imports the batches that release 0.1.0 or 0.2.0 stored in the journal at `path`, and marks nothing.
+    /// Call it for all journals first, because the status of a row depends on the other files' references.
+    pub async fn import_journal(&self, path: &Path) -> Result<()> {
+        let journal = Journal::open(path)?;
+        if let Some(contents) = &journal.contents
+            && let Some(version) = &contents.version
+            && self.is_owner(contents)
+            && !contents.batches.is_empty()
+        {
+            let input_path = path.with_extension("");
+            // `migrate_journal` reports unknown rows.
+            let _ = self.import_payments(&input_path, contents, version).await?;
+        }
+        Ok(())
+    }
+
+    fn is_owner(&self, contents: &Contents) -> bool {
+        let network_id = *self.participant.client().genesis().network_id();
+        contents.owner == (network_id, self.participant.id())
+    }
+
+    /// Returns the file's rows, or the reason why they are unknown.
+    async fn import_payments(
+        &self,
+        input_path: &Path,
+        contents: &Contents,
+        version: &Version,
+    ) -> Result<Result<OldFile>> {
+        if version.has_generated_references || !contents.batches.is_empty() {
+            self.outbox
+                .legacy()
+                .import_first_reference(version.first_reference)
+                .await?;
+        }
+        let mut file = OldFile::load(input_path, version, &self.format, &self.participant).await;
+        let mut no_rows = OldFile::default();
+        let rows = file.as_mut().unwrap_or(&mut no_rows);
+        import_batches(&self.outbox, contents, version, rows).await?;
+        Ok(file)
+    }
+
     /// The mark precedes the export, so that no earlier release can pay an exported row. The file stays
     /// blocked while a row is unknown or withheld. After that, a repetition only imports its payments.
     pub async fn migrate_journal(&self, path: &Path) -> Result<Report> {
         let (journal, input_path) = (Journal::open(path)?, path.with_extension(""));
-        let owner = (
-            *self.participant.client().genesis().network_id(),
-            self.participant.id(),
-        );
         if journal
             .contents
             .as_ref()
-            .is_some_and(|contents| contents.owner != owner)
+            .is_some_and(|contents| !self.is_owner(contents))
         {
             return Ok(Report::from_note(
                 "skipped: it belongs to another participant or network, whose --config migrates it",
@@ -105,21 +142,7 @@ impl Migration {
         if !journal.is_finished {
             journal.mark_started()?;
         }
-        if version.has_generated_references || !contents.batches.is_empty() {
-            self.outbox
-                .legacy()
-                .import_first_reference(version.first_reference)
-                .await?;
-        }
-        let mut file = OldFile::load(&input_path, version, &self.format, &self.participant).await;
-        let mut no_rows = OldFile::default();
-        import_batches(
-            &self.outbox,
-            contents,
-            version,
-            file.as_mut().unwrap_or(&mut no_rows),
-        )
-        .await?;
+        let file = self.import_payments(&input_path, contents, version).await?;
         if journal.is_finished {
             return Ok(Report::from_note("already migrated"));
         }
@@ -135,24 +158,28 @@ impl Migration {
     /// Exports the queue's payments to `output_directory`, and then replaces the queue with a mark.
     pub async fn migrate_queue(&self, output_directory: &Path) -> Result<Report> {
         let queue = self.outbox.legacy().read_queue().await?;
-        let mut seen = HashSet::new();
-        let payments = queue
-            .payments
-            .iter()
-            .filter(|payment| seen.insert((payment.reference, payment.content())));
-        let rows = Vec::from_iter(payments.map(|&payment| OldRow {
-            payment,
-            claim: Claim::Open,
-            execution_time_ms: 0,
-            details: Vec::new(),
+        // The latest call of a repeated payment counts, because it can retry the rejection of the others.
+        let mut heights = HashMap::new();
+        for &(payment, height) in &queue.payments {
+            let latest = heights.entry((payment.reference, payment.content()));
+            let latest = latest.or_insert(height);
+            *latest = height.max(*latest);
+        }
+        let rows = Vec::from_iter(queue.payments.iter().filter_map(|&(payment, _)| {
+            Some(OldRow {
+                payment,
+                claim: Claim::Queued(heights.remove(&(payment.reference, payment.content()))?),
+                execution_time_ms: 0,
+                details: Vec::new(),
+            })
         }));
         let mut report = Report::from_note("no queued payments");
-        if !rows.is_empty() {
+        if let Some(first_height) = queue.payments.iter().map(|(_, height)| *height).min() {
             let status_name = format!("queue.participant-{}.migration.csv", self.participant.id());
             let paths =
                 [&status_name, "queue.remaining.csv"].map(|name| output_directory.join(name));
             report = self
-                .export_rows(&rows, &Version::from_queue(queue.previous_height), paths)
+                .export_rows(&rows, &Version::from_queue(first_height), paths)
                 .await?;
             report.note = Some(match queue.has_checksums {
                 true => "pay only the rows that your application still has as due",
@@ -188,13 +215,13 @@ impl Migration {
                 let row = ComparedRow {
                     content: row.payment.content(),
                     reference: row.payment.reference,
-                    has_own_reference: false,
+                    scope: Scope::All,
                     execution_time_ms: row.execution_time_ms,
                 };
                 (row, verdict)
             })
             .unzip();
-        let matches = find_equal_payments(&self.outbox, &record, &compared_rows, |_| true).await?;
+        let matches = find_equal_payments(&self.outbox, &record, &compared_rows, None).await?;
         for (verdict, found) in compared_verdicts.into_iter().zip(matches) {
             if let Some(found) = found {
                 let status = if self.allow_duplicate {
@@ -209,7 +236,7 @@ impl Migration {
         let mut report = Report::default();
         for (row, verdict) in rows.iter().zip(&verdicts) {
             *report.rows.entry(verdict.status).or_default() += 1;
-            report.has_used_references |= row.claim == Claim::Open
+            report.has_used_references |= matches!(row.claim, Claim::Open | Claim::Queued(_))
                 && matches!(verdict.status, Status::Duplicate | Status::Conflict);
             if verdict.status == Status::Remaining {
                 report.remaining_total += u128::from(row.payment.amount);

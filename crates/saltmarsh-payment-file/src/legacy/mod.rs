@@ -5,6 +5,7 @@
 
 mod batches;
 mod check;
+mod comparison;
 mod export;
 mod generated;
 mod journal;

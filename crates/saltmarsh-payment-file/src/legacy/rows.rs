@@ -4,12 +4,12 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use csv::StringRecord;
 use saltmarsh_api::files::read_bytes;
 use saltmarsh_client::outbox::Payment;
 use saltmarsh_client::{Participant, parse_reference};
-use saltmarsh_types::{BatchId, Digest, Encode, Outcome, Reference, Transfer};
+use saltmarsh_types::{BatchId, Digest, Encode, Height, Outcome, Reference, Transfer};
 use serde::Deserialize;
 
 use super::generated::{find_first_reference, generate_reference};
@@ -31,6 +31,8 @@ const MAX_RESULTS_BYTES: usize = 2 << 30;
 pub enum Claim {
     /// Its result, if any, is under its reference.
     Open,
+    /// Likewise, for a payment that was queued after the block at this height.
+    Queued(Height),
     /// Another payment had its reference.
     Unpaid,
     Rejected(Rejection),
@@ -83,17 +85,16 @@ impl OldFile {
             return Ok(file);
         }
         let input = read_payment_file(input_path, format, participant, |_, _| {}).await;
-        match input
-            .ok()
-            .and_then(|input| Self::from_input(&input, version))
-        {
-            Some(file) => Ok(file),
-            None => bail!(
-                "its rows are unknown, because neither {} nor {} has the payments that it was created for. Restore one of them, and pass --mapping if the payment file needs one; or compare the rows with `saltmarsh statement`, pay the unpaid ones from a new file, and move the journal to another directory",
-                paths[1].display(),
-                input_path.display()
-            ),
-        }
+        let file = input.and_then(|input| {
+            Self::from_input(&input, version).context("the payment file has other payments")
+        });
+        file.map_err(|cause| anyhow!(
+            "its rows are unknown, because neither {} nor {} has the payments that it was created for ({}). Restore one of them, and pass --mapping if the payment file needs one; or compare the rows with `saltmarsh statement`, pay the unpaid ones from a new file, and move the journal to another directory",
+            paths[1].display(),
+            input_path.display(),
+            // Further lines are the draft of a mapping.
+            format!("{cause:#}").lines().next().unwrap_or_default()
+        ))
     }
 
     fn decode_manifest(detail_names: &[String], encoding: &[u8]) -> Result<Self> {

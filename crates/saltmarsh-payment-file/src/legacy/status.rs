@@ -134,9 +134,10 @@ pub async fn decide_verdicts(
 
 /// `attempts` are those of the row's reference, in the order of the chain.
 fn find_result(row: &OldRow, attempts: &[PaymentReceipt], version: &Version) -> Option<Verdict> {
-    if let Some(paid) = attempts.iter().find(|attempt| attempt.is_settled()) {
+    let judge_settlement = |paid: &PaymentReceipt| {
         let is_own = match row.claim {
             Claim::Open => version.can_have_sent(paid.batch_id(), paid.height()),
+            Claim::Queued(height) => paid.height() > height,
             claim => claim == Claim::Sent(paid.batch_id()),
         };
         let status = match (paid.payment == row.payment, is_own) {
@@ -144,11 +145,21 @@ fn find_result(row: &OldRow, attempts: &[PaymentReceipt], version: &Version) -> 
             (true, false) => Status::Duplicate,
             (true, true) => Status::Settled,
         };
-        return Some(Verdict::new(status, "", Some(paid.batch_id())));
+        Verdict::new(status, "", Some(paid.batch_id()))
+    };
+    // Releases 0.1.0 and 0.2.0 could settle a reference repeatedly, so the best match counts.
+    let settlements = attempts.iter().filter(|attempt| attempt.is_settled());
+    if let Some(verdict) = (settlements.map(judge_settlement)).min_by_key(|verdict| verdict.status)
+    {
+        return Some(verdict);
     }
-    // An earlier rejection is another file's, which this row retries.
+    // An earlier rejection is that of another file or call, which this row retries.
+    let previous_height = match row.claim {
+        Claim::Queued(height) => height,
+        _ => version.previous_height,
+    };
     let is_own = |attempt: &&PaymentReceipt| {
-        attempt.payment == row.payment && attempt.height() > version.previous_height
+        attempt.payment == row.payment && attempt.height() > previous_height
     };
     let Rejection { batch_id, outcome } = match (row.claim, attempts.iter().rfind(is_own)) {
         (Claim::Rejected(rejection), _) => rejection,

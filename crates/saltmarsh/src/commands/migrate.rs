@@ -73,7 +73,14 @@ pub async fn run_command(arguments: Arguments) -> Result<ExitCode> {
         has_withheld_rows: false,
         has_used_references: false,
     };
+    let mut imported_journals = Vec::new();
     for path in &journals {
+        match migration.import_journal(path).await {
+            Ok(()) => imported_journals.push(path),
+            Err(error) => summary.add_result(path, Err(error))?,
+        }
+    }
+    for path in imported_journals {
         summary.add_result(path, migration.migrate_journal(path).await)?;
     }
     let result = migration.migrate_queue(&arguments.directories[0]).await;

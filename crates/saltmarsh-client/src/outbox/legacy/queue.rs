@@ -26,10 +26,8 @@ const CALL_BYTES: usize = 52;
 #[derive(Debug, PartialEq, Eq)]
 pub struct OldQueue {
     pub path: PathBuf,
-    /// The intact ones. They can have results.
-    pub payments: Vec<Payment>,
-    /// This block was final before any of them was stored.
-    pub previous_height: Height,
+    /// The intact ones. They can have results. Each has a height that was final before it was stored.
+    pub payments: Vec<(Payment, Height)>,
     /// Whether a checksum covers each of `payments`.
     pub has_checksums: bool,
     /// Whether payments can be missing.
@@ -113,7 +111,6 @@ impl QueueFile {
         let mut queue = OldQueue {
             path: self.path.clone(),
             payments: Vec::new(),
-            previous_height: Height(u64::MAX),
             has_checksums: true,
             is_damaged: false,
         };
@@ -155,7 +152,7 @@ impl QueueFile {
                 checksum.is_none_or(|value| value == self.compute_checksum(session_id, id, &data));
             match decode_payments(data, checksum.is_some()) {
                 Ok((height, payments)) if is_intact => {
-                    queue.previous_height = queue.previous_height.min(height);
+                    let payments = payments.into_iter().map(|payment| (payment, height));
                     queue.payments.extend(payments);
                 }
                 _ => queue.is_damaged = true,

@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use saltmarsh_types::Encode;
+use saltmarsh_client::outbox::Payment;
+use saltmarsh_client::parse_reference;
+use saltmarsh_types::codec::write_list;
+use saltmarsh_types::{AccountId, Encode, Height};
 use serde_json::json;
 
 use super::Fixture;
@@ -159,4 +162,30 @@ fn continues_after_a_failure_of_each_step() {
         .pay_file("queue.remaining.csv --run-id queue")
         .assert_result(0, "");
     assert_eq!(fixture.list_paid_amounts(700), [1, 20, 300, 1250]);
+}
+
+#[test]
+fn exports_a_retry_that_was_queued_after_its_rejection() {
+    let fixture = Fixture::start("0.3.0-outbox");
+    let command = "transfer --from 1 --to 700 --amount 100000001 --reference RETRY --json";
+    let (path, moved_path) = (fixture.get_queue_path(), fixture.directory.join("queue"));
+    fs::rename(&path, &moved_path).unwrap();
+    let height = fixture.run_command(command).parse_json(3)["height"].as_u64();
+    fs::rename(&moved_path, &path).unwrap();
+    let payment = Payment {
+        reference: parse_reference("RETRY"),
+        payer: AccountId(1),
+        payee: AccountId(700),
+        amount: 100_000_001,
+    };
+    let mut data = Height(height.unwrap()).to_bytes();
+    write_list(&mut data, &[payment]);
+    let sql = "INSERT INTO queue SELECT max(id) + 1, ?1 FROM queue";
+    let connection = rusqlite::Connection::open(path).unwrap();
+    connection.execute(sql, [data]).unwrap();
+    drop(connection);
+    assert_eq!(
+        fixture.get_json("migrate .")["queue"]["rows"],
+        json!({ "remaining": 4 })
+    );
 }

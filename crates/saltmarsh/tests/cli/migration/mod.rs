@@ -1,5 +1,6 @@
 //! Payments of earlier releases in states that no stored fixture has. `compatibility/` migrates the fixtures.
 
+mod generated_references;
 mod old_journals;
 mod old_transfers;
 
@@ -14,6 +15,9 @@ use serde_json::json;
 use crate::outbox::read_feed;
 use crate::sdk::load_participant;
 use crate::support::{Network, Output, run_command};
+
+const RESULTS_HEADER: &str =
+    "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time";
 
 /// Changes a network with at most four validators to protocol version 3.
 pub fn upgrade_protocol(directory: &Path) {
@@ -101,9 +105,7 @@ fn write_old_run(
     let batch = participant
         .sign_transfers(batch_id, &transfers[..2])
         .unwrap();
-    let mut results = format!(
-        "line,status,reason,payer,payee,amount_minor_units,reference,batch_id,index,height,time,{column_name}\n"
-    );
+    let mut results = format!("{RESULTS_HEADER},{column_name}\n");
     for (index, value) in &rows {
         results += &format!(
             "{},unknown,,{index},700,{},,,,,,{value}\n",
@@ -113,11 +115,14 @@ fn write_old_run(
     }
     write_rows(network, "old", column_name, &rows);
     fs::write(network.get_path("old.results.csv"), results).unwrap();
-    let encoding = String::from_iter(batch.encoding().iter().map(|byte| format!("{byte:02x}")));
-    let record =
-        json!({ "signed": { "batch_index": 0, "batch_id": batch_id, "encoding": encoding } });
-    write_journal(network, &transfers, &format!("{record}\n"));
+    write_journal(network, &transfers, &format_signed_record(&batch));
     batch
+}
+
+fn format_signed_record(batch: &Batch) -> String {
+    let encoding = String::from_iter(batch.encoding().iter().map(|byte| format!("{byte:02x}")));
+    let fields = json!({ "batch_index": 0, "batch_id": batch.key().id, "encoding": encoding });
+    format!("{}\n", json!({ "signed": fields }))
 }
 
 fn write_journal(network: &Network, transfers: &[Transfer], records: &str) {

@@ -1,5 +1,7 @@
 //! Journals of releases 0.1.0 and 0.2.0, whose batches can be in any state.
 
+use saltmarsh_client::parse_reference;
+
 use super::*;
 use crate::outbox::reversals::{DATA_DIRECTORY, copy_directory};
 use crate::support::{STATE_DIRECTORY, wait_until};
@@ -166,7 +168,7 @@ fn marks_a_journal_without_records_and_skips_that_of_another_participant() {
 fn refuses_the_copy_of_a_retry_that_was_paid_under_a_derived_reference() {
     let network = Network::start(1);
     let directory = network.directory.path();
-    let reference = saltmarsh_client::parse_reference("INV-1\u{1f}700");
+    let reference = parse_reference("INV-1\u{1f}700");
     let send_payment = |reference| {
         network.run_command(&format!(
             "transfer --from 0 --to 700 --amount 100001 --reference {reference}"
@@ -174,10 +176,7 @@ fn refuses_the_copy_of_a_retry_that_was_paid_under_a_derived_reference() {
     };
     send_payment(reference).assert_result(3, "insufficient_funds");
     network.get_json("transfer --from 1 --to 0 --amount 1");
-    send_payment(saltmarsh_client::parse_reference(&format!(
-        "{reference}\u{1f}700"
-    )))
-    .assert_result(0, "");
+    send_payment(parse_reference(&format!("{reference}\u{1f}700"))).assert_result(0, "");
     let text = format!("payer,payee,amount_minor_units,reference\n0,700,100001,{reference}\n");
     fs::write(network.get_path("retry.csv"), text).unwrap();
     fs::remove_dir_all(network.get_path(STATE_DIRECTORY)).unwrap();
@@ -192,7 +191,7 @@ fn refuses_the_copy_of_a_retry_that_was_paid_under_a_derived_reference() {
 #[test]
 fn recognizes_a_paid_row_of_an_export_that_begins_with_the_columns_of_results() {
     let (network, uuid) = (Network::start(1), "8a562c67-ca16-48ba-b074-65581be6f001");
-    let reference = saltmarsh_client::parse_reference(&format!("{uuid}\u{1f}700"));
+    let reference = parse_reference(&format!("{uuid}\u{1f}700"));
     network.get_json(&format!(
         "transfer --from 0 --to 700 --amount 1 --reference {reference}"
     ));
@@ -252,4 +251,78 @@ async fn imports_no_reference_from_a_later_file_or_its_results() {
         }
     }
     assert_eq!(list_paid_amounts(directory, 700), [1, 1, 1, 2, 2, 2]);
+}
+
+/// Release 0.1.0 paid a reference as often as files listed it.
+#[tokio::test]
+async fn reports_a_row_as_settled_that_was_paid_under_a_used_reference() {
+    let network = Network::start(1);
+    let (participant, reference) = (load_participant(&network, 0), parse_reference("A"));
+    let transfers = [1, 2].map(|amount| Transfer {
+        reference: Some(reference),
+        ..build_transfer(0, 700, amount)
+    });
+    let mut records = String::new();
+    for count in [1, 2] {
+        let batch = participant.sign_transfers(generate_batch_id(), &transfers[..count]);
+        let batch = batch.unwrap();
+        participant.client().submit_batch(&batch).await.unwrap();
+        records = format_signed_record(&batch);
+    }
+    write_journal(&network, &transfers, &records);
+    let results = format!(
+        "{RESULTS_HEADER}\n2,unknown,,0,700,1,{reference},,,,\n3,unknown,,0,700,2,{reference},,,,\n"
+    );
+    fs::write(network.get_path("old.results.csv"), results).unwrap();
+    network.get_json("migrate .");
+    assert_eq!(
+        read_statuses(network.directory.path(), "old"),
+        "settled settled"
+    );
+}
+
+/// An unsent row has the `EndToEndId` of a paid row in a journal whose name is sorted later.
+#[tokio::test]
+async fn finds_a_used_reference_in_a_journal_that_is_migrated_later() {
+    let network = Network::start(1);
+    let batch = write_old_run(&network, generate_batch_id(), "EndToEndId", &["C", "D"]);
+    let participant = load_participant(&network, 0);
+    participant.client().submit_batch(&batch).await.unwrap();
+    for extension in ["csv.journal", "results.csv"] {
+        let paths = ["old", "paid"].map(|name| network.get_path(&format!("{name}.{extension}")));
+        fs::rename(&paths[0], &paths[1]).unwrap();
+    }
+    let batch = write_old_run(
+        &network,
+        generate_batch_id(),
+        "EndToEndId",
+        &["X", "Y", "C"],
+    );
+    participant.client().submit_batch(&batch).await.unwrap();
+    network.run_command("migrate .").assert_result(8, "");
+    assert_eq!(
+        read_statuses(network.directory.path(), "old"),
+        "settled settled conflict"
+    );
+}
+
+#[test]
+fn reads_the_rows_of_lost_results_with_a_mapping_and_reports_its_errors() {
+    let network = Network::start(1);
+    let batch_id = BatchId::new(generate_batch_id().timestamp_ms() + DAY_MS, [1; 10]);
+    write_old_run(&network, batch_id, "Invoice", &["A", "B", "C"]);
+    fs::remove_file(network.get_path("old.results.csv")).unwrap();
+    let output = network.run_command("migrate . --mapping mapping.toml");
+    output.assert_result(1, "mapping.toml");
+    fs::write(
+        network.get_path("mapping.toml"),
+        "columns.Invoice = 'reference'",
+    )
+    .unwrap();
+    let output = network.run_command("migrate . --mapping mapping.toml");
+    output.assert_result(4, "unknown rows");
+    assert_eq!(
+        read_statuses(network.directory.path(), "old"),
+        "unknown unknown remaining"
+    );
 }

@@ -192,3 +192,40 @@ async fn a_false_claim_of_pruning_hides_no_old_transfer_from_a_client_with_two_e
     output.assert_result(1, "payments from before the upgrade");
     assert_eq!(list_paid_amounts(network.directory.path(), 700), [1, 2]);
 }
+
+#[tokio::test]
+async fn a_later_equal_payment_hides_no_ignored_reference_of_a_file() {
+    let network = start_after_old_run(1, "EndToEndId", &["A", "B"]).await;
+    let directory = network.directory.path();
+    let pay_row = |reference: &str, option: &str| {
+        write_rows(&network, "new", "EndToEndId", &[(0, reference)]);
+        let arguments = format!("new.csv --run-id {reference} --duplicate-window-hours 0 {option}");
+        pay_file(directory, &arguments)
+    };
+    pay_row("C", "--allow-duplicate").assert_result(0, "");
+    pay_row("A", "").assert_result(1, "payments from before the upgrade");
+
+    // Only the results have the old references.
+    let paths = ["old.results.csv", "moved.csv"].map(|name| network.get_path(name));
+    fs::rename(&paths[0], &paths[1]).unwrap();
+    network.get_json("migrate .");
+    pay_row("A", "").assert_result(1, "payments from before the upgrade");
+    fs::rename(&paths[1], &paths[0]).unwrap();
+    network.get_json("migrate .");
+    pay_row("A", "").assert_result(8, "");
+    pay_row("D", "").assert_result(0, "");
+    assert_eq!(list_paid_amounts(directory, 700), [1, 1, 1, 2]);
+}
+
+#[tokio::test]
+async fn a_migrated_row_without_other_values_needs_only_one_confirmation() {
+    let network = start_after_old_run(1, "EndToEndId", &["", ""]).await;
+    network.get_json("migrate .");
+    for (reference, option, expected_code) in
+        [("A", "", 1), ("A", "--allow-duplicate", 0), ("B", "", 0)]
+    {
+        write_rows(&network, "new", "EndToEndId", &[(0, reference)]);
+        let arguments = format!("new.csv --run-id {reference} {option}");
+        pay_file(network.directory.path(), &arguments).assert_result(expected_code, "");
+    }
+}
