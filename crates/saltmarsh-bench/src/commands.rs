@@ -320,6 +320,7 @@ fn check_histories(
     paths: &[PathBuf],
     options: &CommonOptions,
 ) -> Result<ExitCode> {
+    eprintln!("checking the history");
     let history = History::load(paths)?;
     let report = Report::new(&Analysis::new(
         &network.workload,

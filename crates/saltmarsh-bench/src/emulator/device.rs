@@ -18,7 +18,6 @@ use crate::workload::Links;
 
 const TUN_CONTROL_FILE: &str = "/dev/net/tun";
 const DEVICE_PREFIX: &str = "wan";
-const PEER_DEVICES_PER_CLIENT_DEVICE: usize = 4;
 const MTU_BYTES: usize = 1500;
 /// The kernel drops a packet when a device's thread has this many unread ones.
 const DEVICE_QUEUE_LENGTH: usize = 30_000;
@@ -48,8 +47,8 @@ pub fn create_devices(
     links: &Links,
     validator_count: usize,
     peer_device_count: usize,
+    client_device_count: usize,
 ) -> Result<Vec<File>> {
-    let client_device_count = peer_device_count.div_ceil(PEER_DEVICES_PER_CLIENT_DEVICE);
     let get_name = |index: usize| format!("{DEVICE_PREFIX}{index}");
     let (mut ip_commands, mut tc_commands) = ("link set lo up\n".to_owned(), String::new());
     let mut devices = Vec::new();
@@ -70,11 +69,13 @@ pub fn create_devices(
         .map(|validator| (get_peer_address(validator), validator % peer_device_count))
         .collect();
     for region in 0..links.region_count() {
-        let addresses = (0..validator_count)
-            .map(|validator| get_api_address(region, validator))
-            .chain([get_remote_client_address(region)]);
-        let device_index = peer_device_count + region % client_device_count;
-        routes.extend(addresses.map(|address| (address, device_index)));
+        let [request_device, response_device] = [2 * region, 2 * region + 1]
+            .map(|index| peer_device_count + index % client_device_count);
+        routes.extend(
+            (0..validator_count)
+                .map(|validator| (get_api_address(region, validator), request_device)),
+        );
+        routes.push((get_remote_client_address(region), response_device));
     }
     // A route's source address must be assigned to a device.
     writeln!(ip_commands, "address add {CLIENT_ADDRESS}/32 dev lo")?;

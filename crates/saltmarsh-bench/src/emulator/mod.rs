@@ -27,8 +27,9 @@ use self::forwarder::Forwarder;
 use self::link::LinkModel;
 use crate::workload::Links;
 
-/// A flood that fills the links of 8 validators overloads one thread.
-const VALIDATORS_PER_THREAD: usize = 4;
+/// A flood that fills the 100 Mbit/s links of 8 validators overloads one thread.
+const VALIDATORS_PER_THREAD: usize = 2;
+const CORES_PER_CLIENT_THREAD: usize = 4;
 
 /// Dropping it stops the forwarding.
 pub struct Emulator {
@@ -46,6 +47,10 @@ impl Emulator {
         let thread_count = validator_count
             .div_ceil(VALIDATORS_PER_THREAD)
             .min(core_count.div_ceil(2));
+        // Client packets depend on the load, and not on the number of validators. Each region can
+        // use one thread per direction.
+        let client_thread_count =
+            (2 * links.region_count()).min(core_count.div_ceil(CORES_PER_CLIENT_THREAD));
         let mut emulator = Self {
             model: Arc::new(LinkModel::new(links, validator_count)),
             should_stop: Arc::default(),
@@ -53,7 +58,9 @@ impl Emulator {
             has_realtime_priority: true,
             reported_drop_count: 0,
         };
-        for device in device::create_devices(links, validator_count, thread_count)? {
+        for device in
+            device::create_devices(links, validator_count, thread_count, client_thread_count)?
+        {
             let statistics = Arc::<Mutex<EmulatorStatistics>>::default();
             let forwarder = Forwarder::new(device, emulator.model.clone());
             let (should_stop, shared_statistics) =

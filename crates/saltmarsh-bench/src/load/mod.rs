@@ -27,7 +27,7 @@ pub use process::{GeneratorOptions, GeneratorProcess, reserve_generator_cores, r
 use self::clients::Clients;
 use self::reads::ReadTargets;
 use self::signer::BatchSigner;
-use crate::clock::RunClock;
+use crate::clock::{RunClock, to_seconds};
 use crate::history::{MachineUsage, Record, Recorder, Role};
 use crate::interrupt::check_interrupt;
 use crate::network::Network;
@@ -169,6 +169,10 @@ impl Session {
     async fn run_requests(self: &Arc<Self>, feed_runtime: &Handle) {
         self.consume_feeds_during(self.send_load(), feed_runtime)
             .await;
+        eprintln!(
+            "auditing the ledger at {:.1} s",
+            to_seconds(self.clock.get_time_us())
+        );
         self.audit_ledger().await;
     }
 
