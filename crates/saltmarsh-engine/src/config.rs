@@ -14,6 +14,16 @@ use crate::sync::SyncConfig;
 /// second while it returns `None`.
 pub type VotingKeyLookup = Arc<dyn Fn(&PublicKey) -> Option<SecretKey> + Send + Sync>;
 
+/// The part of [`EngineConfig`] that a [`Chain`](crate::Chain) needs.
+#[derive(Clone)]
+pub struct ChainConfig {
+    pub genesis: Arc<Genesis>,
+    /// Verified restart records. The data directory may have more.
+    pub restart_history: RestartHistory,
+    pub block_store: BlockStoreConfig,
+    pub mempool: MempoolLimits,
+}
+
 #[derive(Clone)]
 pub struct EngineConfig {
     pub genesis: Arc<Genesis>,
@@ -49,6 +59,15 @@ impl EngineConfig {
             mempool: MempoolLimits::default(),
             archiver: ArchiverConfig::default(),
             sync: SyncConfig::default(),
+        }
+    }
+
+    pub fn to_chain_config(&self) -> ChainConfig {
+        ChainConfig {
+            genesis: self.genesis.clone(),
+            restart_history: self.restart_history.clone(),
+            block_store: self.block_store,
+            mempool: self.mempool,
         }
     }
 }

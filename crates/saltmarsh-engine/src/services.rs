@@ -32,7 +32,8 @@ pub struct Services {
     pub evidence: EvidenceStore,
     /// Leads to the thread that reads archived blocks for peers.
     pub archive_read_sender: OnceLock<SyncSender<Weak<ArchiveRead>>>,
-    pub(crate) own_id: ValidatorId,
+    /// `None` for a [`Chain`](crate::Chain) without a validator.
+    pub(crate) own_id: Option<ValidatorId>,
     pub(crate) relay_channel: Arc<Mutex<RelayChannel>>,
     /// The latest recovery nonce of each peer, which identifies its process.
     pub(crate) peer_process_ids: Mutex<ProcessIds>,
@@ -69,7 +70,7 @@ impl Services {
         let positions = self.peer_positions.lock();
         let members = validators.members().iter();
         let connected_count = members
-            .filter(|member| member.id == self.own_id || positions.contains_key(&member.id))
+            .filter(|member| Some(member.id) == self.own_id || positions.contains_key(&member.id))
             .count();
         connected_count >= validators.quorum()
     }
@@ -97,7 +98,9 @@ impl Services {
     /// full block proposes before its interval ends.
     pub fn is_leader_with_full_block(&self) -> bool {
         let leader = self.relay_channel.lock().leader;
-        leader == Some(self.own_id) && self.mempool.has_full_block_at_tip(MIN_FULL_BUDGET_BYTES)
+        leader.is_some()
+            && leader == self.own_id
+            && self.mempool.has_full_block_at_tip(MIN_FULL_BUDGET_BYTES)
     }
 
     /// Returns the latest claim of every connected peer, members of other epochs included.

@@ -1,6 +1,7 @@
 //! Catch-up in clusters of complete engines, on in-memory disks and in virtual time.
 
 mod backfill;
+mod chain;
 mod cluster;
 mod faulty_peers;
 mod forks;

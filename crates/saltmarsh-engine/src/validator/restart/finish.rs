@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use saltmarsh_consensus::{FinalizedChain, Record, TermLayout};
+use saltmarsh_consensus::{Record, TermLayout};
 use saltmarsh_storage::{WalPolicy, apply_restart_history};
 use saltmarsh_types::{
     Block, Certificate, Finalization, Header, RestartHistory, RestartRecord, ValidatorSet, View,
@@ -10,7 +10,7 @@ use saltmarsh_types::{
 };
 
 use super::plan::index_blocks;
-use super::{RestartError, RestartVote, StoppedValidator, Validator, find_signer};
+use super::{RestartError, RestartVote, StoppedValidator, find_signer};
 use crate::Now;
 
 /// The result of [`StoppedValidator::finish_restart`].
@@ -32,11 +32,7 @@ impl StoppedValidator {
     /// the next epoch needs a restart too.
     pub fn finish_restart(self, votes: &[RestartVote]) -> Result<FinishedRestart, RestartError> {
         let (vote, blocks) = self.find_signed_chain()?;
-        let record = self
-            .validator
-            .wal
-            .get_restart_files()
-            .read_signed_record()?;
+        let record = self.log.wal().get_restart_files().read_signed_record()?;
         let record = record
             .filter(|record| record.block_digest == vote.digest)
             .ok_or(RestartError::NotSigned)?;
@@ -49,32 +45,32 @@ impl StoppedValidator {
             .clone();
         let needs_next_restart = !record.is_proven_by(&header);
         if needs_next_restart {
-            stopped.validator.wal.mark_lost()?;
+            stopped.log.mark_lost()?;
         }
         if !blocks.is_empty() {
             stopped.execute_blocks(&blocks)?;
             let digests = blocks.iter().map(|block| block.header.compute_digest());
-            stopped.validator.finalize_chain(FinalizedChain {
-                digests: digests.collect(),
-                finalization: Finalization {
-                    header: header.clone(),
-                    certificate,
-                },
-            })?;
-            stopped.validator.services.block_store.flush()?;
+            let finalization = Finalization {
+                header: header.clone(),
+                certificate,
+            };
+            stopped
+                .chain
+                .finalize_blocks(&Vec::from_iter(digests), finalization)?;
+            stopped.block_store().flush()?;
         }
         if !needs_next_restart {
-            if stopped.validator.wal.is_lost() && header.is_epoch_boundary() {
+            if stopped.log.is_lost() && header.is_epoch_boundary() {
                 for vote in stopped.list_covering_votes() {
                     stopped.journal_covering_vote(vote)?;
                 }
             }
-            stopped.validator.wal.clear_lost()?;
+            stopped.log.clear_lost()?;
         }
         Ok(FinishedRestart {
             header,
             history,
-            validators: stopped.validator.ledger.get_validator_set().clone(),
+            validators: stopped.chain.ledger().get_validator_set().clone(),
             needs_next_restart,
         })
     }
@@ -85,7 +81,7 @@ impl StoppedValidator {
             .find_latest_finalize_vote()
             .ok_or(RestartError::NotSigned)?
             .vote;
-        let has_later_record = self.validator.unreplayed_records.iter().any(|record| {
+        let has_later_record = self.log.unreplayed_records().iter().any(|record| {
             let is_from_earlier_call = matches!(record, Record::Vote(message) if self.list_covering_votes().contains(&message.signed.vote));
             record.get_position() > (vote.epoch, vote.view) && !is_from_earlier_call
         });
@@ -103,7 +99,7 @@ impl StoppedValidator {
         record: RestartRecord,
         votes: &[RestartVote],
     ) -> Result<(Certificate, RestartHistory), RestartError> {
-        let block_store = &self.validator.services.block_store;
+        let block_store = self.block_store();
         // After an interrupted call, the restart block may already have ended its epoch.
         let validators = block_store
             .get_validator_set(vote.epoch)?
@@ -152,12 +148,7 @@ impl StoppedValidator {
 
     /// Opens the data directory again under `history`, with the same WAL.
     fn adopt_history(self, history: &RestartHistory) -> Result<Self, RestartError> {
-        let Validator {
-            config,
-            file_system,
-            ..
-        } = &self.validator;
-        let (config, file_system) = (config.clone(), file_system.clone());
+        let (config, file_system) = (self.config.clone(), self.file_system.clone());
         let now = Now {
             monotonic: Default::default(),
             unix_ms: self.opened_at_ms,
@@ -183,7 +174,7 @@ impl StoppedValidator {
     /// view, or a notarize vote at most W views above that. These votes conflict with neither, and
     /// V2 and S2 permit no other notarize or finalize vote in those views after them.
     fn list_covering_votes(&self) -> Vec<Vote> {
-        let validators = self.validator.ledger.get_validator_set();
+        let validators = self.chain.ledger().get_validator_set();
         let layout = TermLayout::new(validators);
         let first_view = layout.get_next_term_start(self.get_tip().view);
         let mut views = vec![first_view, View(first_view.0 + layout.lookahead())];
@@ -196,10 +187,7 @@ impl StoppedValidator {
     }
 
     fn journal_covering_vote(&mut self, vote: Vote) -> Result<(), RestartError> {
-        let (config, validators) = (
-            &self.validator.config,
-            self.validator.ledger.get_validator_set(),
-        );
+        let (config, validators) = (&self.config, self.chain.ledger().get_validator_set());
         if validators.find_index(config.own_id).is_none() {
             return Ok(());
         }

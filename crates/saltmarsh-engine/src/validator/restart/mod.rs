@@ -12,7 +12,6 @@ mod report;
 mod retroactive;
 mod sign;
 
-use std::mem;
 use std::sync::Arc;
 
 use saltmarsh_consensus::{Record, VoteMessage};
@@ -31,12 +30,16 @@ use self::report::ReportFormat;
 pub use self::report::{Report, SignedReport};
 pub use self::retroactive::SignedRecords;
 pub use self::sign::RestartVote;
-use super::{Validator, open_engine};
-use crate::{EngineConfig, EngineError, Now};
+use super::open::open_data_directory;
+use crate::voter::VoteLog;
+use crate::{Chain, EngineConfig, Now};
 
 /// A data directory and its voting key, without a state machine. Every step can be repeated.
 pub struct StoppedValidator {
-    validator: Validator,
+    config: EngineConfig,
+    file_system: Arc<dyn FileSystem>,
+    chain: Chain,
+    log: VoteLog,
     own_index: ValidatorIndex,
     voting_key: SecretKey,
     opened_at_ms: u64,
@@ -46,50 +49,30 @@ pub struct StoppedValidator {
     process_ids: ProcessIds,
 }
 
-impl Validator {
-    /// Stores the ID of this process if the WAL is lost. A report that lists it is newer than the loss.
-    pub(crate) fn record_lost_process(&self) -> Result<(), EngineError> {
-        let process_id = self.is_report_incomplete().then_some(self.recovery_nonce);
-        Ok(self
-            .wal
-            .get_restart_files()
-            .write_lost_process_id(process_id)?)
-    }
-
-    fn is_report_incomplete(&self) -> bool {
-        // Records of a later epoch are not reported.
-        let mut records = self.unreplayed_records.iter();
-        self.wal.is_lost()
-            || records.any(|record| record.get_position().0 > self.validators.epoch())
-    }
-}
-
 impl StoppedValidator {
     pub fn open(
-        mut config: EngineConfig,
+        config: EngineConfig,
         file_system: Arc<dyn FileSystem>,
         now: Now,
     ) -> Result<Self, RestartError> {
-        // Without a voting key no state machine starts, so the WAL's records stay unreplayed.
-        let find_voting_key = mem::replace(&mut config.find_voting_key, Arc::new(|_| None));
-        let mut validator = open_engine(config, file_system, 0, now)?.validator;
-        validator.config.find_voting_key = find_voting_key;
-        let height = validator.ledger.get_finalized_header().height;
-        if height < validator.services.block_store.get_tip().height {
-            return Err(RestartError::MissingBlock(height.next()));
+        let (mut chain, log) = open_data_directory(&config, &file_system)?;
+        chain.update_epoch()?;
+        if !chain.has_replayed_all_blocks() {
+            return Err(RestartError::MissingBlock(
+                chain.get_finalized_header().height.next(),
+            ));
         }
-        let validators = &validator.validators;
-        let (own_index, voting_key) = find_signer(&validator.config, validators)
+        let validators = chain.validators();
+        let (own_index, voting_key) = find_signer(&config, validators)
             .ok_or(RestartError::MissingVotingKey(validators.epoch()))?;
-        let epoch_end = validator
-            .services
-            .block_store
+        let epoch_end = chain
+            .block_store()
             .get_epoch_finalization(validators.epoch())?;
-        let files = validator.wal.get_restart_files();
-        let process_ids = match validator.is_report_incomplete() {
+        let files = log.wal().get_restart_files();
+        let process_ids = match log.is_report_incomplete(validators.epoch()) {
             true => {
                 let process_id = files.read_lost_process_id()?;
-                let entry = process_id.map(|id| (validator.config.own_id, id));
+                let entry = process_id.map(|id| (config.own_id, id));
                 ProcessIds(entry.into_iter().collect())
             }
             false => files.read_peer_process_ids()?,
@@ -98,22 +81,25 @@ impl StoppedValidator {
             epoch_end: epoch_end.into_option(),
             opened_at_ms: now.unix_ms,
             process_ids,
-            validator,
+            config,
+            file_system,
+            chain,
+            log,
             own_index,
             voting_key,
         })
     }
 
     pub fn own_id(&self) -> ValidatorId {
-        self.validator.config.own_id
+        self.config.own_id
     }
 
     pub fn validators(&self) -> &ValidatorSet {
-        &self.validator.validators
+        self.chain.validators()
     }
 
     pub fn block_store(&self) -> &BlockStore {
-        &self.validator.services.block_store
+        self.chain.block_store()
     }
 
     pub fn restart_history(&self) -> Arc<RestartHistory> {
@@ -121,12 +107,12 @@ impl StoppedValidator {
     }
 
     fn get_tip(&self) -> &Header {
-        self.validator.ledger.get_finalized_header()
+        self.chain.get_finalized_header()
     }
 
     /// Returns the WAL's records of the current epoch that are above the tip.
     fn list_records(&self) -> impl Iterator<Item = &Record> {
-        self.validator.unreplayed_records.iter().filter(|record| {
+        self.log.unreplayed_records().iter().filter(|record| {
             let (epoch, view) = record.get_position();
             epoch == self.validators().epoch() && view > self.get_tip().view
         })
@@ -141,8 +127,8 @@ impl StoppedValidator {
 
     fn find_latest_finalize_vote(&self) -> Option<&SignedVote> {
         let votes = self
-            .validator
-            .unreplayed_records
+            .log
+            .unreplayed_records()
             .iter()
             .filter_map(|record| match record {
                 Record::Vote(VoteMessage { signed, .. })
@@ -166,7 +152,7 @@ impl StoppedValidator {
             network_id: *self.validators().network_id(),
             epoch,
             validator: self.own_id(),
-            is_wal_lost: self.validator.is_report_incomplete(),
+            is_wal_lost: self.log.is_report_incomplete(epoch),
             format: ReportFormat::Current,
             timestamp_ms: self.opened_at_ms,
             incarnation: self.restart_history().get_incarnation(),

@@ -144,7 +144,7 @@ impl StoppedValidator {
         let last_timestamp_ms = header.timestamp_ms;
         let statuses = classify_reports(&reports);
         let mut counts = count_intact_members(self.validators(), &statuses);
-        let (layout, ledger) = (TermLayout::new(self.validators()), &self.validator.ledger);
+        let (layout, ledger) = (TermLayout::new(self.validators()), self.chain.ledger());
         let current_reports = reports.values().copied();
         let stop_time_ms = find_median_time_ms(
             current_reports.filter(|report| statuses[&report.validator] != ReportStatus::Outdated),
@@ -184,8 +184,7 @@ impl StoppedValidator {
             let block = ledger
                 .get_block(&header.compute_digest())
                 .expect("the block was executed");
-            counts =
-                count_intact_members(&self.validator.derive_next_validator_set(block), &statuses);
+            counts = count_intact_members(&self.chain.derive_next_validator_set(block), &statuses);
         }
         // A last block of an epoch that may be in a reversed chain too must not prove the restart.
         let is_complete = counts.0 >= counts.1 && reversed_view.is_none();
@@ -198,7 +197,7 @@ impl StoppedValidator {
             header,
             blocks,
             certified_view,
-            own_report: reports.remove(&self.validator.config.own_id).cloned(),
+            own_report: reports.remove(&self.config.own_id).cloned(),
             statuses,
             reversed_view,
             intact_count: counts.0,
@@ -213,7 +212,7 @@ impl StoppedValidator {
             blocks.iter().any(|block| block.header == report.tip)
         } else {
             // Headers below a downloaded snapshot may await backfill.
-            let stored = self.validator.services.block_store.get_header(height)?;
+            let stored = self.block_store().get_header(height)?;
             stored
                 .into_option()
                 .is_none_or(|header| header == report.tip)
@@ -245,23 +244,14 @@ impl StoppedValidator {
 
     /// Adds the chain `blocks` to the ledger as speculative blocks.
     pub(super) fn execute_blocks(&mut self, blocks: &[Block]) -> Result<(), RestartError> {
-        self.compute_state_roots();
+        self.chain.compute_state_roots();
         for block in blocks {
             let height = block.header.height;
-            self.validator
-                .ledger
-                .validate_block(block)
+            self.chain
+                .execute_block(block)
                 .map_err(|cause| RestartError::InvalidBlock { height, cause })?;
-            self.compute_state_roots();
         }
         Ok(())
-    }
-
-    fn compute_state_roots(&mut self) {
-        let ledger = &mut self.validator.ledger;
-        for job in ledger.take_checkpoint_jobs() {
-            ledger.set_state_root(job.block_digest(), job.run().state_root());
-        }
     }
 }
 

@@ -1,10 +1,9 @@
 //! Signs the restart block and its record. A validator signs only one of each.
 
 use saltmarsh_consensus::{Record, VoteMessage};
-use saltmarsh_types::{Encode, RestartSignature, SignedVote, impl_struct_codec};
+use saltmarsh_types::{RestartSignature, SignedVote, impl_struct_codec};
 
 use super::{RestartError, RestartPlan, StoppedValidator};
-use crate::get_retention_key;
 
 /// One validator's finalize vote for the restart block, and its signature of the restart record.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,7 +24,7 @@ impl StoppedValidator {
         plan: RestartPlan,
         accepts_data_loss: bool,
     ) -> Result<RestartVote, RestartError> {
-        let files = self.validator.wal.get_restart_files();
+        let files = self.log.wal().get_restart_files();
         let record_signature =
             (plan.record).sign(self.validators(), self.own_index, &self.voting_key);
         if let Some(signed) = self.find_latest_finalize_vote() {
@@ -94,12 +93,7 @@ impl StoppedValidator {
             signed,
             shard: None,
         });
-        let wal = &mut self.validator.wal;
-        for record in preceding_records.into_iter().chain([vote_record]) {
-            wal.append(get_retention_key(record.get_position()), |output| {
-                record.encode(output)
-            });
-        }
-        Ok(wal.sync()?)
+        let records = Vec::from_iter(preceding_records.into_iter().chain([vote_record]));
+        Ok(self.log.sync_records(&records)?)
     }
 }

@@ -1,0 +1,135 @@
+//! The consensus records in the WAL.
+
+use std::sync::Arc;
+
+use saltmarsh_consensus::Record;
+use saltmarsh_storage::{
+    BlockStore, FileSystem, ScannedWal, StorageError, Wal, WalPolicy, reject_newer_format,
+};
+use saltmarsh_types::{Decode, Encode, Epoch};
+
+use crate::{EngineConfig, EngineError, get_retention_key};
+
+fn scan_wal(
+    config: &EngineConfig,
+    file_system: &Arc<dyn FileSystem>,
+) -> Result<ScannedWal, StorageError> {
+    let network_id = *config.genesis.network_id();
+    Wal::scan(
+        file_system.clone(),
+        network_id,
+        config.wal_owner,
+        config.wal,
+    )
+}
+
+/// Returns what happens to the WAL if a restart has reversed the stored chain (R8).
+pub(crate) fn select_wal_policy(
+    config: &EngineConfig,
+    file_system: &Arc<dyn FileSystem>,
+) -> Result<WalPolicy, StorageError> {
+    // A validator that joins later has signed nothing, and may be needed for a quorum at once.
+    Ok(match scan_wal(config, file_system)?.list_records().next() {
+        None => WalPolicy::Keep,
+        Some(_) => WalPolicy::SetAside,
+    })
+}
+
+/// A WAL whose records are decoded, and to which nothing has been written.
+pub(crate) struct ScannedVoteLog {
+    wal: ScannedWal,
+    records: Vec<Record>,
+}
+
+impl ScannedVoteLog {
+    pub fn read(
+        config: &EngineConfig,
+        file_system: &Arc<dyn FileSystem>,
+    ) -> Result<Self, EngineError> {
+        let wal = scan_wal(config, file_system)?;
+        let records: Vec<_> = wal
+            .list_records()
+            .map(|bytes| {
+                reject_newer_format("wal", Record::from_bytes(bytes))?
+                    .map_err(EngineError::UnreadableRecord)
+            })
+            .collect::<Result<_, _>>()?;
+        Ok(Self { wal, records })
+    }
+
+    /// Opens the WAL for writing, and marks it as lost if `block_store` lacks blocks that it has released.
+    pub fn recover(self, block_store: &BlockStore) -> Result<VoteLog, StorageError> {
+        let mut wal = self.wal.recover()?;
+        // R1: released votes are harmless only below the stored tip.
+        let tip = block_store.get_tip();
+        if block_store.is_tip_lowered()
+            || wal.get_discarded_key() > Some(get_retention_key((tip.epoch, tip.view)))
+        {
+            wal.mark_lost()?;
+            block_store.acknowledge_lowered_tip()?;
+        }
+        if wal.is_lost() {
+            block_store.require_existing_archive()?;
+            tracing::warn!(
+                "the WAL is missing, damaged or rolled back; voting resumes after recovery from a quorum of peers"
+            );
+        }
+        Ok(VoteLog {
+            wal,
+            unreplayed_records: self.records,
+        })
+    }
+}
+
+/// This validator's votes, with the blocks and certificates that justify them.
+pub(crate) struct VoteLog {
+    wal: Wal,
+    /// The WAL's records at startup, until the state machine of their epoch has replayed them.
+    unreplayed_records: Vec<Record>,
+}
+
+impl VoteLog {
+    pub fn wal(&self) -> &Wal {
+        &self.wal
+    }
+
+    pub fn unreplayed_records(&self) -> &[Record] {
+        &self.unreplayed_records
+    }
+
+    /// Removes the unreplayed records up to `epoch`. The WAL has later ones if the block store has lost its tip.
+    pub fn take_records(&mut self, epoch: Epoch) -> Vec<Record> {
+        self.unreplayed_records
+            .extract_if(.., |record| record.get_position().0 <= epoch)
+            .collect()
+    }
+
+    /// Appends `records`, and returns when they are durable.
+    pub fn sync_records(&mut self, records: &[Record]) -> Result<(), StorageError> {
+        for record in records {
+            self.wal
+                .append(get_retention_key(record.get_position()), |output| {
+                    record.encode(output)
+                });
+        }
+        self.wal.sync()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.wal.is_lost()
+    }
+
+    pub fn mark_lost(&mut self) -> Result<(), StorageError> {
+        self.wal.mark_lost()
+    }
+
+    pub fn clear_lost(&mut self) -> Result<(), StorageError> {
+        self.wal.clear_lost()
+    }
+
+    /// Whether a restart report of `epoch` can omit votes. It has no records of a later epoch.
+    pub fn is_report_incomplete(&self, epoch: Epoch) -> bool {
+        let mut records = self.unreplayed_records.iter();
+        self.is_lost() || records.any(|record| record.get_position().0 > epoch)
+    }
+}
