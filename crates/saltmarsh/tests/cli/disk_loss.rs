@@ -42,7 +42,8 @@ impl Network {
         self.restore_backup(index, "copy");
     }
 
-    /// Step 1 of a restart: runs the validators until each survivor has stored the process of each lost one.
+    /// Step 1 of a restart: runs the validators until each survivor has stored the process of each lost one,
+    /// and the lost ones have the survivors' blocks.
     pub fn copy_history(&mut self, lost_indexes: &[usize], survivor_indexes: &[usize]) {
         let layout = &self.generated.layout;
         let read_file = |index, name| {
@@ -66,6 +67,12 @@ impl Network {
                         .any(|id| id == process_id)
                 });
             }
+        }
+        // Only a validator that is connected to a quorum downloads blocks.
+        if lost_indexes.len() + survivor_indexes.len() == self.cluster.validator_count() {
+            let get_height = |&index: &usize| self.get_gauge(index, "executed_height");
+            let survivor_height = survivor_indexes.iter().map(get_height).max();
+            wait_until(|| lost_indexes.iter().map(get_height).min() >= survivor_height);
         }
         self.cluster.stop_all();
     }

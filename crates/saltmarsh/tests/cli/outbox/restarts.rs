@@ -70,6 +70,8 @@ const NO_HEIGHTS: Range<Height> = Height(0)..Height(0);
 
 async fn pay_and_close(outbox: Outbox, numbers: Range<u32>) -> Vec<bool> {
     let receipts = pay_numbers(&outbox, numbers).await;
+    // `close` reads the feed only briefly, and the tests need these payments in the record.
+    outbox.update_record().await.unwrap();
     outbox.close().await.unwrap();
     receipts.iter().map(|paid| paid.is_repeated).collect()
 }
