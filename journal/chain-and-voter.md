@@ -3,7 +3,7 @@
 ## Problem
 
 A follower is a node that verifies and serves the chain, but has no voting key. In release 0.4.0, one type held the ledger, the WAL and the
-state machine. `Validator` had 16 fields, and five modules read or wrote them. A follower would have needed a WAL that it never uses, or a copy of the import logic.
+state machine. `Validator` had 16 fields, and seven modules read or wrote them. A follower would have needed a WAL that it never uses, or a copy of the import logic.
 The restart commands already showed that cost: they opened a whole validator with a key lookup that always failed, and then read its fields.
 
 ## Options
