@@ -73,5 +73,5 @@ The largest participant was a wrong guess: with even participants the delay is s
 - The generator does not keep up at 25,000 singles/s. A new batch waits in the runtime's queue behind the SDK's work, so a cheaper submission
   path must come first. The machine was only 75% busy on average. Whether bursts or locks explain the rest was not measured.
 - At 300,000/s the one scheduling thread is itself late, after using 0.7 cores. It will need several threads, or one task per group of batches.
-- 2,000 feed consumers and 25,000 reads/s take 11 cores in the generators, almost half of them for feeds.
+- 2,000 feed consumers and 25,000 reads/s take 14 cores in the generators, almost half of them for feeds.
 - Attempts are counted per HTTP request, through the SDK's observer. A route that carries many batches per request must report each of them.
