@@ -60,7 +60,9 @@ These were found by reading the implementation as a user would follow its messag
 | The refusal of a registered run advised removing rows, which is refused too. Its `unknown` rows could not be copied with their references. | `--from-results` accepts `unknown` if the header has `run_tag`, and the error says so. |
 | A command that failed with `ChainReplaced` still reported its reversed rows as `settled`. | That error makes every row `unknown`. |
 
-Omitting derived references from `unsent` results would also have repaired the first. It was rejected, because the reference protects a copy beyond the window.
+Omitting derived references from `unsent` results was first rejected, because the reference protects a copy beyond the window. That holds only if the original is not edited,
+and a refused file is the one that users edit. So an `unsent` row now shows no derived reference, and `--from-results` refuses that status.
+It also refuses an empty reference, which it had paid under a new one. The comparison of equal prefixes stays, because a restart with data loss can reverse a registration.
 
 A script then ran four hosts against four crashing validators, with kills, signals, wrong clocks, suspensions, and deleted, restored or corrupted records.
 Its three configurations added the Python SDK with forks, a proxy that lost responses before one lying validator, or real pruning.
@@ -92,4 +94,7 @@ Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUI
 - The digest has both readings of an ambiguous date. A spreadsheet that turns `2027-01-08` into `08/01/2027` causes a refusal until the mapping sets `date_order`.
 - The record has no transfers without a reference, because the chain does not prove that list complete. The duplicate check misses them.
 - While a killed process has a retry in flight, another host reports the earlier rejection. Paying the row under its reference is still safe.
+- After a restart has reversed a registration, its file can be edited. Only the duplicate window then protects a row that was copied from its earlier results.
+- A key rotation during a run makes the command wait for its timeout of 120 s, because a batch that a validator has accepted ends only as final or expired.
+  Of 200,000 rows, 71,000 were then `unknown`, and repeating the command with the new key paid exactly those.
 - A run that is refused after its registration stays registered. It has sent nothing, and `--allow-duplicate` continues it.

@@ -61,8 +61,8 @@ impl DuplicateSearch {
     /// amount. It omits the payments that are known to be other ones: both references were chosen by the
     /// user, or one run lists both as rows.
     ///
-    /// Equal prefixes do not show the latter. An unregistered file can be edited, which gives a row
-    /// another derived reference than it had in its `unsent` results.
+    /// Equal prefixes do not show the latter. If a restart reverses a registration, its file can be
+    /// edited, which gives a row another derived reference than it had in its results.
     pub async fn find_equal_payments(
         &self,
         outbox: &Outbox,

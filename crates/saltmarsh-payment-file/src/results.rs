@@ -116,7 +116,11 @@ fn write_rows(output: impl Write, rows: &Rows<'_>, is_registered: bool) -> Resul
             &row.transfer.payer,
             &row.transfer.payee,
             &row.transfer.amount,
-            &identity.references[row_index],
+            // Until the registration, an edit of the file can give a derived reference to another row.
+            match is_registered || !state.is_open() || row.transfer.reference.is_some() {
+                true => &identity.references[row_index],
+                false => &"",
+            },
             &batch.id,
             receipt.map_or(&"", |receipt| &receipt.index),
         ])?;

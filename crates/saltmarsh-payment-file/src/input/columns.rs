@@ -182,7 +182,7 @@ fn get_results_role(normalized_name: &str) -> Role {
         "AMOUNTMINORUNITS" => Role::Amount,
         "REFERENCE" => Role::Reference,
         "STATUS" => Role::Condition(Condition {
-            pay: vec!["rejected".into(), "unsent".into()],
+            pay: vec!["rejected".into()],
             skip: Vec::new(),
         }),
         _ => Role::Ignore,

@@ -34,6 +34,7 @@ pub struct RowParser<'a> {
     ledger: &'a LedgerFacts,
     reference_part_indexes: Vec<usize>,
     has_version_8_references: bool,
+    is_from_results: bool,
     reference_lines: HashMap<Reference, usize>,
 }
 
@@ -56,6 +57,7 @@ impl<'a> RowParser<'a> {
             ledger,
             reference_part_indexes,
             has_version_8_references: mapping.has_version_8_references,
+            is_from_results: mapping.is_from_results,
             reference_lines: HashMap::new(),
         }
     }
@@ -166,6 +168,10 @@ impl<'a> RowParser<'a> {
             .reference_index
             .map_or("", |index| table.get_field(index));
         if is_absent_reference(field) {
+            ensure!(
+                !self.is_from_results,
+                "reference is missing; with --from-results, a row needs the reference of its results, or both runs could pay it"
+            );
             return Ok(None);
         }
         ensure!(

@@ -6,11 +6,24 @@ mod pruning;
 mod retries;
 
 use std::fs;
+use std::path::Path;
+
+use saltmarsh_client::read_genesis;
+use saltmarsh_payment_file::RunIdentity;
+use saltmarsh_types::ParticipantId;
 
 use crate::support::{INITIAL_BALANCE, Network, Output, STATE_DIRECTORY};
 
 const COMMAND: &str = "transfer --file payments.csv --run-id first --no-control-total";
 const RESULTS: &str = "payments.results.csv";
+
+/// Returns the derived reference with `index` of participant 0's run.
+pub fn derive_reference(genesis_path: &Path, run_id: &str, index: u32) -> String {
+    let (genesis, run_id) = (read_genesis(genesis_path).unwrap(), run_id.parse().unwrap());
+    let identity = RunIdentity::new(genesis.network_id(), ParticipantId(0), run_id, &[]).unwrap();
+    let registration_reference = identity.registration_reference.to_string();
+    format!("{}{index:06x}", &registration_reference[..30])
+}
 
 /// Each row pays one minor unit to account 700.
 fn write_payments(network: &Network, row_count: usize) {
@@ -163,7 +176,6 @@ fn does_not_take_registrations_and_zero_payments_for_each_other() {
     pay_rows(&network, &["0,0,0.00,"], "zero").assert_result(0, "");
     assert_eq!(read_column(&network, "status"), ["settled"]);
 
-    // A refused run shows its derived references, from which its registration's follows.
     pay_rows(&network, &["1,700,0.01,INV-1"], "second").assert_result(0, "");
     let rows = ["2,700,0.01,", "1,700,0.01,INV-1"];
     for (run_id, transfer, expected) in [
@@ -174,10 +186,9 @@ fn does_not_take_registrations_and_zero_payments_for_each_other() {
             "registered with other payments",
         ),
     ] {
-        pay_rows(&network, &rows, run_id).assert_result(8, "");
-        let prefix = &read_column(&network, "reference")[0][..30];
+        let reference = derive_reference(&network.get_path("genesis.json"), run_id, 0);
         network.get_json(&format!(
-            "transfer --from 0 {transfer} --reference {prefix}000000"
+            "transfer --from 0 {transfer} --reference {reference}"
         ));
         let arguments = format!("{run_id} --skip-duplicates");
         pay_rows(&network, &rows, &arguments).assert_result(1, expected);

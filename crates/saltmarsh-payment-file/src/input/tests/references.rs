@@ -88,7 +88,7 @@ fn a_text_reference_survives_a_spreadsheet_and_can_have_parts() {
 
 #[test]
 fn a_row_from_results_keeps_its_reference_and_loses_its_run_id() {
-    for status in ["rejected", "unsent", "unknown"] {
+    for status in ["rejected", "unknown"] {
         let file = parse_results(&build_results(status)).unwrap();
         assert_eq!(get_first_reference(&file), VERSION_8_UUID.parse().ok());
         assert_eq!(file.run_id, None);
@@ -99,7 +99,7 @@ fn a_row_from_results_keeps_its_reference_and_loses_its_run_id() {
 #[test]
 fn only_unpaid_rows_with_their_references_can_be_copied_from_results() {
     let old_results = build_results("unknown").replace("run_tag", "note");
-    let results = ["settled", "duplicate", "conflict", "skipped"].map(build_results);
+    let results = ["settled", "duplicate", "conflict", "unsent", "skipped"].map(build_results);
     for text in results.iter().chain([&old_results]) {
         let message = parse_results(text).unwrap_err();
         assert!(message.contains("values that permit payment"), "{message}");

@@ -55,7 +55,7 @@ pub struct FileArguments {
     /// Print a draft of the mapping, and send nothing
     #[arg(long, conflicts_with_all = ["check", "json"])]
     pub(super) print_mapping: bool,
-    /// The file has rejected, unsent or unknown rows that were copied from a results file
+    /// The file has rejected or unknown rows that were copied from a results file
     #[arg(long, conflicts_with_all = ["mapping", "amount_unit", "ignore_column", "print_mapping"])]
     from_results: bool,
     /// The unit of the amounts, `major` or `minor`, if the column's name does not state it

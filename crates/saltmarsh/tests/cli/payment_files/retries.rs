@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{RESULTS, assert_paid_amount, pay_rows, read_column};
+use super::{RESULTS, assert_paid_amount, derive_reference, pay_rows, read_column};
 use crate::support::Network;
 
 /// It exceeds an account's initial balance.
@@ -97,9 +97,8 @@ fn repeats_a_rejected_registration_without_an_option() {
     // Validators refuse a suspended participant's batches, so another transfer supplies the rejection.
     let rows = ["1,700,0.01,", "2,700,0.01,INV-1"];
     pay_rows(&network, &rows[1..], "first").assert_result(0, "");
-    pay_rows(&network, &rows, "second").assert_result(8, "");
-    let prefix = &read_column(&network, "reference")[0][..30];
-    let command = format!("transfer --from 999 --to 999 --amount 0 --reference {prefix}000000");
+    let reference = derive_reference(&network.get_path("genesis.json"), "second", 0);
+    let command = format!("transfer --from 999 --to 999 --amount 0 --reference {reference}");
     (network.run_command(&command)).assert_result(3, "payer_not_owned");
     pay_rows(&network, &rows, "second --skip-duplicates").assert_result(0, "");
     assert_paid_amount(&network, 2);

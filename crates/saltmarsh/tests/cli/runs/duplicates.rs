@@ -155,15 +155,43 @@ fn pays_recurring_rows_that_are_outside_the_window() {
 
 /// Removing a row from an unregistered file changes the derived references of the others.
 #[test]
-fn refuses_a_copy_from_unsent_results_whose_row_has_another_reference_now() {
+fn gives_no_derived_reference_to_a_copy_from_unsent_results() {
     let testbed = Testbed::start();
     (testbed.pay_rows("a/0.csv april", "0,700,1,INV-1,,")).assert_result(0, "");
-    for (amount, is_copy_first) in [(4, true), (8, false)] {
+    let rows = "0,700,2,INV-1,,|0,700,4,,,|0,700,8,INV-2,,";
+    testbed.pay_rows("a/1.csv may", rows).assert_result(8, "");
+    let results = testbed.read_results("a/1.csv");
+    let has_references = Vec::from_iter(results.iter().map(|row| !row["reference"].is_empty()));
+    assert_eq!(has_references, [true, false, true]);
+    let results = std::fs::read_to_string(testbed.directory.join("a/1.results.csv")).unwrap();
+    let lines = Vec::from_iter(results.lines());
+    testbed.write_lines("a/2.csv", &[lines[0], lines[2]].join("|"));
+    (testbed.pay_file("a/2.csv --run-id copy --from-results --expect-total 0.04"))
+        .assert_result(1, "values that permit payment");
+    testbed.assert_paid(700, &[1]);
+}
+
+#[test]
+fn refuses_a_row_from_results_without_its_reference() {
+    let testbed = Testbed::start();
+    let lines = "status,payer,payee,amount_minor_units,reference|rejected,0,700,4,";
+    testbed.write_lines("a/1.csv", lines);
+    (testbed.pay_file("a/1.csv --run-id copy --from-results --expect-total 0.04"))
+        .assert_result(1, "line 2: reference is missing");
+    assert_eq!(testbed.list_attempts(), []);
+}
+
+#[test]
+fn refuses_a_copy_whose_row_has_another_reference_after_a_reversed_registration() {
+    let mut testbed = Testbed::start();
+    testbed.back_up_validator();
+    let sources = [(4, true), (8, false)].map(|(amount, is_copy_first)| {
         let (original, row) = (
             format!("a/1.csv may-{amount}"),
             format!("0,700,{amount},,,"),
         );
-        (testbed.pay_rows(&original, &format!("0,700,2,INV-1,,|{row}"))).assert_result(8, "");
+        let rows = format!("0,700,2,INV-{amount},,|{row}");
+        testbed.pay_rows(&original, &rows).assert_result(0, "");
         let reference = &testbed.read_results("a/1.csv")[1]["reference"];
         let mut files = [
             (original, row),
@@ -173,10 +201,14 @@ fn refuses_a_copy_from_unsent_results_whose_row_has_another_reference_now() {
             ),
         ];
         files.rotate_left(is_copy_first.into());
+        files
+    });
+    testbed.restart_with_data_loss();
+    for files in sources {
         let exit_codes = files.map(|(arguments, row)| testbed.pay_rows(&arguments, &row).exit_code);
         assert_eq!(exit_codes, [0, 1]);
     }
-    testbed.assert_paid(700, &[1, 4, 8]);
+    testbed.assert_paid(700, &[4, 8]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A run ID names one set of payments, and only a run's own transfers settle its rows.
 
 use super::testbed::{HEADER, MONTH_HOURS, Testbed};
+use crate::payment_files::derive_reference;
 
 const UUID: &str = "8a562c67-ca16-48ba-b074-65581be6f001";
 
@@ -150,10 +151,7 @@ fn refuses_rows_that_would_share_a_reference() {
     testbed
         .pay_rows("a/1.csv april", "0,700,9,INV-1,,")
         .assert_result(0, "");
-    testbed
-        .pay_rows("a/1.csv may", "0,700,1,,,|0,700,9,INV-1,,")
-        .assert_result(8, "");
-    let derived_reference = &testbed.read_results("a/1.csv")[0]["reference"];
+    let derived_reference = derive_reference(&testbed.directory.join("genesis.json"), "may", 1);
     let rows = format!("0,700,1,,,|0,700,1,{derived_reference},,");
     testbed
         .pay_rows("a/1.csv may", &rows)

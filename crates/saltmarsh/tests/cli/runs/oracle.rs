@@ -94,7 +94,12 @@ impl Branch {
         (expected.exit_code, statuses.len()) == (actual.exit_code, actual.results.len())
             && rows.all(|((status, reference), row)| {
                 format!("{status:?}").to_lowercase() == row["status"]
-                    && self.names.bind_reference(reference, &row["reference"])
+                    && match row["status"] == "unsent"
+                        && reference.get_run_id() == Some(command.run_id)
+                    {
+                        true => row["reference"].is_empty(),
+                        false => self.names.bind_reference(reference, &row["reference"]),
+                    }
             })
     }
 
