@@ -4,8 +4,8 @@
 use saltmarsh_crypto::hash_bytes;
 use saltmarsh_crypto::merkle::MerkleTree;
 use saltmarsh_types::{
-    Batch, Block, Digest, Header, MAX_TRANSFERS, Outcome, ParticipantId, ValidatorSet, View,
-    encode_payload, hash_receipts,
+    Batch, Block, Digest, Header, Outcome, ParticipantId, ValidatorSet, View, encode_payload,
+    hash_receipts,
 };
 
 use crate::admission::{PayloadChecker, is_governance, replaces_authority, verify_signatures};
@@ -161,8 +161,10 @@ impl Ledger {
         let timestamp_ms = timestamp_ms.max(parent.header.timestamp_ms);
         let mut header = start_header(parent, view, timestamp_ms).ok()??;
         let mut checker = PayloadChecker::new(parent, timestamp_ms);
-        let (mut free_receipts, mut free_bytes) =
-            (MAX_TRANSFERS, parent.parameters().max_block_bytes as usize);
+        let (mut free_receipts, mut free_bytes) = (
+            parent.validator_set.get_max_block_transfers(),
+            parent.parameters().max_block_bytes as usize,
+        );
         let (mut batches, mut budgeted_bytes) = (Vec::new(), 0);
         fill_block(parent, &mut |candidate| {
             let batch = candidate.batch();

@@ -11,8 +11,8 @@ use foldhash::HashSet;
 use rpds::RedBlackTreeMapSync;
 use saltmarsh_types::codec::{write_list, write_varint};
 use saltmarsh_types::{
-    Batch, DecodeError, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, MAX_PARTICIPANTS,
-    MAX_TRANSFERS, Outcome, ParticipantId, Reader, Reference, impl_struct_codec,
+    Batch, DecodeError, Encode, GUARD_WINDOW_BLOCKS, Guard, Height, MAX_BLOCK_TRANSFERS,
+    MAX_PARTICIPANTS, Outcome, ParticipantId, Reader, Reference, impl_struct_codec,
 };
 
 /// The summary of one signer's reference log.
@@ -118,11 +118,11 @@ impl ReferenceLogs {
         }
         for _ in 0..reader.read_count("guard window length", GUARD_WINDOW_BLOCKS as usize)? {
             let (height, mut segments) = (reader.read()?, BlockSegments::new());
-            for _ in 0..reader.read_count("reference segment count", MAX_TRANSFERS)? {
+            for _ in 0..reader.read_count("reference segment count", MAX_BLOCK_TRANSFERS)? {
                 let signer = reader.read()?;
                 let segment = Segment {
                     start: reader.read()?,
-                    references: reader.read_list("reference count", MAX_TRANSFERS)?,
+                    references: reader.read_list("reference count", MAX_BLOCK_TRANSFERS)?,
                     index: OnceLock::new(),
                 };
                 segments.insert(signer, segment);

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use saltmarsh_types::{AccountId, Batch};
+use saltmarsh_types::{AccountId, Batch, MAX_BLOCK_TRANSFERS};
 
 use crate::balances::{Balances, Overlay};
 
 /// The index of an account in a [`WorkingSet`].
 pub(crate) type Slot = u16;
+const _: () = assert!(2 * MAX_BLOCK_TRANSFERS <= Slot::MAX as usize);
 
 struct SlotIndex {
     hasher: RandomState,
@@ -35,7 +36,7 @@ impl SlotIndex {
     fn assign_slot(&mut self, account: AccountId) -> Slot {
         self.find_slot(account).unwrap_or_else(|| {
             let slot = Slot::try_from(self.accounts.len())
-                .expect("a payload has at most MAX_TRANSFERS transfers");
+                .expect("a payload has at most MAX_BLOCK_TRANSFERS transfers");
             self.accounts.push(account);
             let hash_slot = |&slot: &Slot| self.hasher.hash_one(self.accounts[usize::from(slot)]);
             self.table.insert_unique(hash_slot(&slot), slot, hash_slot);

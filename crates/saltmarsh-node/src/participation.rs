@@ -61,8 +61,8 @@ pub(crate) fn list_participation(
     let mut peer_details = node.transport.list_peer_details();
     let own_details = PeerDetails {
         build: env!("CARGO_PKG_VERSION").to_owned(),
-        consensus_versions: ProtocolVersion::SUPPORTED.start().0
-            ..=ProtocolVersion::SUPPORTED.end().0,
+        consensus_versions: ProtocolVersion::get_supported_range().start().0
+            ..=ProtocolVersion::get_supported_range().end().0,
         clock_offset_ms: Some(0),
         min_round_trip: None,
     };

@@ -4,13 +4,15 @@ use bytes::Bytes;
 use saltmarsh_crypto::{Digest, hash_bytes, merkle};
 
 use crate::codec::write_varint;
-use crate::{
-    Batch, Decode, DecodeError, Encode, Header, MAX_TRANSFERS, Outcome, Reader, hash_receipts,
-};
+use crate::{Batch, Decode, DecodeError, Encode, Header, Outcome, Reader, hash_receipts};
 
 /// Largest payload, in bytes: it holds 4,000 batches of one transfer under any signature scheme,
 /// or the largest validator set change.
 pub const MAX_PAYLOAD_BYTES: usize = 12 << 20;
+/// Largest `max_block_transfers`, and thus the largest receipt count that any block's format allows.
+pub const MAX_BLOCK_TRANSFERS: usize = 32_000;
+// A receipt's index in its block has 16 bits, and so does the index after the last receipt.
+const _: () = assert!(MAX_BLOCK_TRANSFERS <= u16::MAX as usize);
 
 /// Returns the payload for `batches`: the concatenation of their encodings.
 pub fn encode_payload(batches: &[Batch]) -> Bytes {
@@ -21,8 +23,16 @@ pub fn encode_payload(batches: &[Batch]) -> Bytes {
     encodings.concat().into()
 }
 
-/// Decodes the batches of `payload`, which have at most [`MAX_TRANSFERS`] receipts in total.
+/// Decodes the batches of `payload`, which have at most [`MAX_BLOCK_TRANSFERS`] receipts in total.
 pub fn decode_payload(payload: &Bytes) -> Result<Vec<Batch>, DecodeError> {
+    decode_payload_with_limit(payload, MAX_BLOCK_TRANSFERS)
+}
+
+/// Decodes the batches of `payload`, which have at most `max_receipt_count` receipts in total.
+pub fn decode_payload_with_limit(
+    payload: &Bytes,
+    max_receipt_count: usize,
+) -> Result<Vec<Batch>, DecodeError> {
     check_limit("payload_size", payload.len(), MAX_PAYLOAD_BYTES)?;
     let mut reader = Reader::new(payload.clone());
     let mut batches = Vec::new();
@@ -32,7 +42,7 @@ pub fn decode_payload(payload: &Bytes) -> Result<Vec<Batch>, DecodeError> {
         receipt_count = check_limit(
             "receipt_count",
             receipt_count + batch.receipt_count(),
-            MAX_TRANSFERS,
+            max_receipt_count,
         )?;
         batches.push(batch);
     }
@@ -152,8 +162,11 @@ pub fn read_outcomes(
     reader: &mut Reader,
     receipt_count: usize,
 ) -> Result<Vec<Outcome>, DecodeError> {
-    let mut outcomes =
-        Vec::with_capacity(check_limit("receipt_count", receipt_count, MAX_TRANSFERS)?);
+    let mut outcomes = Vec::with_capacity(check_limit(
+        "receipt_count",
+        receipt_count,
+        MAX_BLOCK_TRANSFERS,
+    )?);
     while outcomes.len() < receipt_count {
         let run_length = reader.read_count("outcome run length", receipt_count - outcomes.len())?;
         let outcome = reader.read()?;

@@ -29,6 +29,8 @@ define_format_version! {
         /// Implies protocol version 1.
         V1 = 1,
         V2 = 2,
+        /// Includes `max_block_transfers`.
+        V3 = 3,
     }
 }
 
@@ -91,7 +93,7 @@ impl Encode for GenesisFields {
         self.currency_scale.encode(output);
         match self.format_version() {
             GenesisVersion::V1 => Version1Parameters(self.parameters).encode(output),
-            GenesisVersion::V2 => self.protocol().encode(output),
+            GenesisVersion::V2 | GenesisVersion::V3 => self.protocol().encode(output),
         }
         self.authority.encode(output);
         self.scheme.encode(output);
@@ -117,6 +119,7 @@ impl GenesisFields {
     pub(crate) fn format_version(&self) -> GenesisVersion {
         match self.protocol_version {
             ProtocolVersion::V1 => GenesisVersion::V1,
+            _ if self.parameters.has_block_limit() => GenesisVersion::V3,
             _ => GenesisVersion::V2,
         }
     }
@@ -272,6 +275,7 @@ impl Decode for Genesis {
                 parameters: reader.read::<Version1Parameters>()?.0,
             },
             GenesisVersion::V2 => Protocol::decode_after_version_1(reader)?,
+            GenesisVersion::V3 => Protocol::decode_with_block_limit(reader)?,
         };
         Self::new(GenesisFields {
             network_name,

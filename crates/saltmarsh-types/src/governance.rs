@@ -439,6 +439,10 @@ impl MembershipProposal {
                 let proposed = protocol.version;
                 return Err(GovernanceError::ProtocolTooOld { proposed, minimum });
             }
+            // A release that supports only the current version cannot decode such a proposal.
+            if protocol.parameters.has_block_limit() && !current.rules().has_large_blocks {
+                return Err(ValidatorSetError::FixedBlockLimit(current.protocol_version()).into());
+            }
             if let Some(name) = current
                 .parameters()
                 .find_changed_constant(&protocol.parameters)

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Decode, DecodeError, Encode, MAX_ACCOUNTS, MAX_PAYLOAD_BYTES, ProtocolVersion, Reader,
-    get_quorum, impl_struct_codec,
+    BatchId, Decode, DecodeError, Encode, MAX_ACCOUNTS, MAX_BLOCK_TRANSFERS, MAX_PAYLOAD_BYTES,
+    MAX_TRANSFERS, ProtocolVersion, Reader, get_quorum, impl_struct_codec,
 };
 
 /// The block interval at which a number of blocks in the parameters has its intended duration.
@@ -49,20 +49,37 @@ pub struct Parameters {
     pub max_payload_bytes_per_s: u64,
     /// No account is opened beyond this number.
     pub max_accounts: u64,
+    /// Largest receipt count of a block. Every format omits the default, which is the only valid
+    /// value before version 5.
+    #[serde(skip_serializing_if = "is_default_block_limit")]
+    pub max_block_transfers: u64,
 }
 
-impl_struct_codec!(Parameters {
-    block_interval_ms,
-    batch_ttl_ms,
-    max_clock_skew_ms,
-    checkpoint_interval_blocks,
-    checkpoint_delay_blocks,
-    view_timeout_ms,
-    term_duration_ms,
-    max_block_bytes,
-    max_payload_bytes_per_s,
-    max_accounts
-});
+fn is_default_block_limit(max_block_transfers: &u64) -> bool {
+    *max_block_transfers == MAX_TRANSFERS as u64
+}
+
+impl Encode for Parameters {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.list_values()
+            .for_each(|(_, value)| value.encode(output));
+    }
+}
+
+/// Reads no `max_block_transfers`. The version of the enclosing format states whether it follows.
+impl Decode for Parameters {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let Version1Parameters(parameters) = reader.read()?;
+        Ok(Self {
+            view_timeout_ms: reader.read()?,
+            term_duration_ms: reader.read()?,
+            max_block_bytes: reader.read()?,
+            max_payload_bytes_per_s: reader.read()?,
+            max_accounts: reader.read()?,
+            ..parameters
+        })
+    }
+}
 
 /// The values of omitted parameters in a genesis file, which are part of its format.
 impl Default for Parameters {
@@ -79,6 +96,7 @@ impl Default for Parameters {
             // 10,000 Falcon batches of one transfer take 7.3 MB; the rest drains a backlog.
             max_payload_bytes_per_s: 10_000_000,
             max_accounts: 25_000_000,
+            max_block_transfers: MAX_TRANSFERS as u64,
         }
     }
 }
@@ -117,17 +135,26 @@ impl Parameters {
         }
     }
 
-    /// Returns the name and the value of each parameter, in the order of the encoding.
+    /// Returns the name and the value of each parameter, in the order of the encoding. The last one,
+    /// `max_block_transfers`, is omitted at its default.
     pub fn list_values(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
-        self.list_constraints(1)
+        let constraints = self.list_constraints(1);
+        let value_count = constraints.len() - usize::from(!self.has_block_limit());
+        constraints
             .into_iter()
+            .take(value_count)
             .map(|(name, value, _)| (name, value))
+    }
+
+    /// Whether `max_block_transfers` differs from its default, and is therefore encoded.
+    pub(crate) fn has_block_limit(&self) -> bool {
+        !is_default_block_limit(&self.max_block_transfers)
     }
 
     fn list_constraints(
         &self,
         validator_count: usize,
-    ) -> [(&'static str, u64, RangeInclusive<u64>); 10] {
+    ) -> [(&'static str, u64, RangeInclusive<u64>); 11] {
         // Every block can hold the change that raises its limit again.
         let min_block_bytes =
             MAX_TRANSFER_BATCH_BYTES + get_quorum(validator_count) as u64 * MAX_APPROVAL_BYTES;
@@ -148,6 +175,7 @@ impl Parameters {
             max_block_bytes: min_block_bytes..=MAX_PAYLOAD_BYTES as u64,
             max_payload_bytes_per_s: MAX_TRANSFER_BATCH_BYTES..=1 << 30,
             max_accounts: 0..=MAX_ACCOUNTS as u64,
+            max_block_transfers: MAX_TRANSFERS as u64..=MAX_BLOCK_TRANSFERS as u64,
         )
     }
 
@@ -313,6 +341,19 @@ impl Protocol {
             return Err(DecodeError::unsupported(
                 "protocol_version",
                 protocol.version.0,
+            ));
+        }
+        Ok(protocol)
+    }
+
+    /// Decodes the protocol of a format version that includes `max_block_transfers`.
+    pub(crate) fn decode_with_block_limit(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let mut protocol = Self::decode_after_version_1(reader)?;
+        protocol.parameters.max_block_transfers = reader.read()?;
+        if !protocol.parameters.has_block_limit() {
+            return Err(DecodeError::invalid(
+                "max_block_transfers",
+                "its default must be omitted",
             ));
         }
         Ok(protocol)

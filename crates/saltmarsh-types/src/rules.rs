@@ -43,6 +43,8 @@ pub struct ProtocolRules {
     pub has_max_checkpoint_distance: bool,
     /// Voters require a block's timestamp to reach the time that their peers attest.
     pub has_attested_block_time: bool,
+    /// `max_block_transfers` can exceed its default.
+    pub has_large_blocks: bool,
 }
 
 impl ProtocolRules {
@@ -63,6 +65,7 @@ impl ProtocolRules {
         revokes_pending_replacements: false,
         has_max_checkpoint_distance: false,
         has_attested_block_time: false,
+        has_large_blocks: false,
     };
     const V2: Self = Self {
         header_version: HeaderVersion::V2,
@@ -89,6 +92,10 @@ impl ProtocolRules {
         has_attested_block_time: true,
         ..Self::V3
     };
+    const V5: Self = Self {
+        has_large_blocks: true,
+        ..Self::V4
+    };
 }
 
 impl ProtocolVersion {
@@ -99,7 +106,8 @@ impl ProtocolVersion {
             Self::V1 => &ProtocolRules::V1,
             Self::V2 => &ProtocolRules::V2,
             Self::V3 => &ProtocolRules::V3,
-            _ => &ProtocolRules::V4,
+            Self::V4 => &ProtocolRules::V4,
+            _ => &ProtocolRules::V5,
         }
     }
 }

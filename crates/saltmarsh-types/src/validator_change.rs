@@ -39,6 +39,8 @@ define_format_version! {
         V2 = 2,
         /// Replaces the authority.
         V3 = 3,
+        /// Includes `max_block_transfers`, and optionally replaces the authority.
+        V4 = 4,
     }
 }
 
@@ -79,6 +81,7 @@ impl MembershipProposal {
 
     pub(crate) fn format_version(&self) -> ProposalVersion {
         match self.protocol {
+            Some(protocol) if protocol.parameters.has_block_limit() => ProposalVersion::V4,
             _ if self.authority.is_some() => ProposalVersion::V3,
             None => ProposalVersion::V1,
             Some(_) => ProposalVersion::V2,
@@ -102,11 +105,17 @@ impl Encode for MembershipProposal {
         self.format_version().encode(output);
         self.network_id.encode(output);
         self.membership_revision.encode(output);
-        if let Some(authority) = &self.authority {
-            self.protocol.encode(output);
-            authority.encode(output);
-        } else if let Some(protocol) = &self.protocol {
-            protocol.encode(output);
+        match (&self.protocol, &self.authority) {
+            (Some(protocol), authority) if protocol.parameters.has_block_limit() => {
+                protocol.encode(output);
+                authority.encode(output);
+            }
+            (protocol, Some(authority)) => {
+                protocol.encode(output);
+                authority.encode(output);
+            }
+            (Some(protocol), None) => protocol.encode(output),
+            (None, None) => {}
         }
         self.scheme.encode(output);
         write_list(output, &self.remove);
@@ -125,10 +134,13 @@ impl Decode for MembershipProposal {
                 ProposalVersion::V1 => None,
                 ProposalVersion::V2 => Some(reader.read()?),
                 ProposalVersion::V3 => reader.read()?,
+                ProposalVersion::V4 => Some(Protocol::decode_with_block_limit(reader)?),
             },
-            authority: (version == ProposalVersion::V3)
-                .then(|| reader.read())
-                .transpose()?,
+            authority: match version {
+                ProposalVersion::V1 | ProposalVersion::V2 => None,
+                ProposalVersion::V3 => Some(reader.read()?),
+                ProposalVersion::V4 => reader.read()?,
+            },
             scheme: reader.read()?,
             remove: reader.read_list("removal count", MAX_VALIDATORS)?,
             replace: reader.read_list("replacement count", MAX_VALIDATORS)?,

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{MAX_STRING_BYTES, write_list};
 use crate::{
     CheckpointSchedule, Decode, DecodeError, DescriptorFields, Encode, Epoch, Height,
-    MAX_PAYLOAD_BYTES, NetworkId, OutOfRange, Parameters, Protocol, ProtocolRules, ProtocolVersion,
-    Reader, ValidatorId, ValidatorIndex, define_format_version,
+    MAX_PAYLOAD_BYTES, MAX_TRANSFERS, NetworkId, OutOfRange, Parameters, Protocol, ProtocolRules,
+    ProtocolVersion, Reader, ValidatorId, ValidatorIndex, define_format_version,
 };
 
 /// Largest number of validators in a set.
@@ -28,6 +28,8 @@ define_format_version! {
         /// Implies protocol version 1, and omits the parameters.
         V1 = 1,
         V2 = 2,
+        /// Includes `max_block_transfers`.
+        V3 = 3,
     }
 }
 
@@ -98,6 +100,7 @@ impl ValidatorSetFields {
     pub(crate) fn format_version(&self) -> ValidatorSetVersion {
         match self.protocol.version {
             ProtocolVersion::V1 => ValidatorSetVersion::V1,
+            _ if self.protocol.parameters.has_block_limit() => ValidatorSetVersion::V3,
             _ => ValidatorSetVersion::V2,
         }
     }
@@ -108,6 +111,9 @@ impl ValidatorSetFields {
             parameters,
         } = self.protocol;
         OutOfRange::check("protocol_version", version.0.into(), 1..=u16::MAX.into())?;
+        if parameters.has_block_limit() && !version.rules().has_large_blocks {
+            return Err(ValidatorSetError::FixedBlockLimit(version));
+        }
         if version == ProtocolVersion::V1
             && let Some(name) = parameters.find_version_2_value()
         {
@@ -122,7 +128,7 @@ impl Encode for ValidatorSetFields {
         self.format_version().encode(output);
         self.network_id.encode(output);
         self.epoch.encode(output);
-        if self.format_version() == ValidatorSetVersion::V2 {
+        if self.format_version() != ValidatorSetVersion::V1 {
             self.protocol.encode(output);
         }
         self.scheme.encode(output);
@@ -138,6 +144,8 @@ pub enum ValidatorSetError {
     OutOfRange(#[from] OutOfRange),
     #[error("{0} differs from its default, which requires protocol_version 2")]
     RequiresVersion2(&'static str),
+    #[error("max_block_transfers is fixed at {MAX_TRANSFERS} in protocol_version {0}")]
+    FixedBlockLimit(ProtocolVersion),
     #[error("validator_count {0} is outside the range 1 to {MAX_VALIDATORS}")]
     InvalidCount(usize),
     #[error("validator ID {0} is out of order or not below next_validator_id")]
@@ -254,6 +262,11 @@ impl ValidatorSet {
         }
     }
 
+    /// Returns the largest receipt count of a valid block in the epoch.
+    pub fn get_max_block_transfers(&self) -> usize {
+        self.parameters().max_block_transfers as usize
+    }
+
     /// The parameters of the epoch.
     ///
     /// The encoding of a version 1 set omits them, so a decoded one has the defaults until
@@ -333,6 +346,7 @@ impl Decode for ValidatorSet {
             protocol: match version {
                 ValidatorSetVersion::V1 => Protocol::build_default_version_1(),
                 ValidatorSetVersion::V2 => Protocol::decode_after_version_1(reader)?,
+                ValidatorSetVersion::V3 => Protocol::decode_with_block_limit(reader)?,
             },
             scheme: reader.read()?,
             membership_revision: reader.read()?,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use saltmarsh_crypto::{PublicKey, Scheme};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ pub struct ProtocolVersion(pub u16);
 
 impl_struct_codec!(ProtocolVersion { 0 });
 
+static MAX_SUPPORTED_VERSION: AtomicU16 = AtomicU16::new(ProtocolVersion::LATEST.0);
+
 impl ProtocolVersion {
     /// The protocol of release 0.1.0.
     pub const V1: Self = Self(1);
@@ -25,13 +28,25 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// The protocol of release 0.4.0.
     pub const V4: Self = Self(4);
+    /// Unreleased, so its rules can still change. Only tests and benchmarks execute it.
+    pub const V5: Self = Self(5);
     /// The version of new networks.
     pub const LATEST: Self = Self::V4;
-    /// The versions whose epochs this build can execute.
-    pub const SUPPORTED: RangeInclusive<Self> = Self::V1..=Self::LATEST;
+
+    /// Returns the versions whose epochs this process can execute.
+    pub fn get_supported_range() -> RangeInclusive<Self> {
+        Self::V1..=Self(MAX_SUPPORTED_VERSION.load(Ordering::Relaxed))
+    }
+
+    /// Adds [`Self::V5`] to the supported range of this process. The feature alone does not, because
+    /// a build of the whole workspace enables it for the `saltmarsh` program too.
+    #[cfg(feature = "testing")]
+    pub fn enable_unreleased_version() {
+        MAX_SUPPORTED_VERSION.store(Self::V5.0, Ordering::Relaxed);
+    }
 
     pub fn check_supported(self) -> Result<(), UnsupportedProtocol> {
-        Self::SUPPORTED
+        Self::get_supported_range()
             .contains(&self)
             .then_some(())
             .ok_or(UnsupportedProtocol(self))
@@ -55,8 +70,8 @@ impl fmt::Display for ProtocolVersion {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error(
     "protocol_version {0} is outside the range {first} to {last} that this build supports",
-    first = ProtocolVersion::SUPPORTED.start(),
-    last = ProtocolVersion::SUPPORTED.end()
+    first = ProtocolVersion::get_supported_range().start(),
+    last = ProtocolVersion::get_supported_range().end()
 )]
 pub struct UnsupportedProtocol(pub ProtocolVersion);
 

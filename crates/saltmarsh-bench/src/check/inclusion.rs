@@ -1,6 +1,6 @@
 //! Check 2: the ledger holds exactly the batches, and outcomes, that clients were told about.
 
-use saltmarsh_types::{Batch, MAX_TRANSFERS};
+use saltmarsh_types::Batch;
 
 use super::{Analysis, Check, Violations};
 use crate::history::{BatchResult, LedgerBlock, ReadResult, hash_batches};
@@ -92,9 +92,10 @@ impl Analysis<'_> {
         }
         let transfer_count =
             block.padding_count + batches.iter().map(Batch::receipt_count).sum::<usize>();
-        if transfer_count > MAX_TRANSFERS {
+        let max_transfer_count = self.genesis.validator_set().get_max_block_transfers();
+        if transfer_count > max_transfer_count {
             report(format!(
-                "{transfer_count} transfers, above the limit {MAX_TRANSFERS}"
+                "{transfer_count} transfers, above the limit {max_transfer_count}"
             ));
         }
         let parameters = self.genesis.parameters();

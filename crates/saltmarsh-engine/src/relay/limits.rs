@@ -21,6 +21,7 @@ pub(super) struct RelayLimits {
     pub residual_delay: Duration,
     pub capacity: u64,
     pub validator_count: u64,
+    pub max_block_transfers: usize,
 }
 
 impl RelayLimits {
@@ -37,6 +38,7 @@ impl RelayLimits {
             residual_delay: Duration::ZERO,
             capacity: parameters.max_payload_bytes_per_s,
             validator_count: validators.validator_count() as u64,
+            max_block_transfers: validators.get_max_block_transfers(),
         }
     }
 

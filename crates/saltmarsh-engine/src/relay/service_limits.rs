@@ -9,6 +9,7 @@ use saltmarsh_types::{MAX_TRANSFERS, RateLimit};
 
 use super::limits::RelayLimits;
 
+/// A full block at the smallest `max_block_transfers`. A larger limit requires no higher service rate.
 const BLOCK_COST: usize = MAX_TRANSFERS * COST_PER_TRANSFER;
 /// A leader may always propose this many views above the current one (V1).
 const PIPELINED_BLOCK_COUNT: usize = 4;

@@ -9,8 +9,8 @@ use saltmarsh_engine::sync::{
     MAX_RANGE_BLOCKS, RangeRequest, Request, Response, SyncConfig, SyncMessage,
 };
 use saltmarsh_types::{
-    Decode, DecodeError, Digest, Encode, Epoch, HEADER_BYTES, Height, MAX_PAYLOAD_BYTES,
-    MAX_TRANSFERS,
+    Decode, DecodeError, Digest, Encode, Epoch, HEADER_BYTES, Height, MAX_BLOCK_TRANSFERS,
+    MAX_PAYLOAD_BYTES,
 };
 
 fn generate_message() -> impl Strategy<Value = SyncMessage> {
@@ -97,7 +97,7 @@ fn range_that_ends_in_the_largest_block_fits_a_transport_message() {
     const TRANSPORT_MESSAGE_BYTES: usize = 16 << 20;
     let empty_block_count = SyncConfig::default().max_range_bytes as usize / HEADER_BYTES;
     let mut items = vec![Bytes::from(vec![0; HEADER_BYTES]); empty_block_count];
-    items.push(vec![0; HEADER_BYTES + MAX_PAYLOAD_BYTES + 2 * MAX_TRANSFERS].into());
+    items.push(vec![0; HEADER_BYTES + MAX_PAYLOAD_BYTES + 2 * MAX_BLOCK_TRANSFERS].into());
     let message = build_range_message(items);
     let bytes = message.to_bytes();
     assert!(bytes.len() <= TRANSPORT_MESSAGE_BYTES);

@@ -8,6 +8,7 @@ mod fixture;
 mod governance;
 mod guards;
 mod hash_scheme;
+mod large_blocks;
 mod mempool;
 mod omission;
 mod random_chains;

@@ -4,6 +4,7 @@ mod censorship;
 mod disturbances;
 mod durability;
 mod known_failures;
+mod large_blocks;
 mod leaders;
 mod regressions;
 mod repair_sources;

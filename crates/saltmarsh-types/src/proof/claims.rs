@@ -7,7 +7,8 @@ use saltmarsh_crypto::{Digest, Salt};
 use crate::codec::write_list;
 use crate::{
     AccountRecord, Batch, Decode, DecodeError, Encode, Header, HeaderSummary, Height,
-    MAX_TRANSFERS, Outcome, Reader, Receipt, impl_struct_codec, read_outcomes, write_outcomes,
+    MAX_BLOCK_TRANSFERS, Outcome, Reader, Receipt, impl_struct_codec, read_outcomes,
+    write_outcomes,
 };
 
 /// Largest number of blocks in a proof, and of balances in one of its blocks.
@@ -69,7 +70,7 @@ impl Decode for BlockClaim {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             header: reader.read()?,
-            receipts: reader.read_list("receipt claim count", MAX_TRANSFERS)?,
+            receipts: reader.read_list("receipt claim count", MAX_BLOCK_TRANSFERS)?,
             receipt_siblings: reader.read_list("receipt sibling count", MAX_SIBLINGS)?,
             balances: reader.read()?,
         })

@@ -19,6 +19,7 @@ define_format_version! { ProofFileVersion("proof file version") { V1 = 1 } }
 define_format_version! { EvidenceFileVersion("evidence file version") { V1 = 1 } }
 
 /// Returns the largest size of a proof of one transfer that is certified below height 2^40.
+/// Each doubling of the block's receipt count beyond 4,096 adds 32 bytes.
 pub fn get_max_proof_bytes(validator_count: usize, scheme: Scheme) -> usize {
     const VOTE_BYTES: usize = 49;
     const HEADER_SUMMARY_BYTES: usize = 52;

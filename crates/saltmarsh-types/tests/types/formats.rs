@@ -18,17 +18,18 @@ fn assemble_batch(transfer_count: usize) -> Result<Batch, DecodeError> {
 }
 
 #[test]
-fn batches_and_payloads_hold_at_most_4000_transfers() {
+fn batches_hold_at_most_4000_transfers_and_payloads_32000() {
     assert_error_contains(assemble_batch(0), "minimum 1");
     assert_error_contains(assemble_batch(4001), "4001 exceeds the limit 4000");
-    let batches = [3999, 1, 1].map(|count| assemble_batch(count).unwrap());
+    let batches = [4000, 4000, 4000, 4000, 4000, 4000, 4000, 3999, 1, 1]
+        .map(|count| assemble_batch(count).unwrap());
     assert_eq!(
-        decode_payload(&encode_payload(&batches[..2])).unwrap(),
-        batches[..2]
+        decode_payload(&encode_payload(&batches[..9])).unwrap(),
+        batches[..9]
     );
     assert_error_contains(
         decode_payload(&encode_payload(&batches)),
-        "receipt_count 4001",
+        "receipt_count 32001",
     );
 }
 

@@ -98,7 +98,7 @@ fn malformed_values_name_the_cause() {
         (balance, json!("10.00"), "minor units"),
         (balance, json!("+1000000"), "minor units"),
         (balance, json!("18446744073709551616"), "minor units"),
-        ("/version", json!(3), "genesis version"),
+        ("/version", json!(4), "genesis version"),
         ("/version", json!(1), "the stated version 1 differs from 2"),
         (
             "/scheme",

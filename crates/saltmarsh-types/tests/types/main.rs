@@ -6,6 +6,7 @@ mod decoders;
 mod formats;
 mod governance;
 mod json;
+mod large_blocks;
 #[path = "../../examples/generate_test_vectors/manifest.rs"]
 mod manifest;
 mod proofs;

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use saltmarsh_consensus::BuildRequest;
 use saltmarsh_crypto::SecretKey;
 use saltmarsh_ledger::Ledger;
-use saltmarsh_types::{Batch, Block, Genesis, MAX_TRANSFERS, decode_payload};
+use saltmarsh_types::{Batch, Block, Genesis, decode_payload};
 
 use crate::clock::get_unix_ms;
 use crate::traffic::sign_padding_batch;
@@ -34,7 +34,8 @@ impl Padding {
             return;
         }
         self.batches = should_sign.then(|| {
-            let (sender, receiver) = sync_channel(MAX_TRANSFERS);
+            let (sender, receiver) =
+                sync_channel(genesis.validator_set().get_max_block_transfers());
             let (key, network_id) = (self.participant_key.clone(), *genesis.network_id());
             std::thread::spawn(move || {
                 while sender
@@ -63,7 +64,7 @@ impl Padding {
             .filter(|batch| {
                 batch.key().id.timestamp_ms() + parameters.batch_ttl_ms > request.timestamp_ms
             })
-            .take(MAX_TRANSFERS - block.header.receipt_count as usize)
+            .take(parameters.max_block_transfers as usize - block.header.receipt_count as usize)
             .take_while(|batch| {
                 payload_bytes += batch.encoding().len();
                 payload_bytes <= max_bytes

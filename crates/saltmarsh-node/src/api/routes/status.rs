@@ -190,8 +190,8 @@ pub(super) async fn get_identity(
         is_wal_lost: Some(monitor.has_foreign_key || node.status.lock().is_wal_lost),
         initial_peer_epoch: Some(node.initial_peer_epoch),
         protocol_versions: VersionRange {
-            min: ProtocolVersion::SUPPORTED.start().0,
-            max: ProtocolVersion::SUPPORTED.end().0,
+            min: ProtocolVersion::get_supported_range().start().0,
+            max: ProtocolVersion::get_supported_range().end().0,
         },
     }))
 }
