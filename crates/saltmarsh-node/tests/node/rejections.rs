@@ -3,11 +3,11 @@
 use reqwest::header::ACCEPT;
 use reqwest::{RequestBuilder, StatusCode};
 use saltmarsh_api::{
-    BINARY_CONTENT_TYPE, BundleRequest, ClaimRequest, ErrorCode, ErrorResponse, FeedPage,
+    BINARY_CONTENT_TYPE, BundleRequest, ClaimRequest, Cursor, ErrorCode, ErrorResponse, FeedPage,
     ProvenFeedPage, StatementResponse, paths,
 };
 use saltmarsh_types::testing::build_transfer;
-use saltmarsh_types::{Batch, ClaimedReceipts, Transfer};
+use saltmarsh_types::{Batch, ClaimedReceipts, Height, Transfer};
 
 use crate::access::{build_operator, build_participant, start_protected_validator};
 use crate::feed::build_query;
@@ -153,4 +153,63 @@ async fn end_of_a_page_reveals_no_block_with_a_rejection() {
         (page.to_height, page.next_height),
         (heights[0], Some(heights[0].next()))
     );
+}
+
+/// Returns a page whose request has waited so long for its `min_height` that the page ends before
+/// `end_height`. The validator counts that time like the time in the queue of the scan thread.
+async fn fetch_delayed_page(endpoint: &Endpoint, filter: &str, end_height: Height) -> FeedPage {
+    let (mut lead_blocks, mut tip_height, mut short_page) = (0, Height(0), None);
+    wait_until("a delayed page ends early", async || {
+        let query = format!("{filter}&min_height={}", tip_height.0 + lead_blocks);
+        let response = build_query(endpoint, paths::FEED, &query).send().await;
+        match response.unwrap().json::<FeedPage>().await {
+            Ok(page) => {
+                (lead_blocks, tip_height) =
+                    (lead_blocks + lead_blocks / 2 + 1, page.finalized_height);
+                short_page = (page.next_cursor.height < end_height).then_some(page);
+            }
+            // The error is `height_not_reached`.
+            Err(_) => lead_blocks /= 2,
+        }
+        short_page.is_some()
+    })
+    .await;
+    short_page.unwrap()
+}
+
+#[tokio::test]
+async fn delayed_page_ends_early_without_omitting_an_entry_or_revealing_a_rejection() {
+    let cluster = start_protected_validator(|_| {}).await;
+    let (operator, payee) = (build_operator(&cluster), build_participant(&cluster, 1));
+    let mut transfers = vec![
+        Transfer {
+            reference: REFERENCE.parse().ok(),
+            ..build_transfer(0, 0, 1)
+        };
+        4000
+    ];
+    transfers[0] = build_transfer(0, 10, 1);
+    let mut heights = Vec::new();
+    // Large blocks with a payment to account 10 alternate with blocks with a rejected one.
+    for _ in 0..8 {
+        let batch = cluster.sign_transfers(generate_batch_id(), transfers.clone());
+        heights.push(operator.finalize_batch(&batch).await.height);
+        let batch = cluster.sign_batch(&[(0, 10, 1_000_000)]);
+        operator.finalize_batch(&batch).await;
+    }
+    for filter in ["participant=1", "account=10"] {
+        let mut page = fetch_delayed_page(&payee, filter, heights[7]).await;
+        if filter == "account=10" {
+            let last_height = page.entries.last().unwrap().cursor.height;
+            assert_eq!(page.next_cursor, Cursor::from_height(last_height.next()));
+        }
+        let mut entries = page.entries;
+        while page.next_cursor.height <= heights[7] {
+            let query = format!("{filter}&cursor={}", page.next_cursor);
+            page = fetch_json(build_query(&payee, paths::FEED, &query)).await;
+            entries.extend(&page.entries);
+        }
+        let entry_heights = Vec::from_iter(entries.iter().map(|entry| entry.cursor.height));
+        assert_eq!(entry_heights, heights, "{filter}");
+    }
 }

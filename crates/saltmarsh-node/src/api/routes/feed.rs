@@ -124,18 +124,20 @@ impl PageFormat {
         query: &FeedQuery,
         cursor: Cursor,
         limit: usize,
+        wait_time: Duration,
     ) -> ApiResult<(FeedPage, Vec<u8>)> {
         if let Self::Proven = self {
             let certified = reader.get_header(reader.height())?;
             let mut prover = Prover::new(reader, &certified);
-            let page = scan_page(reader, query, cursor, limit, Some(&mut prover)).await?;
+            let page =
+                scan_page(reader, query, cursor, limit, wait_time, Some(&mut prover)).await?;
             let proven = ProvenFeedPage {
                 next_cursor: page.next_cursor,
                 claims: prover.build_claims(),
             };
             return Ok((page, proven.to_bytes()));
         }
-        let page = scan_page(reader, query, cursor, limit, None).await?;
+        let page = scan_page(reader, query, cursor, limit, wait_time, None).await?;
         let (prefix, suffix) = match self {
             Self::Event => (format!("id: {}\ndata: ", page.next_cursor), "\n\n"),
             _ => (String::new(), ""),
@@ -154,6 +156,8 @@ struct Consumer {
     cursor: Cursor,
     limit: usize,
     max_wait: Duration,
+    /// When the request arrived, until its first scan.
+    requested_at: Option<Instant>,
     _permit: Permit,
 }
 
@@ -163,6 +167,7 @@ impl Consumer {
         mut query: FeedQuery,
         format: PageFormat,
     ) -> ApiResult<Self> {
+        let requested_at = Some(Instant::now());
         if let (Some(_), Some((_, AccessScope::Participant(id)))) =
             (query.reference, context.access)
         {
@@ -179,10 +184,11 @@ impl Consumer {
             cursor: query.cursor.unwrap_or_default(),
             limit,
             max_wait: Duration::from_millis(wait_ms),
+            requested_at,
         })
     }
 
-    /// Returns the next page once it has an entry, the work limit ends it, or `max_wait` elapses.
+    /// Returns the next page once it has an entry, a limit of the scan ends it, or `max_wait` elapses.
     async fn read_page(&mut self) -> ApiResult<Bytes> {
         let deadline = Instant::now() + self.max_wait;
         let mut changes = self.context.node().snapshot.subscribe();
@@ -205,10 +211,14 @@ impl Consumer {
                 limit,
                 ..
             } = *self;
+            let requested_at = self.requested_at.take().unwrap_or_else(Instant::now);
             let scan = self
                 .context
                 .run_scan(cursor.height, move |reader| async move {
-                    let (page, bytes) = format.build_page(&reader, &query, cursor, limit).await?;
+                    let wait_time = requested_at.elapsed();
+                    let (page, bytes) = format
+                        .build_page(&reader, &query, cursor, limit, wait_time)
+                        .await?;
                     let is_idle =
                         page.entries.is_empty() && page.next_cursor.height > page.finalized_height;
                     let bytes = reader.context.reserve_response_bytes(bytes)?;
@@ -239,12 +249,13 @@ fn authorize_filter(reader: &ChainReader, query: &FeedQuery) -> ApiResult<()> {
     }
 }
 
-/// Also adds the page's entries to `prover`.
+/// Also adds the page's entries to `prover`. The request has waited for `wait_time` so far.
 async fn scan_page(
     reader: &ChainReader,
     query: &FeedQuery,
     cursor: Cursor,
     limit: usize,
+    wait_time: Duration,
     mut prover: Option<&mut Prover<'_>>,
 ) -> ApiResult<FeedPage> {
     // The duration and the end of a page would reveal which blocks name a foreign account.
@@ -252,7 +263,8 @@ async fn scan_page(
         reader.context.authorize_operator().is_ok() || authorize_account(reader, account).is_ok()
     });
     let mut scan = BlockScan::new(reader, account, cursor.height..reader.height().next())
-        .with_reference(query.reference);
+        .with_reference(query.reference)
+        .with_wait_limit(wait_time);
     let (mut entries, mut proof_cost) = (Vec::new(), 0);
     let mut proof_memory = reader.context.reserve_memory(0)?;
     let next_cursor = loop {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use saltmarsh_api::{Cursor, DEFAULT_PAGE_ENTRIES, FeedEntry, MAX_PAGE_ENTRIES};
 use saltmarsh_storage::{AccountActivity, BlockStore, IndexWindow, REFERENCE_RUN_BLOCKS};
@@ -29,6 +29,11 @@ pub const MAX_PAGE_SCAN_BYTES: u64 = 256 << 20;
 const READ_COST_BYTES: u64 = 8 << 10;
 /// Makes a page end after about two seconds of reading the archive.
 const ARCHIVE_COST_BYTES_PER_MS: u64 = MAX_PAGE_SCAN_BYTES / 2000;
+/// A feed page ends once it has waited this long, well before an SDK hedges its request. The scan's
+/// own work does not count, so validators without a backlog end a page at the same cursor.
+const MAX_PAGE_WAIT: Duration = Duration::from_millis(250);
+/// The work before which [`MAX_PAGE_WAIT`] ends no page, so that it outweighs the cost of a request.
+const MIN_PAGE_SCAN_BYTES: u64 = 512 << 10;
 
 impl RequestContext {
     /// Runs `scan`, which reads no block below `min_height`, on the scan thread. Dropping the
@@ -78,6 +83,10 @@ pub struct BlockScan<'a> {
     visible_bytes: u64,
     hidden_bytes: u64,
     scanned_bytes: u64,
+    /// The time that the request has spent waiting, if [`MAX_PAGE_WAIT`] applies.
+    wait_time: Option<Duration>,
+    /// Whether that limit ends the scan at `next_height`.
+    has_timed_out: bool,
 }
 
 impl<'a> BlockScan<'a> {
@@ -97,11 +106,19 @@ impl<'a> BlockScan<'a> {
             visible_bytes: 0,
             hidden_bytes: 0,
             scanned_bytes: 0,
+            wait_time: None,
+            has_timed_out: false,
         }
     }
 
     pub fn with_reference(self, reference: Option<Reference>) -> Self {
         Self { reference, ..self }
+    }
+
+    /// Applies [`MAX_PAGE_WAIT`] to a request that has already waited for `wait_time`.
+    pub fn with_wait_limit(self, wait_time: Duration) -> Self {
+        let wait_time = Some(wait_time);
+        Self { wait_time, ..self }
     }
 
     /// Returns the height at which a later scan continues. After an error, it is that of the failed block.
@@ -112,28 +129,38 @@ impl<'a> BlockScan<'a> {
     fn advance_height(&mut self, next_height: Height) {
         self.next_height = next_height;
         self.visible_bytes = self.scanned_bytes - self.hidden_bytes;
+        // Only here can the scan end without discarding work or revealing a hidden block.
+        self.has_timed_out = self.wait_time >= Some(MAX_PAGE_WAIT)
+            && self.visible_bytes >= MIN_PAGE_SCAN_BYTES
+            && !self.reader.is_recent(next_height);
     }
 
     pub fn scanned_bytes(&self) -> u64 {
         self.scanned_bytes
     }
 
-    /// Returns the next block, or `None` at the end of the range or after `max_bytes` of work.
+    /// Returns the next block, or `None` at the end of the range, after `max_bytes` of work, or at
+    /// the wait limit.
     pub async fn read_next_block(
         &mut self,
         max_bytes: u64,
     ) -> ApiResult<Option<Arc<ExecutedBlock>>> {
-        while self.visible_bytes.max(self.hidden_bytes) < max_bytes {
+        while !self.has_timed_out && self.visible_bytes.max(self.hidden_bytes) < max_bytes {
             let candidate = self.candidates.front().copied();
             let height = candidate.unwrap_or(self.remaining_heights.start);
             if !self.reader.is_recent(height) {
+                let yielded_at = Instant::now();
                 yield_now().await;
+                self.wait_time = self.wait_time.map(|time| time + yielded_at.elapsed());
             }
             if candidate.is_some() {
                 return self.read_candidate(height, max_bytes).map(Some);
             }
             self.advance_height(height);
-            if self.remaining_heights.is_empty() || self.visible_bytes >= max_bytes {
+            if self.remaining_heights.is_empty()
+                || self.visible_bytes >= max_bytes
+                || self.has_timed_out
+            {
                 break;
             }
             match self.reference {
