@@ -129,13 +129,14 @@ impl Budget {
             .get_refill_time(1, now)
     }
 
-    /// Returns the account that can pay for answering `request` of `peer` now.
+    /// Returns the account that can pay for answering `request` of `peer` now, or else the earliest
+    /// time at which one can.
     pub fn select_account(
         &mut self,
         step: &Step,
         peer: ValidatorId,
         request: Request,
-    ) -> Option<Account> {
+    ) -> Result<Account, Duration> {
         let (now, limits, server_count) = (step.now, self.config.server, self.server_count);
         let max_credit_bytes =
             ((limits.min_credit_bytes + REJOIN_FACTOR * self.rejoin_bytes) / server_count) as i64;
@@ -156,21 +157,27 @@ impl Budget {
             .min(budget.credit_bytes + (growth_bytes * limits.chain_growth_factor) as i64);
 
         let mut sent_responses = budget.sent_responses.iter();
-        if sent_responses.any(|sent| now < sent.repeatable_at && sent.answers(request)) {
-            return None;
+        if let Some(sent) =
+            sent_responses.find(|sent| now < sent.repeatable_at && sent.answers(request))
+        {
+            return Err(sent.repeatable_at);
         }
         let burst_bytes = (SMALL_REQUEST_BURST * limits.min_request_cost_bytes) as u64;
-        let has_tokens = |bucket: &mut TokenBucket, network_rate: u64| {
+        let get_refill_time = |bucket: &mut TokenBucket, network_rate: u64| {
             let limit = RateLimit::new(network_rate / server_count, burst_bytes);
-            bucket.set_limit(limit, now).has_token(now)
+            bucket.set_limit(limit, now).get_refill_time(1, now)
         };
         if budget.credit_bytes > 0 && !is_backfill_request(step, peer, request) {
-            Some(Account::Credit)
-        } else if has_tokens(&mut budget.guaranteed_bytes, limits.peer_bytes_per_second) {
-            Some(Account::Guaranteed)
-        } else {
-            has_tokens(&mut self.shared_bytes, limits.shared_bytes_per_second)
-                .then_some(Account::Shared)
+            return Ok(Account::Credit);
+        }
+        let Some(guaranteed_at) =
+            get_refill_time(&mut budget.guaranteed_bytes, limits.peer_bytes_per_second)
+        else {
+            return Ok(Account::Guaranteed);
+        };
+        match get_refill_time(&mut self.shared_bytes, limits.shared_bytes_per_second) {
+            Some(shared_at) => Err(shared_at.min(guaranteed_at)),
+            None => Ok(Account::Shared),
         }
     }
 
@@ -223,7 +230,7 @@ impl Budget {
 
 /// Whether `peer` requests history that it does not say it lacks. Such a request is not charged to
 /// the credit, which therefore remains for the next time that `peer` falls behind.
-fn is_backfill_request(step: &Step, peer: ValidatorId, request: Request) -> bool {
+pub(super) fn is_backfill_request(step: &Step, peer: ValidatorId, request: Request) -> bool {
     match request {
         Request::Range(range) => step
             .claims
