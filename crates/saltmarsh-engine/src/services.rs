@@ -86,6 +86,11 @@ impl Services {
         flag.load(Ordering::Acquire)
     }
 
+    /// Whether a quorum has been connected since the start. Catch-up downloads nothing before that.
+    pub fn is_incarnation_confirmed(&self) -> bool {
+        self.is_incarnation_confirmed.load(Ordering::Acquire)
+    }
+
     /// Tells the relay the shortest time in which the process of `peer` has answered.
     pub fn set_round_trip(&self, peer: ValidatorId, round_trip: Duration) {
         self.relay_channel

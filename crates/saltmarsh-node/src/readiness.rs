@@ -45,12 +45,18 @@ impl NodeState {
     pub fn describe_recovery(&self) -> (Readiness, String) {
         let catch_up = *self.catch_up.lock();
         if let Some(progress) = catch_up {
-            let reason = format!(
-                "catching up: {} blocks behind, {} of {} snapshot chunks downloaded",
-                self.count_blocks_behind(&progress),
-                progress.downloaded_chunk_count,
-                progress.total_chunk_count
-            );
+            let download_status = match self.services.is_incarnation_confirmed() {
+                true => format!(
+                    "{} of {} snapshot chunks downloaded",
+                    progress.downloaded_chunk_count, progress.total_chunk_count
+                ),
+                false => format!(
+                    "downloads start once a quorum is connected; {}",
+                    self.describe_dependencies()
+                ),
+            };
+            let behind_count = self.count_blocks_behind(&progress);
+            let reason = format!("catching up: {behind_count} blocks behind, {download_status}");
             return (Readiness::CatchingUp, reason);
         }
         let activity = self.status.lock().activity;

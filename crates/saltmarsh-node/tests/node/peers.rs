@@ -207,3 +207,22 @@ async fn duplicate_reports_of_f_peers_stop_no_process() {
     .await;
     copy.stop().unwrap();
 }
+
+#[tokio::test]
+async fn names_the_missing_quorum_that_delays_catch_up() {
+    let mut cluster = TestCluster::start(4, |_| {}).await;
+    cluster.get_endpoint(0).wait_for_height(3).await;
+    (1..4).for_each(|index| cluster.stop_validator(index));
+    fs::remove_dir_all(cluster.network.layout.get_data_directory(3)).unwrap();
+    cluster.start_validator(3);
+    let endpoint = cluster.get_endpoint(3);
+    endpoint.wait_for_readiness(Readiness::CatchingUp).await;
+    let reason = endpoint.get_health().await.reason.unwrap();
+    assert!(
+        reason.ends_with("downloads start once a quorum is connected; 2 of 4 connected, 3 needed"),
+        "{reason}"
+    );
+
+    (1..3).for_each(|index| cluster.start_validator(index));
+    endpoint.wait_for_readiness(Readiness::Ready).await;
+}
