@@ -16,6 +16,8 @@ The table has KB/s in the deterministic test cluster. Its ranges have 3 KB, its 
 | Backfill if its requests wait too | 12.3 | 6.8 | 5.8 | | |
 | Backfill after | 5.1 | 8.9 | 12.0 | 13.1 | 13.1 |
 
+With four real validators and 8 million accounts, the snapshot after the fifth disk loss arrived at 5.85 MiB/s. Release 0.4.0 reached 2.3 MiB/s.
+
 **A wrong guess.** At first every request waited. That halved backfill with ten validators, because its only request in flight
 waited at one peer while others could have answered. Backfill therefore still gets `Busy` at once.
 

@@ -23,7 +23,10 @@ average above 100 on 32 cores, so each scan thread got only 1 to 74% of a core.
 | Timeouts | 600 | 20 |
 | Growth of the median lag | 142 blocks, as much as the chain | 102 of the chain's 137 blocks |
 
-The consumers thus make progress, but that run does not show that they reach the tip.
+That run shows only progress. In a second one, each scan thread got over 90% of a core most of the time. All 200 consumers were at
+the tip 50 s after they resumed, without an error. HTTP consumers with pages of 400 entries took 15 s on release 0.4.0. The likely cause of the
+difference is that the SDK asks a third validator when two pages end at different cursors.
+
 Statements and the wait for hidden blocks of an account keep their work limits alone.
 
 Test: `delayed_page_ends_early_without_omitting_an_entry_or_revealing_a_rejection`.
