@@ -26,7 +26,7 @@ use super::record::Progress;
 use crate::{Client, ClientError, Feed, FeedOptions, Request, Response};
 
 /// The number of payments in memory that causes a write to the record.
-pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 16;
+pub(super) const FLUSH_PAYMENT_COUNT: usize = 1 << 14;
 /// The interval at which a count is compared again while acknowledgements are expected.
 const COUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A scan that takes longer compares its position with the validators' retention, at doubling intervals.

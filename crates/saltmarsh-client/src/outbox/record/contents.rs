@@ -27,6 +27,11 @@ fn compute_fingerprint(content: PaymentContent, is_derived: bool) -> u32 {
     hasher.finalize() ^ u32::from(is_derived)
 }
 
+/// Returns the bits that both fingerprints of `content` share.
+fn compute_search_key(content: PaymentContent) -> u32 {
+    compute_fingerprint(content, false) & !1
+}
+
 /// The description of the index, which the record's root stores.
 #[derive(Default)]
 pub(super) struct ContentIndex {
@@ -211,9 +216,9 @@ impl ContentIndex {
 
 /// Finds the latest match of each of many queries.
 pub(in crate::outbox) struct ContentSearch {
-    /// Sorted. Each query appears with every fingerprint that it selects.
-    queries: Vec<(u32, ContentQuery)>,
-    /// The index in `queries` of the first one with each fingerprint.
+    /// Sorted by [`compute_search_key`].
+    queries: Vec<ContentQuery>,
+    /// The index in `queries` of the first one with each key.
     first_indexes: foldhash::HashMap<u32, u32>,
     min_timestamp_ms: u64,
     is_match: Box<dyn Fn(&PaymentReceipt) -> bool + Send>,
@@ -222,22 +227,17 @@ pub(in crate::outbox) struct ContentSearch {
 
 impl ContentSearch {
     pub fn new(
-        queries: Vec<ContentQuery>,
+        mut queries: Vec<ContentQuery>,
         min_timestamp_ms: u64,
         is_match: impl Fn(&PaymentReceipt) -> bool + Send + 'static,
     ) -> Self {
-        let mut queries = Vec::from_iter(queries.into_iter().flat_map(|query| {
-            let kinds = [true, false].into_iter();
-            kinds
-                .filter(move |&is_derived| is_derived || !query.is_derived_only)
-                .map(move |is_derived| (compute_fingerprint(query.content, is_derived), query))
-        }));
         queries.sort_unstable();
         queries.dedup();
+        queries.sort_by_cached_key(|query| compute_search_key(query.content));
         let indexes = queries.iter().enumerate().rev();
         Self {
             first_indexes: indexes
-                .map(|(index, item)| (item.0, index as u32))
+                .map(|(index, query)| (compute_search_key(query.content), index as u32))
                 .collect(),
             queries,
             min_timestamp_ms,
@@ -246,19 +246,22 @@ impl ContentSearch {
         }
     }
 
-    /// Returns the queries with `fingerprint` that have no match at or after `cursor`.
+    /// Returns the queries that select `fingerprint` and have no match at or after `cursor`.
     fn list_open_queries(
         &self,
         fingerprint: u32,
         cursor: Cursor,
     ) -> impl Iterator<Item = ContentQuery> {
-        let first_index = self.first_indexes.get(&fingerprint);
-        let items = first_index.map_or(&[][..], |&index| &self.queries[index as usize..]);
-        let items = items.iter().take_while(move |item| item.0 == fingerprint);
-        items.map(|item| item.1).filter(move |query| {
-            let found = self.matches.get(query);
-            found.is_none_or(|found| found.receipt.cursor < cursor)
-        })
+        let key = fingerprint & !1;
+        let first_index = self.first_indexes.get(&key);
+        let queries = first_index.map_or(&[][..], |&index| &self.queries[index as usize..]);
+        (queries.iter().copied())
+            .take_while(move |query| compute_search_key(query.content) == key)
+            .filter(move |query| {
+                let found = self.matches.get(query);
+                (!query.is_derived_only || compute_fingerprint(query.content, true) == fingerprint)
+                    && found.is_none_or(|found| found.receipt.cursor < cursor)
+            })
     }
 
     /// Whether a payment with `fingerprint`, at or below `max_height`, can be a query's latest match.
