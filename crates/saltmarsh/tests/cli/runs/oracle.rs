@@ -93,7 +93,11 @@ impl Branch {
         let mut rows = (statuses.iter().zip(command.list_references())).zip(&actual.results);
         (expected.exit_code, statuses.len()) == (actual.exit_code, actual.results.len())
             && rows.all(|((status, reference), row)| {
+                // The feed alone does not tell two simultaneous runs with equal rows apart.
+                let tag = Tag::Run(command.run_id);
                 format!("{status:?}").to_lowercase() == row["status"]
+                    && (matches!(row["status"].as_str(), "duplicate" | "conflict")
+                        || bind_name(&mut self.names.tags, tag, &row["run_tag"]))
                     && match row["status"] == "unsent"
                         && reference.get_run_id() == Some(command.run_id)
                     {
