@@ -78,12 +78,27 @@ The machine has 32 cores and was shared, so CPU time is the better comparison. E
 | No references, first version | 28 to 51 | 11.5 to 12.6 s, 16.3 to 17.3 s of CPU, 375 to 425 MiB | 9.2 to 10.4 s, 13.6 to 14.2 s, 481 to 561 MiB |
 | UUIDs, first version | 32 to 41 | 14.1 to 21.9 s, 18.8 to 24.3 s, 464 to 504 MiB | 10.2 to 11.4 s, 13.2 to 14.1 s, 470 to 559 MiB |
 | Repeating either paid file, first version, six runs | 28 to 49 | 13.5 to 17.0 s, 12.6 to 16.3 s, 271 to 283 MiB | 10.2 to 12.9 s, 9.8 to 11.1 s, 194 to 235 MiB |
-| No references, final version | 60 to 68 | 21.0 to 25.6 s, 17.1 to 19.6 s, 361 to 378 MiB | 18.8 to 20.7 s, 17.0 to 18.7 s, 396 to 421 MiB |
-| UUIDs, final version, one run | 56 to 59 | 37.1 s, 27.9 s, 466 MiB | 21.9 s, 19.7 s, 396 MiB |
+| No references, second version | 60 to 68 | 21.0 to 25.6 s, 17.1 to 19.6 s, 361 to 378 MiB | 18.8 to 20.7 s, 17.0 to 18.7 s, 396 to 421 MiB |
+| UUIDs, second version, one run | 56 to 59 | 37.1 s, 27.9 s, 466 MiB | 21.9 s, 19.7 s, 396 MiB |
 
-The first version's memory grew while it sent, because the chain settled rows faster than the record stored them. A bulk call now waits while more than 131,072
-references are unsaved. The final version also has the check for payments of earlier releases. **A file without references still needs more memory than with release 0.4.0.**
-In one trace, the duplicate check reached 328 MiB, and memory then grew from 221 to 367 MiB during sending. The cause of that growth is unknown.
+The first version's memory grew while it sent, because the chain settled rows faster than the record stored them. The second made a bulk call wait while more than 131,072
+references were unsaved, and added the check for payments of earlier releases. It still needed more memory than release 0.4.0, for two reasons.
+
+- The duplicate check stored each query twice, once for each fingerprint. It now stores it once. That alone took `--check` to 268 MiB, and paying to 373 to 400 MiB without references.
+- Memory grew during sending without a leak: heaptrack found 55 KB unfreed. Unsaved payments are allocated on many blocking threads, and each of glibc's arenas keeps what is freed in it.
+  In one run each of a development build, sending reached 404 MiB by default, and 263 MiB with `MALLOC_ARENA_MAX=1`. That setting took 20.0 s of CPU instead of 16.4 s.
+  The record is now written after 16,384 payments instead of 65,536, and a bulk call waits at 32,768. The arenas still grow, but less. The effect on a record of ten million payments was not measured.
+
+These runs have both changes, at a load average of 25 to 67:
+
+| A million rows | Release 0.4.0 | Runs |
+|---|---|---|
+| No references | 10.9 to 14.3 s, 15.9 to 18.2 s of CPU, 373 to 391 MiB | 10.7 to 18.5 s, 13.8 to 17.0 s, 330 to 358 MiB |
+| No references, `--check` | 4.6 to 6.1 s, 4.6 to 5.3 s, 314 MiB | 2.8 to 3.1 s, 2.8 to 2.9 s, 268 MiB |
+| UUIDs | 18.4 to 23.3 s, 23.7 to 25.8 s, 476 to 518 MiB | 14.1 to 19.1 s, 16.8 to 18.2 s, 300 to 329 MiB |
+| UUIDs, `--check` | 11.0 to 14.0 s, 11.0 to 12.9 s, 247 to 248 MiB | 4.2 to 5.0 s, 4.1 to 4.5 s, 268 to 269 MiB |
+
+**`--check` with UUIDs still needs 21 MiB more than release 0.4.0.** The run of 18.5 s had a load average of 42, against 32 for the preceding one of release 0.4.0.
 
 With ten million payments in the record, all inside the duplicate window, the first version paid 100 rows in 0.36 to 0.51 s over eight runs, at a load average of 41 to 48.
 Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUIDs, for which it searched no payments.
@@ -95,6 +110,7 @@ Release 0.4.0 took 8.0 to 10.5 s without references, and 0.11 to 0.22 s with UUI
 - The record has no transfers without a reference, because the chain does not prove that list complete. The duplicate check misses them.
 - While a killed process has a retry in flight, another host reports the earlier rejection. Paying the row under its reference is still safe.
 - After a restart has reversed a registration, its file can be edited. Only the duplicate window then protects a row that was copied from its earlier results.
+- If two equal rows of one run are copied to two new runs, the second is refused until `--allow-duplicate` is given. The comparison of equal prefixes causes that.
 - A key rotation during a run makes the command wait for its timeout of 120 s, because a batch that a validator has accepted ends only as final or expired.
   Of 200,000 rows, 71,000 were then `unknown`, and repeating the command with the new key paid exactly those.
 - A run that is refused after its registration stays registered. It has sent nothing, and `--allow-duplicate` continues it.
