@@ -1,0 +1,36 @@
+# Checking release 0.5.0 for regressions
+
+Release 0.5.0 replaced payment files and the outbox's queue, and added restart records, address proofs and a budget of descriptors.
+Someone who wrote none of that repeated the reproductions of earlier bugs on real processes, and checked recorded histories under faults.
+
+## Adapted reproductions
+
+| Reproductions | Change | Reason |
+|---|---|---|
+| All that pay a file | They pass a run ID, and a control total or its waiver. | Both are required now. |
+| Six upgrades from 0.1.0 and 0.2.0 | They run `migrate`. Two also pay its export, and one passes the height of the pruned gap. | `import-journals` is gone. The limits on each payee's total are unchanged. |
+| A rejection that another host repeats | It expects the rejection, and then calls `retry_payment`. | Only an explicit retry makes another attempt. |
+| A forked worker that is killed | The application repeats its 20 payments, and each must settle once. | There is no queue to resume. |
+| The recorder | A participant's feed must omit other signers' rejections. Exit code 9 must mean that each row was paid once. | Both rules are new. |
+| Two that damage an archive | Larger batches fill the first segment. | On the loaded machine, their setup timed out. The one that was compared did so on 0.4.0 too. |
+
+Ten were omitted, because they test the queue, journals or paying under protocol version 2.
+
+## Results
+
+- 82 reproductions ran, and 81 held. Recovery from an overload of single transfers took 64 s and 24 s, against a limit of 15 s.
+  Release 0.4.0 took 32 s beside the second run. The machine was overloaded, so these figures compare nothing.
+- With 13 validators in the emulated WAN, the histories of `partition_restart` and `outage` passed.
+- Nine starts with a minimal quorum, or one of a later epoch, became ready within 2.3 s. They covered rotated keys, empty disks, peers of 0.4.0,
+  and sets that grew, shrank or were replaced.
+- One regression was found and fixed. A starting validator without a quorum reported only "83 blocks behind, 0 of 0 snapshot chunks downloaded".
+  Its reason now names the missing quorum (`names_the_missing_quorum_that_delays_catch_up`).
+- Three histories of at least 300 s were recorded with four validators. Two held.
+
+## An unexplained answer
+
+In the third history, the validators had different retention policies. One that retains everything answered `history_pruned` six times within 0.4 s.
+P7 permits that answer during backfill, but the checker expects `history_unavailable` from such a validator.
+
+The likely cause is that run's one restore of a backup. A pruned window [stays marked as pruned](bug-pruned-gap-never-backfilled.md) until backfill stores its first block.
+This is unconfirmed: the record was not kept, and restoring a small pruned backup reproduced the answer in neither release.
